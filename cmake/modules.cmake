@@ -1,0 +1,40 @@
+# Defines the static library buftree_<name> from the .cc and .proto files of the current
+# directory, except main.cc. The remaining arguments are its link dependencies.
+function(add_buftree_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(buftree_${name} STATIC ${sources})
+  target_include_directories(buftree_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(buftree_${name} PUBLIC ${ARGN})
+
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  if(schemas)
+    set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+    file(MAKE_DIRECTORY ${generated_directory})
+    target_include_directories(buftree_${name} SYSTEM PUBLIC ${generated_directory})
+    target_link_libraries(buftree_${name} PUBLIC protobuf::libprotobuf)
+    foreach(schema ${schemas})
+      cmake_path(RELATIVE_PATH schema BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src
+                 OUTPUT_VARIABLE stem)
+      cmake_path(REMOVE_EXTENSION stem)
+      set(outputs ${generated_directory}/${stem}.pb.cc ${generated_directory}/${stem}.pb.h)
+      add_custom_command(
+        OUTPUT ${outputs}
+        COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_directory}
+                ${schema}
+        DEPENDS ${schemas})
+      target_sources(buftree_${name} PRIVATE ${outputs})
+    endforeach()
+  endif()
+endfunction()
+
+# Defines the GoogleTest binary <name>_test from the *_test.cc files of the current directory.
+# The remaining arguments are its link dependencies.
+function(add_buftree_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gtest_main GTest::gmock)
+  include(GoogleTest)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

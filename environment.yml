@@ -1,0 +1,40 @@
+name: buftree
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - gxx=16.2
+  - sysroot_linux-64=2.34
+  - cmake=4.4
+  - ninja
+  - ccache
+  - pkg-config
+  - patchelf
+  - libarrow=23.0.1=*cpu
+  - libarrow-flight=23.0.1
+  - libarrow-compute=23.0.1
+  - libparquet=23.0.1
+  - libgrpc=1.78
+  - libprotobuf=6.33.5
+  - pyarrow=23.0.1
+  - python=3.11
+  - numpy
+  - pytest
+  - python-duckdb
+  - etcd=3.4.16
+  - asio=1.36
+  - openssl=3
+  - zstd
+  - lz4-c
+  - xxhash
+  - liburing
+  - cli11
+  - spdlog=1.17  # unpinned, the solver picks spdlog 1.10 with fmt 12.2
+  - fmt=12.1
+  - nlohmann_json
+  - gtest
+  - clang-tools=22
+  - clang-22  # builtin headers (stddef.h, intrinsics) for clang-tidy
+  - ruff
+  - mypy
+  - indicators

@@ -1,0 +1,1 @@
+add_buftree_module(base Arrow::arrow_shared spdlog::spdlog PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace buftree {
+
+struct ResourceUsage {
+  uint64_t memory_bytes = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t cpu_microseconds = 0;
+};
+
+// What every process role is started with.
+struct ProcessOptions {
+  // Unique among the processes of one role. Node ids are small and dense, starting at 0.
+  uint32_t id = 0;
+  // The failure domain.
+  std::string host;
+  // The transport addresses of all coordinators, in id order.
+  std::vector<std::string> coordinator_addresses;
+  size_t memory_bytes = 256 * kMiB;
+
+  // Shown by `status`.
+  int64_t pid = 0;
+  std::string data_directory;
+  std::function<ResourceUsage()> measure_usage = [] { return ResourceUsage{}; };
+};
+
+}  // namespace buftree

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/runtime.h"
+#include "control/process.h"
+
+namespace buftree {
+
+struct CoordinatorOptions {
+  ProcessOptions process;
+
+  // Fixed when the cluster is created.
+
+  uint32_t replication_factor = 2;
+  // Nodes per routing group: node n is in group n / group_size. 0 omits the routing level.
+  uint32_t group_size = 0;
+
+  // Taken from the active coordinator.
+
+  // Closing round r admits round r + round_window.
+  uint32_t round_window = 4;
+  // Awaits every live node instead of one replica per range; with round_window = 1 this is strict
+  // BSP. It bounds each node's lag to the window, but one stalled node then stalls every round, so
+  // it is off except as a reference for measurements. See journal/rounds.md.
+  bool awaits_all_nodes = false;
+  // A round holds at most this many packed bytes per live node, or one segment.
+  size_t round_bytes_per_node = 4 * kMiB;
+  // A standby takes over after this long without an answer from the active coordinator.
+  Duration takeover_timeout = std::chrono::milliseconds(300);
+  // A silent node loses its queries to the other replica after this long.
+  Duration node_timeout = std::chrono::seconds(3);
+  // The shards and segments of a node that is down are copied elsewhere after this long.
+  Duration repair_delay = std::chrono::seconds(30);
+  // Unconfirmed results can be fetched for this long after the commit.
+  Duration result_retention = std::chrono::hours(1);
+  // Stored bytes are not balanced between nodes that differ by less than this.
+  uint64_t min_move_bytes = 2 * kMiB;
+};
+
+}  // namespace buftree

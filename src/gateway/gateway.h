@@ -1,0 +1,169 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/key_range.h"
+#include "base/runtime.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "control/process.h"
+#include "net/transport.h"
+#include "record/entry.h"
+#include "record/segment.h"
+
+namespace buftree {
+
+constexpr uint64_t kMaxBatchOperations = 1'000'000'000;
+constexpr size_t kMaxBatchSegments = 20'000;
+
+struct GatewayOptions {
+  ProcessOptions process;
+  // Where clients reach this gateway, as "host:port".
+  std::string flight_address;
+};
+
+struct TableInfo {
+  uint32_t id = 0;
+  std::string name;
+  std::string schema;  // Opaque to the cluster.
+};
+
+struct SessionInfo {
+  uint64_t attempt = 0;
+  uint64_t next_counter = 0;
+};
+
+// Identifies a batch within its session. An empty `session` means that the batch has none.
+struct BatchId {
+  std::string session;
+  uint64_t attempt = 0;
+  uint64_t counter = 0;
+  // The client will not repeat batches with lower counters.
+  uint64_t forget_below = 0;
+};
+
+struct UploadInfo {
+  uint64_t id = 0;
+  TableInfo table;
+  // The caller checks every operation against these with TouchesRanges.
+  RangeSet unreachable_ranges;
+  // The number of key samples to take per segment.
+  size_t sample_count = 0;
+};
+
+struct BatchSummary {
+  uint64_t operation_count = 0;
+  // Of the batch's operations, independent of how they were divided into messages.
+  uint64_t digest = 0;
+  // Whether the batch has a lookup or range row, even one that can return nothing.
+  bool has_queries = false;
+  bool touches_unreachable_ranges = false;
+};
+
+// A subscribed batch. A result row with stamp s has op_index s - first_stamp.
+struct BatchStamps {
+  uint64_t sequence = 0;
+  Stamp first_stamp = 0;
+  uint64_t operation_count = 0;
+};
+
+// Handle the fields in order.
+struct ResultEvents {
+  // Each subscription is announced here before its first row.
+  std::vector<BatchStamps> subscribed;
+  // Packed kResult and kLimitedResult entries. They may repeat, and may belong to batches that are
+  // already complete.
+  std::vector<Bytes> rows;
+  // Every row of these batches has been returned.
+  std::vector<uint64_t> completed_sequences;
+  // These batches were confirmed or expired before their results were complete.
+  std::vector<uint64_t> expired_sequences;
+};
+
+struct ExportInfo {
+  uint64_t id = 0;
+  uint64_t sequence = 0;
+  TableInfo table;
+  // Ascending and disjoint; together they cover the table.
+  std::vector<KeyRange> ranges;
+};
+
+struct ExportChunk {
+  Bytes packed;  // kInsert entries in key order. May be empty.
+  // The keys that are still to be read; empty at the end.
+  KeyRange remaining_range;
+};
+
+// A gateway's protocol logic, without Flight and without knowledge of schemas. Errors use the
+// classes of base/status.h. Every call returns within a bounded time, except CommitBatch under
+// backpressure. Other threads call it through RunOnEventLoop.
+class Gateway {
+ public:
+  // Called on the event loop, or before it starts.
+  static std::unique_ptr<Gateway> Start(Runtime& runtime, Transport& transport,
+                                        GatewayOptions options);
+
+  virtual ~Gateway() = default;
+
+  // Succeeds without a change if the table exists with the same schema.
+  virtual Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) = 0;
+  virtual Task<Status> DropTable(std::string name) = 0;
+  virtual Task<Result<TableInfo>> GetTable(std::string name) = 0;
+  virtual Task<Result<std::vector<TableInfo>>> ListTables() = 0;
+
+  // Creates the session if necessary and starts a new attempt. No batch of an earlier attempt
+  // commits afterwards.
+  virtual Task<Result<SessionInfo>> OpenSession(std::string session) = 0;
+  // Forgets a session whose name will not be used again.
+  virtual Task<Status> CloseSession(std::string session) = 0;
+
+  // Every upload ends with one call of CommitBatch or AbortUpload, after all its StoreSegment calls
+  // have returned.
+  virtual Task<Result<UploadInfo>> BeginUpload(std::string table_name) = 0;
+
+  // Returns once the segment is durable on replication_factor hosts. Calls may overlap, but update
+  // segments must be passed in op_index order.
+  virtual Task<Status> StoreSegment(uint64_t upload_id, Segment segment) = 0;
+
+  // Returns the batch's sequence number: the original one if the session has committed this counter
+  // with the same digest. Waits for the session's earlier counters and for admission.
+  virtual Task<Result<uint64_t>> CommitBatch(uint64_t upload_id, BatchId batch_id,
+                                             BatchSummary summary) = 0;
+
+  // Ends the batch's attempt, so that its pipelined successors are refused. Returns an unknown
+  // outcome if the counter may have been committed by another upload.
+  virtual Task<Status> AbortUpload(uint64_t upload_id, BatchId batch_id) = 0;
+
+  // Returns the table of a batch whose results are still available.
+  virtual Task<Result<TableInfo>> GetResultTable(uint64_t sequence) = 0;
+
+  // Every stream ends with CloseResultStream.
+  virtual Task<Result<uint64_t>> OpenResultStream(uint32_t table_id) = 0;
+  // Has the results of `sequences` computed and sent to the stream. All or nothing.
+  virtual Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) = 0;
+  // Returns as soon as there is an event, or with none after `timeout`. One call at a time.
+  virtual Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout) = 0;
+  virtual Task<> CloseResultStream(uint64_t stream_id) = 0;
+  // Releases the batches' logged queries and the versions that they need.
+  virtual Task<Status> ConfirmResults(std::vector<uint64_t> sequences) = 0;
+
+  // Pins `sequence`, by default the latest one. The pin expires 10 minutes after its last use.
+  virtual Task<Result<ExportInfo>> BeginExport(std::string table_name,
+                                               std::optional<uint64_t> sequence) = 0;
+  virtual Task<Result<TableInfo>> GetExportTable(uint64_t export_id) = 0;
+  // Reads about 1 MiB from the start of `range`, through any gateway. Continuing with
+  // `remaining_range` reuses the replica's read-ahead.
+  virtual Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) = 0;
+  virtual Task<Status> EndExport(uint64_t export_id) = 0;
+
+  // Returns the JSON document of the `status` action in docs/protocol.md.
+  virtual Task<Result<std::string>> GetStatus() = 0;
+};
+
+}  // namespace buftree

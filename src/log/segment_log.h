@@ -1,0 +1,57 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/runtime.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "io/file_system.h"
+
+namespace buftree {
+
+// Unique in a cluster. One id always names the same contents.
+struct SegmentId {
+  uint64_t upload_id = 0;
+  uint32_t index = 0;
+
+  auto operator<=>(const SegmentId&) const = default;
+};
+
+// A node's share of the root buffer: durable segments, group-committed into preallocated files.
+// Updates and queries go to separate files, because they are retained for different times. Used on
+// the event loop only.
+class SegmentLog {
+ public:
+  // Recovers the log from the files whose names start with "log-". Blocks. A torn tail or a
+  // corrupt record loses only the segments in it.
+  static Result<std::unique_ptr<SegmentLog>> Open(Runtime& runtime, FileSystem& file_system);
+
+  virtual ~SegmentLog() = default;
+
+  // Returns once the segment is durable, also if it is already stored or being stored. Returns a
+  // disk-full error if space runs out; any other write error ends the process.
+  virtual Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents) = 0;
+
+  // Reads and verifies a durable segment. Returns KeyError if it is absent. A segment that fails
+  // verification is removed, and a corruption error is returned.
+  virtual Task<Result<Bytes>> ReadSegment(SegmentId id, IoPriority priority) = 0;
+
+  // A file is deleted once all its segments are removed. Until then, recovery may bring a removed
+  // segment back.
+  virtual void RemoveSegment(SegmentId id) = 0;
+
+  // These cover durable segments only. The list is in ascending order.
+  virtual bool HasSegment(SegmentId id) const = 0;
+  virtual std::vector<SegmentId> ListSegments() const = 0;
+
+  // Returns the bytes of segments that are not durable yet.
+  virtual size_t GetQueuedBytes() const = 0;
+  virtual uint64_t GetDiskBytes() const = 0;
+};
+
+}  // namespace buftree

@@ -1,0 +1,152 @@
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <iterator>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "base/key_range.h"
+#include "base/status.h"
+
+namespace buftree {
+
+// The position of an operation in the sequential order: its batch's first stamp plus its
+// op_index. Stamps start at 1 and are consecutive across batches. Stored data uses stamp 0 for a
+// version that is older than every possible reader.
+using Stamp = uint64_t;
+
+constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
+
+// Bounds on encoded sizes. They leave room for the table id, escaping and null flags above the
+// user-facing limits of 1 KiB per key and 1 MiB per record.
+constexpr size_t kMaxEncodedKeyBytes = 4096;
+constexpr size_t kMaxEncodedValueBytes = (size_t{1} << 20) + (size_t{64} << 10);
+
+enum class EntryKind : uint8_t {
+  kInsert,         // The value holds the record's value columns.
+  kDelete,         // No value.
+  kLookup,         // No value.
+  kRange,          // The key is the lower bound; see EncodeRangeValue.
+  kResult,         // A record with the stamp of the query that returned it.
+  kLimitedResult,  // As kResult, with the range's 8-byte limit appended to the value.
+};
+
+// A view of one operation, stored version or result row. Every key starts with its table's
+// 4-byte big-endian id, and keys compare bytewise.
+struct Entry {
+  std::string_view key;
+  std::string_view value;
+  Stamp stamp = 0;
+  EntryKind kind = EntryKind::kInsert;
+
+  bool operator==(const Entry&) const = default;
+};
+
+// Entry order: ascending key, then descending stamp.
+inline bool IsOrderedBefore(const Entry& left, const Entry& right) {
+  const int order = left.key.compare(right.key);
+  return order != 0 ? order < 0 : left.stamp > right.stamp;
+}
+
+// Returns the keys of one table. `lower` is the prefix that they share.
+inline KeyRange GetTableRange(uint32_t table_id) {
+  const auto encode_id = [](uint32_t id) {
+    const uint32_t big_endian = std::byteswap(id);
+    return std::string(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+  };
+  return {encode_id(table_id), encode_id(table_id + 1)};
+}
+
+// "Packed entries" are the uncompressed form in memory and between processes: for each entry this
+// little-endian header, the key and the value, without padding.
+struct EntryHeader {
+  Stamp stamp;
+  uint32_t value_size;
+  uint16_t key_size;
+  EntryKind kind;
+  uint8_t reserved;
+};
+static_assert(sizeof(EntryHeader) == 16 && std::endian::native == std::endian::little);
+
+inline size_t GetPackedSize(const Entry& entry) {
+  return sizeof(EntryHeader) + entry.key.size() + entry.value.size();
+}
+
+// REQUIRES: `packed` points at a valid packed entry.
+inline Entry ReadEntry(const char* packed) {
+  EntryHeader header;
+  std::memcpy(&header, packed, sizeof header);
+  const char* key = packed + sizeof header;
+  return {{key, header.key_size},
+          {key + header.key_size, header.value_size},
+          header.stamp,
+          header.kind};
+}
+
+// Writes GetPackedSize(entry) bytes and returns their end.
+inline char* WriteEntry(const Entry& entry, char* output) {
+  const EntryHeader header{entry.stamp, static_cast<uint32_t>(entry.value.size()),
+                           static_cast<uint16_t>(entry.key.size()), entry.kind, 0};
+  std::memcpy(output, &header, sizeof header);
+  output += sizeof header;
+  output += entry.key.copy(output, entry.key.size());
+  return output + entry.value.copy(output, entry.value.size());
+}
+
+// REQUIRES: `entry` does not point into `packed`.
+inline void AppendEntry(const Entry& entry, std::string& packed) {
+  const size_t offset = packed.size();
+  const size_t size = offset + GetPackedSize(entry);
+  packed.resize_and_overwrite(size, [&](char* data, size_t) {
+    WriteEntry(entry, data + offset);
+    return size;
+  });
+}
+
+// Iterates over valid packed entries: `for (const Entry entry : EntryRange(packed))`.
+class EntryRange {
+ public:
+  struct Iterator {
+    Entry operator*() const { return ReadEntry(position); }
+    Iterator& operator++() {
+      position += GetPackedSize(ReadEntry(position));
+      return *this;
+    }
+    bool operator==(const Iterator&) const = default;
+
+    const char* position;
+  };
+
+  explicit EntryRange(std::string_view packed) : packed_(packed) {}
+  Iterator begin() const { return {packed_.data()}; }
+  Iterator end() const { return {packed_.data() + packed_.size()}; }
+
+ private:
+  std::string_view packed_;
+};
+
+// Returns a corruption error unless `packed` consists of whole entries with valid kinds and sizes.
+Status ValidateEntries(std::string_view packed);
+
+// The value of a kRange entry.
+struct RangeValue {
+  std::string_view upper;  // Exclusive.
+  uint64_t limit = kNoLimit;
+};
+
+inline std::string EncodeRangeValue(const RangeValue& range) {
+  return std::string(reinterpret_cast<const char*>(&range.limit), sizeof range.limit)
+      .append(range.upper);
+}
+
+inline RangeValue DecodeRangeValue(std::string_view value) {
+  RangeValue range{.upper = value.substr(sizeof(uint64_t))};
+  std::memcpy(&range.limit, value.data(), sizeof range.limit);
+  return range;
+}
+
+}  // namespace buftree

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/key_range.h"
+#include "base/status.h"
+#include "record/entry.h"
+
+namespace buftree {
+
+// A segment's packed entries never exceed this.
+constexpr size_t kMaxSegmentPackedBytes = 8 * kMiB;
+
+// The updates, or the queries, of consecutive rows of one batch: sorted in entry order,
+// compressed and checksummed. Its stamps are op_index values, because the batch has no sequence
+// number yet.
+struct Segment {
+  bool holds_queries = false;
+  bool has_inserts = false;
+  // One more than the highest op_index in the segment.
+  uint64_t end_op_index = 0;
+  size_t packed_bytes = 0;
+  Bytes contents;
+  // Keys at evenly spaced ranks, in order.
+  std::vector<std::string> key_samples;
+};
+
+// Sorts and compresses `packed`, taking up to `sample_count` key samples.
+// REQUIRES: `packed` is not empty, is at most kMaxSegmentPackedBytes long, is in ascending stamp
+// order, and holds either updates only or queries only.
+Segment BuildSegment(std::string_view packed, size_t sample_count);
+
+// Calls `consume` with the segment's packed entries, a block at a time and in entry order, with
+// `first_stamp` added to each stamp. Returns a corruption error for any malformed `contents`.
+Status DecodeSegment(std::string_view contents, Stamp first_stamp,
+                     const std::function<void(std::string_view packed)>& consume);
+
+// Returns whether any operation in `packed` reads or writes a key in `ranges`.
+bool TouchesRanges(std::string_view packed, const RangeSet& ranges);
+
+}  // namespace buftree
