@@ -1,0 +1,68 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "base/status.h"
+
+namespace buftree {
+
+// An unset field keeps the value that an existing cluster has stored, or else takes its default. A
+// changed value applies to the processes that start from then on.
+struct LocalClusterOptions {
+  // Holds the configuration, logs/, and one data directory per process.
+  std::filesystem::path directory;
+
+  // Required for a new cluster. Neither count may decrease.
+  std::optional<uint32_t> node_count;
+  // By default one per 4 nodes, and at least 2.
+  std::optional<uint32_t> gateway_count;
+  // Nodes are assigned to hosts round-robin. By default min(node_count, 4), and at least
+  // replication_factor.
+  std::optional<uint32_t> host_count;
+
+  // Fixed when the cluster is created; see CoordinatorOptions.
+  std::optional<uint32_t> replication_factor;
+  // By default 0 up to 64 nodes, and ceil(sqrt(node_count)) above.
+  std::optional<uint32_t> group_size;
+
+  // Per process.
+  std::optional<uint64_t> memory_bytes;
+  // Per node; see TreeOptions.
+  std::optional<uint64_t> disk_bytes_per_second;
+  std::optional<uint64_t> disk_requests_per_second;
+  std::optional<Duration> result_deadline;
+
+  // Further options of the `node` and `coordinator` commands, each as "--name=value". They replace
+  // stored options of the same name.
+  std::vector<std::string> node_arguments;
+  std::vector<std::string> coordinator_arguments;
+
+  // Not stored.
+
+  // The buftree binary. By default the running one.
+  std::filesystem::path executable;
+  // The started processes are killed when the calling thread ends, even by SIGKILL.
+  bool dies_with_parent = false;
+  Duration start_timeout = std::chrono::minutes(2);
+};
+
+// Creates the cluster if necessary, and starts each of its processes that is not running. Returns
+// the gateways' addresses ("host:port") once every node and gateway is up and the cluster is ready.
+// Returns Status::Invalid, and changes nothing, if the options are inconsistent. After any other
+// error, processes may be running.
+Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& options);
+
+// Returns once no process of the cluster in `directory` is running. Keeps all files.
+Status StopLocalCluster(const std::filesystem::path& directory);
+
+// Returns the gateway addresses for a `--cluster` value: the directory of a local cluster, or
+// "host:port" addresses separated by commas. Returns Status::Invalid if it is neither.
+Result<std::vector<std::string>> ResolveGatewayAddresses(const std::string& cluster);
+
+}  // namespace buftree
