@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include <arrow/type_fwd.h>
+
+#include "base/status.h"
+
+namespace buftree {
+
+// Converts `column` to the table type `type` (record/schema.h) without loss, or returns Invalid
+// naming the row, `column_name` and the value. Rows are counted from `first_row_index`. Also checks
+// UTF-8 and decimal precision if the types are equal.
+//
+// Accepted, wherever the value is preserved:
+// - integers, floats and decimals as each other; a float counts as its shortest decimal spelling
+//   when it becomes a decimal;
+// - dates and timestamps of any unit as each other; a timestamp without a zone is UTC;
+// - strings and binary of any layout as each other, and integers as strings;
+// - 0 and 1 as bool;
+// - strings as any type: decimal numbers, true/false/1/0, and ISO 8601 dates and timestamps;
+// - dictionaries and extension types over these, and all-null columns of any type.
+//
+// REQUIRES: the offsets and dictionary indices of `column` are valid.
+Result<std::shared_ptr<arrow::Array>> ConvertColumn(const std::shared_ptr<arrow::Array>& column,
+                                                    const std::shared_ptr<arrow::DataType>& type,
+                                                    std::string_view column_name,
+                                                    int64_t first_row_index = 0);
+
+// Returns Invalid("row <row_index>, column '<column_name>': value <column[index]> <problem>").
+// Long values are shortened, and bytes that are not printable are escaped.
+Status MakeValueError(const arrow::Array& column, int64_t index, int64_t row_index,
+                      std::string_view column_name, std::string_view problem);
+
+}  // namespace buftree
