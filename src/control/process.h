@@ -7,14 +7,9 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "io/resource_usage.h"
 
 namespace buftree {
-
-struct ResourceUsage {
-  uint64_t memory_bytes = 0;
-  uint64_t peak_memory_bytes = 0;
-  uint64_t cpu_microseconds = 0;
-};
 
 // What every process role is started with.
 struct ProcessOptions {

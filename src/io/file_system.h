@@ -19,6 +19,13 @@ constexpr uint64_t RoundUpToIoAlignment(uint64_t size) {
   return (size + kIoAlignment - 1) / kIoAlignment * kIoAlignment;
 }
 
+inline bool IsIoAligned(uint64_t offset, std::span<const char> buffer) {
+  return (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kIoAlignment == 0;
+}
+
+// A larger read or write is split into requests of this size, and each counts as one I/O.
+constexpr size_t kMaxIoRequestBytes = size_t{1} << 20;
+
 // Uninitialized memory for direct I/O. The size is rounded up to kIoAlignment.
 class AlignedBuffer {
  public:

@@ -1,0 +1,1 @@
+add_buftree_module(io buftree_base)

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "base/runtime.h"
+#include "io/worker_pool.h"
+
+namespace buftree {
+
+// The production Runtime. Construct it first and destroy it last. Before Run, the constructing
+// thread counts as the event loop thread.
+class AsioRuntime final : public Runtime {
+ public:
+  AsioRuntime();
+
+  // Makes the calling thread the event loop until Stop. Before it returns, it waits for running
+  // blocking work and destroys all pending callbacks. Call it at most once.
+  void Run();
+
+  // Makes Run return after the current callback. Thread-safe, and may precede Run.
+  void Stop();
+
+  // For sockets and signals, whose handlers run on the event loop.
+  asio::io_context& GetContext() { return context_; }
+
+  Time GetTime() const override;
+  uint64_t GenerateRandom() override { return random_(); }
+  void Post(Callback callback) override;
+  void Schedule(Duration delay, Callback callback) override;
+  void RunBlocking(Callback work, Callback completion) override;
+  void Crash(const Status& reason) override;
+
+ private:
+  std::vector<Callback> TakePostedCallbacks();
+  void RunPostedCallbacks();
+  void ArmTimer();
+  void RunExpiredTimers();
+
+  asio::io_context context_{1};
+  asio::steady_timer timer_{context_};
+  std::mt19937_64 random_;
+  std::atomic<bool> is_stopped_ = false;
+
+  // Callbacks are held here, not by Asio, so that Run can destroy them before their owners.
+  std::multimap<Time, Callback> timer_callbacks_;
+  std::mutex mutex_;
+  std::vector<Callback> posted_callbacks_;  // Guarded by `mutex_`.
+
+  WorkerPool workers_;
+};
+
+}  // namespace buftree

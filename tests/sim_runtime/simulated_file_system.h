@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "io/file_system.h"
+#include "sim_runtime/file_image.h"
+#include "sim_runtime/random.h"
+
+namespace buftree {
+
+// An in-memory disk that outlives the processes that use it, and must outlive its open files. It
+// needs no Simulator, is thread-safe, and aborts on misaligned I/O.
+class SimulatedFileSystem final : public FileSystem {
+ public:
+  using Snapshot = std::map<std::string, FileImage>;
+
+  explicit SimulatedFileSystem(uint64_t seed = 0) : random_(seed) {}
+
+  Result<std::shared_ptr<File>> CreateFile(const std::string& name) override;
+  Result<std::shared_ptr<File>> OpenFile(const std::string& name) override;
+  Status RenameFile(const std::string& old_name, const std::string& new_name) override;
+  Status RemoveFile(const std::string& name) override;
+  Result<std::vector<std::string>> ListFiles() override;
+  Status SyncDirectory() override;
+  Result<DiskSpace> GetDiskSpace() override;
+  IoCounters GetCounters() const override;
+
+  // Each of these four calls ends one life of the process: files opened before it fail from then
+  // on, and a pending or past interruption is cleared.
+
+  // Keeps unsynced changes, which a later power loss may still drop.
+  void CrashProcess();
+  // Keeps a random subset of the unsynced pages. Drops the unsynced directory operations: all of
+  // them, or all from a random one on.
+  void LosePower();
+  // Returns the disk to `snapshot`, as if power had been lost when it was taken.
+  void RestoreSnapshot(const Snapshot& snapshot);
+  void Wipe() { RestoreSnapshot({}); }
+
+  Snapshot TakeSnapshot() const;
+
+  // Stops a process between two calls of one blocking work item: `operation_count` more mutating
+  // calls succeed, the next one calls `on_interrupt`, and that and all later calls fail.
+  // `on_interrupt` typically kills the runtime. It must not use the file system.
+  void InterruptAfter(uint64_t operation_count, Callback on_interrupt = [] {});
+  bool IsInterrupted() const;
+
+  // The next File::Sync fails, and drops a random subset of that file's unsynced pages.
+  void FailNextSync();
+
+  // A write or allocation that would exceed `capacity_bytes` returns a disk-full error.
+  void SetCapacity(uint64_t capacity_bytes);
+  uint64_t GetUsedBytes() const;
+  uint64_t GetSyncCount() const;
+
+  // REQUIRES: the file `name` has a byte at `offset`.
+  void FlipBit(const std::string& name, uint64_t offset, int bit_index = 0);
+  // Flips one bit of written data in a file whose name starts with `name_prefix`. Returns false if
+  // there is no such data.
+  bool FlipRandomBit(const std::string& name_prefix = "");
+
+ private:
+  class Handle;
+  using Directory = std::map<std::string, std::shared_ptr<FileImage>>;
+  // Applied atomically. A null image removes the name.
+  using DirectoryOperation = Directory;
+
+  static void ApplyOperation(const DirectoryOperation& operation, Directory& directory);
+
+  // These require `mutex_`.
+  Status CheckNotInterrupted() const;
+  Status BeginMutation();
+  Status CheckFileExists(const std::string& name) const;
+  Status CheckSpace(uint64_t size) const;
+  uint64_t CountUsedBytes() const;
+  void ChangeDirectory(DirectoryOperation operation);
+  void EndProcess();
+  void DropUnsyncedPages();
+
+  mutable std::mutex mutex_;
+  SeededRandom random_;
+  Directory directory_;
+  Directory durable_directory_;
+  std::vector<DirectoryOperation> unsynced_operations_;
+  uint64_t process_generation_ = 0;
+  uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  std::optional<uint64_t> operations_until_interrupt_;
+  Callback on_interrupt_;
+  bool is_interrupted_ = false;
+  bool fails_next_sync_ = false;
+  uint64_t sync_count_ = 0;
+  IoCounters counters_;
+};
+
+}  // namespace buftree
