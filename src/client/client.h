@@ -1,0 +1,61 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "base/runtime.h"
+#include "base/status.h"
+
+namespace buftree {
+
+class GatewayPool;
+
+struct ClientOptions {
+  // How long a request is repeated while the cluster refuses it.
+  Duration refusal_timeout = std::chrono::seconds(5);
+  // How long a request is repeated while no gateway answers it or its outcome is unknown.
+  Duration retry_timeout = std::chrono::seconds(10);
+};
+
+struct TableDescription {
+  std::string name;
+  nlohmann::json schema;  // {"columns": [{"name", "type"}], "key": [...]}
+};
+
+// A handle to a cluster; copies share their connections. Requests rotate over the gateways and are
+// repeated through other gateways within the timeouts of ClientOptions. Errors use the classes of
+// base/status.h. Thread-safe.
+//
+// See session.h for batches, result_stream.h for their results and table_export.h for exports.
+class Client {
+ public:
+  // Each address is "host:port". Connections are made on first use.
+  static Result<Client> Connect(const std::vector<std::string>& gateway_addresses,
+                                const ClientOptions& options = {});
+
+  // Succeeds without a change if the table exists with the same schema.
+  Status CreateTable(const std::string& name, const nlohmann::json& schema) const;
+  Result<TableDescription> DescribeTable(const std::string& name) const;
+  Result<std::vector<TableDescription>> ListTables() const;
+  Status DropTable(const std::string& name) const;
+
+  // Lets the cluster discard the queries of these batches.
+  Status ConfirmResults(const std::vector<uint64_t>& sequences) const;
+
+  // Returns the document of the `status` action in docs/protocol.md.
+  Result<nlohmann::json> GetStatus() const;
+
+  GatewayPool& gateways() const { return *gateways_; }
+
+ private:
+  explicit Client(std::shared_ptr<GatewayPool> gateways) : gateways_(std::move(gateways)) {}
+
+  std::shared_ptr<GatewayPool> gateways_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "client/batch.h"
+#include "client/client.h"
+
+namespace buftree {
+
+struct SessionOptions {
+  // Submitting the same batches again under the same name returns their original acknowledgements.
+  // By default the name is random, and the session is closed once every outcome is known.
+  std::string name;
+  // How many batches are uploaded or await their acknowledgement at once. Each has a thread.
+  size_t max_pending_batch_count = 8;
+  // Lets the cluster forget acknowledged batches, so that an endless session has bounded state.
+  // They cannot be submitted again under this session's name.
+  bool forgets_acknowledged_batches = false;
+};
+
+// Receives a batch's outcome. Invalid and a refusal mean that the batch is not applied and never
+// will be. An unknown outcome means that it may be.
+using AcknowledgementHandler = std::function<void(const Result<Acknowledgement>&)>;
+
+// Pipelines batches over all gateways. They commit in the order of submission, each at most once,
+// and after a batch that is not applied no later batch commits. Thread-safe.
+class Session {
+ public:
+  static Result<std::unique_ptr<Session>> Open(const Client& client, SessionOptions options = {});
+
+  // Calls Finish.
+  virtual ~Session() = default;
+
+  // Waits until fewer than max_pending_batch_count batches are pending, then starts the upload.
+  // `handle_outcome` is called exactly once, on another thread, in the order of submission and one
+  // call at a time; it must not call this session. If an earlier batch has failed, returns that
+  // error instead and calls nothing.
+  virtual Status SubmitBatch(std::string table, BatchSource source,
+                             AcknowledgementHandler handle_outcome) = 0;
+
+  // Waits for every outcome, and returns the first error. No batch may be submitted afterwards.
+  virtual Status Finish() = 0;
+
+  virtual const std::string& name() const = 0;
+};
+
+}  // namespace buftree
