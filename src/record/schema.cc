@@ -7,6 +7,7 @@
 #include <utility>
 
 #include <arrow/extension_type.h>
+#include <arrow/type_traits.h>
 #include <nlohmann/json.hpp>
 
 namespace buftree {
