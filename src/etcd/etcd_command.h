@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "os/address.h"
+#include "os/subprocess.h"
+
+namespace buftree {
+
+// A coordinator with a bundled etcd member listens on its own port and on the three after it.
+constexpr int kEtcdClientPortOffset = 1;
+constexpr int kEtcdPeerPortOffset = 2;
+constexpr int kSupervisorPortOffset = 3;
+constexpr int kCoordinatorPortCount = 4;
+
+struct MemberOptions {
+  uint32_t id = 0;
+  // The advertised addresses of all coordinators, in id order.
+  std::vector<Address> coordinator_addresses;
+  // Where this coordinator listens. The host is numeric.
+  Address listen_address;
+  std::filesystem::path data_directory;
+  std::filesystem::path executable;
+};
+
+// Returns the `etcd` next to the running binary, or else the first one on PATH.
+Result<std::filesystem::path> FindEtcdExecutable();
+
+// Returns the client addresses of the members, in id order.
+std::vector<std::string> GetEtcdEndpoints(const std::vector<Address>& coordinator_addresses);
+
+std::string GetPeerUrl(const Address& coordinator_address);
+
+// Returns the command that runs the member on `etcd_path`. If that directory is empty, the member
+// founds a cluster of all coordinators, or, if `existing_member_ids` is not empty, joins those.
+SpawnOptions MakeEtcdCommand(const MemberOptions& options, const std::filesystem::path& etcd_path,
+                             const std::vector<uint32_t>& existing_member_ids = {});
+
+}  // namespace buftree

@@ -1,0 +1,269 @@
+#include "etcd/etcd_control_store.h"
+
+#include <bit>
+#include <cstring>
+#include <format>
+#include <random>
+
+#include <xxhash.h>
+
+#include "base/check.h"
+#include "etcd/etcd.pb.h"
+#include "etcd/etcd_methods.h"
+#include "etcd/hedged_client.h"
+
+namespace buftree {
+namespace {
+
+constexpr char kValueVersion = 1;
+constexpr size_t kValueHeaderBytes = 1 + sizeof(uint64_t);
+constexpr size_t kMaxEntryBytes = kMiB;
+// Small enough not to delay the appends that are replicated behind a chunk.
+constexpr size_t kChunkBytes = 128 * kKiB;
+constexpr uint64_t kPageEntryCount = 256;
+constexpr uint64_t kLargeEntryPageCount = kMaxGrpcResponseBytes / kMaxEntryBytes / 2;
+// Bounds the repetitions that concurrent checkpoints can cause.
+constexpr int kMaxCheckpointAttempts = 8;
+
+struct Manifest {
+  uint64_t index = 0;
+  uint64_t id = 0;
+  uint64_t chunk_count = 0;
+};
+
+struct StoredManifest {
+  Manifest manifest;
+  int64_t revision = 0;  // 0 if there is no checkpoint.
+};
+
+template <typename Fixed>
+std::string EncodeFixed(const Fixed& value) {
+  static_assert(std::endian::native == std::endian::little);
+  static_assert(std::has_unique_object_representations_v<Fixed>);
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+std::string EncodeValue(std::string_view payload) {
+  std::string value = kValueVersion + EncodeFixed(XXH3_64bits(payload.data(), payload.size()));
+  return value.append(payload);
+}
+
+Result<std::string_view> DecodeValue(const etcd::KeyValue& pair, size_t min_payload_bytes = 0) {
+  const std::string_view value = pair.value();
+  if (!value.empty() && value[0] != kValueVersion) {
+    return MakeCorruption("etcd key ", pair.key(), " has format version ", int{value[0]},
+                          ", expected ", int{kValueVersion});
+  }
+  if (value.size() < kValueHeaderBytes + min_payload_bytes ||
+      value != EncodeValue(value.substr(kValueHeaderBytes))) {
+    return MakeCorruption("etcd key ", pair.key(), " fails its checksum");
+  }
+  return value.substr(kValueHeaderBytes);
+}
+
+template <typename Fixed>
+Result<Fixed> DecodeFixed(const etcd::KeyValue& pair) {
+  ARROW_ASSIGN_OR_RAISE(const std::string_view payload, DecodeValue(pair, sizeof(Fixed)));
+  Fixed value;
+  std::memcpy(&value, payload.data(), sizeof(value));
+  return value;
+}
+
+uint64_t GenerateId() {
+  thread_local std::random_device random;
+  return std::uniform_int_distribution<uint64_t>()(random);
+}
+
+etcd::KeyRange MakeRange(const std::string& key, const std::string& end_key = "") {
+  etcd::KeyRange range;
+  range.set_key(key);
+  range.set_end_key(end_key);
+  return range;
+}
+
+etcd::PutRequest MakePut(const std::string& key, std::string_view payload) {
+  etcd::PutRequest request;
+  request.set_key(key);
+  request.set_value(EncodeValue(payload));
+  return request;
+}
+
+etcd::Comparison CompareRevision(const std::string& key, int64_t revision) {
+  etcd::Comparison comparison;
+  comparison.set_key(key);
+  comparison.set_target(etcd::Comparison::TARGET_MOD_REVISION);
+  comparison.set_mod_revision(revision);
+  return comparison;
+}
+
+etcd::Comparison ComparePayload(const std::string& key, std::string_view payload) {
+  etcd::Comparison comparison;
+  comparison.set_key(key);
+  comparison.set_target(etcd::Comparison::TARGET_VALUE);
+  comparison.set_value(EncodeValue(payload));
+  return comparison;
+}
+
+// Every request is hedged, so each one is harmless when it is executed again at any later time.
+class EtcdControlStore final : public ControlStore {
+ public:
+  explicit EtcdControlStore(const EtcdStoreOptions& options)
+      : client_(options.endpoints, options.stop_token),
+        prefix_(options.key_prefix),
+        head_key_(prefix_ + "head"),
+        manifest_key_(prefix_ + "checkpoint") {}
+
+  Result<LogHead> ReadHead() override {
+    ARROW_ASSIGN_OR_RAISE(const auto response, ReadRange(head_key_));
+    if (response.pairs().empty()) return LogHead{};
+    return DecodeFixed<LogHead>(response.pairs(0));
+  }
+
+  Result<bool> CompareAndAppend(LogHead expected, uint64_t term,
+                                const std::string& entry) override {
+    BUFTREE_CHECK(entry.size() <= kMaxEntryBytes);
+    const LogHead head{term, expected.index + 1};
+    const std::string entry_key = GetEntryKey(head.index);
+    const uint64_t append_id = GenerateId();
+
+    etcd::TransactionRequest request;
+    *request.add_comparisons() = expected == LogHead{}
+                                     ? CompareRevision(head_key_, 0)
+                                     : ComparePayload(head_key_, EncodeFixed(expected));
+    *request.add_on_success()->mutable_put() = MakePut(head_key_, EncodeFixed(head));
+    *request.add_on_success()->mutable_put() = MakePut(entry_key, EncodeFixed(append_id) + entry);
+    *request.add_on_failure()->mutable_read() = MakeRange(entry_key);
+    ARROW_ASSIGN_OR_RAISE(const auto response, RunTransaction(request));
+    if (response.succeeded()) return true;
+
+    // The comparison also fails after another copy of this request has succeeded.
+    if (!response.responses().empty() && !response.responses(0).read().pairs().empty()) {
+      ARROW_ASSIGN_OR_RAISE(const auto stored_id,
+                            DecodeFixed<uint64_t>(response.responses(0).read().pairs(0)));
+      return stored_id == append_id;
+    }
+    ARROW_ASSIGN_OR_RAISE(const StoredManifest stored, ReadManifest());
+    if (stored.manifest.index < head.index) return false;
+    return MakeUnknownOutcome("control log entry ", head.index, " was replaced by a checkpoint");
+  }
+
+  Result<std::vector<std::string>> ReadEntries(uint64_t first_index) override {
+    const std::string first_key = GetEntryKey(first_index);
+    auto response = ReadRange(first_key, GetEntryKey(first_index + kPageEntryCount));
+    if (IsRefusal(response.status())) {
+      response = ReadRange(first_key, GetEntryKey(first_index + kLargeEntryPageCount));
+    }
+    ARROW_RETURN_NOT_OK(response.status());
+    std::vector<std::string> entries;
+    for (const etcd::KeyValue& pair : response->pairs()) {
+      if (pair.key() != GetEntryKey(first_index + entries.size())) break;
+      ARROW_ASSIGN_OR_RAISE(const std::string_view payload, DecodeValue(pair, sizeof(uint64_t)));
+      entries.emplace_back(payload.substr(sizeof(uint64_t)));
+    }
+    return entries;
+  }
+
+  Status WriteCheckpoint(const ControlCheckpoint& checkpoint) override {
+    const std::string_view contents = checkpoint.contents;
+    Manifest manifest{.index = checkpoint.index, .id = GenerateId()};
+    for (size_t offset = 0; offset < contents.size(); offset += kChunkBytes) {
+      const etcd::PutRequest request = MakePut(GetChunkKey(manifest, manifest.chunk_count++),
+                                               contents.substr(offset, kChunkBytes));
+      ARROW_RETURN_NOT_OK(client_.Call<etcd::Empty>(etcd::kPutMethod, request));
+    }
+    for (int attempt = 0; attempt < kMaxCheckpointAttempts; ++attempt) {
+      ARROW_ASSIGN_OR_RAISE(const StoredManifest stored, ReadManifest());
+      if (stored.revision != 0 && stored.manifest.index >= manifest.index) {
+        return stored.manifest.id == manifest.id ? Status::OK() : DeleteChunks(manifest);
+      }
+      ARROW_ASSIGN_OR_RAISE(const auto response, PublishManifest(manifest, stored.revision));
+      if (response.succeeded()) return Status::OK();
+    }
+    return Status::IOError("checkpoint ", checkpoint.index, " conflicts with concurrent ones");
+  }
+
+  Result<std::optional<ControlCheckpoint>> ReadCheckpoint() override {
+    int64_t previous_revision = 0;
+    for (int attempt = 0; attempt < kMaxCheckpointAttempts; ++attempt) {
+      ARROW_ASSIGN_OR_RAISE(const StoredManifest stored, ReadManifest());
+      if (stored.revision == 0) return std::nullopt;
+      if (stored.revision == previous_revision) {
+        return MakeCorruption("checkpoint ", stored.manifest.index, " lacks a chunk");
+      }
+      ARROW_ASSIGN_OR_RAISE(auto contents, ReadChunks(stored.manifest));
+      if (contents) return ControlCheckpoint{stored.manifest.index, std::move(*contents)};
+      previous_revision = stored.revision;
+    }
+    return Status::IOError("the checkpoint was replaced during each of ", kMaxCheckpointAttempts,
+                           " reads");
+  }
+
+ private:
+  std::string GetEntryKey(uint64_t index) const {
+    return std::format("{}entry/{:016x}", prefix_, index);
+  }
+
+  std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_number) const {
+    return std::format("{}chunk/{:016x}/{:016x}/{:016x}", prefix_, manifest.index, manifest.id,
+                       chunk_number);
+  }
+
+  Result<etcd::RangeResponse> ReadRange(const std::string& key, const std::string& end_key = "") {
+    return client_.Call<etcd::RangeResponse>(etcd::kRangeMethod, MakeRange(key, end_key));
+  }
+
+  Result<etcd::TransactionResponse> RunTransaction(const etcd::TransactionRequest& request) {
+    return client_.Call<etcd::TransactionResponse>(etcd::kTransactionMethod, request);
+  }
+
+  Result<StoredManifest> ReadManifest() {
+    ARROW_ASSIGN_OR_RAISE(const auto response, ReadRange(manifest_key_));
+    if (response.pairs().empty()) return StoredManifest{};
+    ARROW_ASSIGN_OR_RAISE(const auto manifest, DecodeFixed<Manifest>(response.pairs(0)));
+    return StoredManifest{manifest, response.pairs(0).mod_revision()};
+  }
+
+  // Also deletes the chunks of older checkpoints, finished or not.
+  Result<etcd::TransactionResponse> PublishManifest(const Manifest& manifest,
+                                                    int64_t expected_revision) {
+    etcd::TransactionRequest request;
+    *request.add_comparisons() = CompareRevision(manifest_key_, expected_revision);
+    *request.add_on_success()->mutable_put() = MakePut(manifest_key_, EncodeFixed(manifest));
+    *request.add_on_success()->mutable_erase() =
+        MakeRange(GetEntryKey(0), GetEntryKey(manifest.index + 1));
+    *request.add_on_success()->mutable_erase() =
+        MakeRange(GetChunkKey({}, 0), GetChunkKey({.index = manifest.index}, 0));
+    return RunTransaction(request);
+  }
+
+  Status DeleteChunks(const Manifest& manifest) {
+    const etcd::KeyRange range =
+        MakeRange(GetChunkKey(manifest, 0), GetChunkKey(manifest, manifest.chunk_count));
+    return client_.Call<etcd::Empty>(etcd::kDeleteRangeMethod, range).status();
+  }
+
+  // Returns nothing if a chunk is missing.
+  Result<std::optional<std::string>> ReadChunks(const Manifest& manifest) {
+    std::string contents;
+    for (uint64_t number = 0; number < manifest.chunk_count; ++number) {
+      ARROW_ASSIGN_OR_RAISE(const auto response, ReadRange(GetChunkKey(manifest, number)));
+      if (response.pairs().empty()) return std::nullopt;
+      ARROW_ASSIGN_OR_RAISE(const std::string_view chunk, DecodeValue(response.pairs(0)));
+      contents.append(chunk);
+    }
+    return contents;
+  }
+
+  HedgedClient client_;
+  const std::string prefix_;
+  const std::string head_key_;
+  const std::string manifest_key_;
+};
+
+}  // namespace
+
+std::unique_ptr<ControlStore> CreateEtcdControlStore(const EtcdStoreOptions& options) {
+  return std::make_unique<EtcdControlStore>(options);
+}
+
+}  // namespace buftree

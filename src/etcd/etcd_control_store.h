@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "coordinator/control_store.h"
+
+namespace buftree {
+
+struct EtcdStoreOptions {
+  // The members' client addresses, as "host:port". Not empty.
+  std::vector<std::string> endpoints;
+  // Starts every key, so that several clusters can share one etcd.
+  std::string key_prefix = "/buftree/";
+  // Makes running and later calls fail quickly.
+  std::stop_token stop_token;
+};
+
+// Returns a store on etcd 3.4 or later. Does not wait for a connection.
+//
+// Keys, after the prefix, with numbers in fixed-width hexadecimal:
+//   head                          LogHead
+//   entry/<index>                 the id of the append, then the entry
+//   checkpoint                    the index, id and chunk count of the current checkpoint
+//   chunk/<index>/<id>/<number>   a part of that checkpoint's contents
+// Each value is a version byte, the XXH3 of its payload, and the payload.
+std::unique_ptr<ControlStore> CreateEtcdControlStore(const EtcdStoreOptions& options);
+
+}  // namespace buftree

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include <google/protobuf/message.h>
+
+#include "base/bytes.h"
+#include "base/runtime.h"
+#include "base/status.h"
+
+namespace grpc {
+class Channel;
+}
+
+namespace buftree {
+
+constexpr size_t kMaxGrpcResponseBytes = 8 * kMiB;
+
+struct CallOptions {
+  Duration timeout = std::chrono::seconds(3);
+  // If set, the request is sent again, to the next endpoint, after each failure or silence, and so
+  // may be executed several times. Otherwise it is sent once.
+  bool is_hedged = true;
+};
+
+// Makes blocking unary gRPC calls to any of several equivalent servers, starting with the one that
+// answered last. Thread-safe.
+class HedgedClient {
+ public:
+  // Each endpoint is "host:port". Calls fail within about 100 ms of a request on `stop_token`.
+  // REQUIRES: `endpoints` is not empty.
+  explicit HedgedClient(std::vector<std::string> endpoints, std::stop_token stop_token = {});
+
+  // `method` is "/package.Service/Method". Returns a refusal if the response would exceed
+  // kMaxGrpcResponseBytes or the server's storage is full.
+  template <typename Response>
+  Result<Response> Call(const std::string& method, const google::protobuf::Message& request,
+                        const CallOptions& options = {}) {
+    Response response;
+    ARROW_RETURN_NOT_OK(CallInto(method, request, options, response));
+    return response;
+  }
+
+ private:
+  Status CallInto(const std::string& method, const google::protobuf::Message& request,
+                  const CallOptions& options, google::protobuf::Message& response);
+
+  std::vector<std::string> endpoints_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  std::stop_token stop_token_;
+  std::atomic<size_t> preferred_index_ = 0;
+};
+
+}  // namespace buftree

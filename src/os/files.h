@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/status.h"
+
+// Small configuration and marker files. Table data goes through io/file_system.h instead.
+
+namespace buftree {
+
+// Owns a file descriptor.
+class Descriptor {
+ public:
+  explicit Descriptor(int value = -1) : value_(value) {}
+  Descriptor(Descriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(value_, other.value_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return value_; }
+
+ private:
+  int value_;
+};
+
+// Returns an IOError that names `action`, `path` and the current errno.
+Status MakeSystemError(std::string_view action, const std::filesystem::path& path);
+
+// open(2) with O_CLOEXEC. A new file is private to its owner.
+Result<Descriptor> OpenDescriptor(const std::filesystem::path& path, int flags);
+
+// Creates the file if necessary and holds an exclusive lock on it until the result is destroyed.
+// Unless `is_blocking`, returns a refusal if another descriptor holds the lock.
+Result<Descriptor> LockFile(const std::filesystem::path& path, bool is_blocking);
+
+Result<std::string> ReadWholeFile(const std::filesystem::path& path);
+
+// Returns false also if the path cannot be examined.
+bool PathExists(const std::filesystem::path& path);
+
+// These three are durable once they return.
+
+// Creates missing parents as well. The directory is private to its owner if it is new.
+Status CreateDirectory(const std::filesystem::path& path);
+// Atomic. Calls for one path must not overlap.
+Status ReplaceFile(const std::filesystem::path& path, std::string_view contents);
+// Removes a file or a directory tree, if there is one.
+Status RemovePath(const std::filesystem::path& path);
+
+}  // namespace buftree
