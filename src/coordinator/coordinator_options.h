@@ -37,6 +37,8 @@ struct CoordinatorOptions {
   Duration repair_delay = std::chrono::seconds(30);
   // Unconfirmed results can be fetched for this long after the commit.
   Duration result_retention = std::chrono::hours(1);
+  // A superseded sequence number can be exported for this long, or for 30 s under heavy updates.
+  Duration history_retention = std::chrono::minutes(10);
   // Stored bytes are not balanced between nodes that differ by less than this.
   uint64_t min_move_bytes = 2 * kMiB;
 };

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -55,6 +56,8 @@ struct UploadInfo {
   RangeSet unreachable_ranges;
   // The number of key samples to take per segment.
   size_t sample_count = 0;
+  // The packed size at which to cut segments, so that they suit the nodes' memory.
+  size_t segment_bytes = kMaxSegmentPackedBytes;
 };
 
 struct BatchSummary {
@@ -64,6 +67,8 @@ struct BatchSummary {
   // Whether the batch has a lookup or range row, even one that can return nothing.
   bool has_queries = false;
   bool touches_unreachable_ranges = false;
+  // Polled on the event loop while the commit waits. True once the client is gone.
+  std::function<bool()> is_cancelled = [] { return false; };
 };
 
 // A subscribed batch. A result row with stamp s has op_index s - first_stamp.

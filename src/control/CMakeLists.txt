@@ -1,0 +1,1 @@
+add_buftree_module(control buftree_net buftree_log buftree_record)

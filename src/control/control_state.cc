@@ -1,0 +1,198 @@
+#include "control/control_state.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace buftree {
+namespace {
+
+template <typename Map>
+const typename Map::mapped_type* FindOrNull(const Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+void SetMembership(std::set<uint64_t>& set, uint64_t element, bool is_member) {
+  if (is_member) {
+    set.insert(element);
+  } else {
+    set.erase(element);
+  }
+}
+
+}  // namespace
+
+ControlState::ControlState() : directory(std::make_shared<Directory>()) {
+  cluster.set_next_stamp(1);
+  cluster.set_planned_stamp(1);
+  history.emplace_back().set_end_stamp(1);
+}
+
+wire::LogPosition ControlState::GetPosition() const {
+  wire::LogPosition position;
+  if (!cluster.term_starts().empty()) position = *cluster.term_starts().rbegin();
+  position.set_index(cluster.index());
+  return position;
+}
+
+bool ControlState::ContainsPosition(const wire::LogPosition& position) const {
+  if (position.index() > cluster.index()) return false;
+  const auto& starts = cluster.term_starts();
+  const auto next =
+      std::ranges::upper_bound(starts, position.index(), {}, &wire::LogPosition::index);
+  return next == starts.begin() || std::prev(next)->term() == position.term();
+}
+
+const wire::NodeRecord* ControlState::FindNode(NodeId node) const {
+  return FindOrNull(nodes, node);
+}
+
+const wire::TableRecord* ControlState::FindTable(uint32_t table_id) const {
+  for (const auto& [name, table] : tables) {
+    if (table.id() == table_id) return &table;
+  }
+  return nullptr;
+}
+
+const wire::BatchRecord* ControlState::FindBatch(uint64_t sequence) const {
+  return FindOrNull(batches, sequence);
+}
+
+const wire::Subscription* ControlState::FindSubscription(uint64_t sequence,
+                                                         uint64_t stream_id) const {
+  const wire::BatchRecord* batch = FindBatch(sequence);
+  if (batch == nullptr) return nullptr;
+  const auto subscription =
+      std::ranges::find(batch->subscriptions(), stream_id, &wire::Subscription::stream_id);
+  return subscription == batch->subscriptions().end() ? nullptr : &*subscription;
+}
+
+const wire::GatewayRecord* ControlState::FindGateway(uint64_t request_id) const {
+  for (const auto& [id, gateway] : gateways) {
+    if (gateway.is_up() && gateway.incarnation() == request_id >> kRequestCounterBits) {
+      return &gateway;
+    }
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const Round> ControlState::FindRound(uint64_t number) const {
+  if (number <= cluster.durable_round() || number > cluster.planned_round()) return nullptr;
+  return rounds[number - cluster.durable_round() - 1];
+}
+
+bool ControlState::IsUp(NodeId node) const {
+  const wire::NodeRecord* record = FindNode(node);
+  return record != nullptr && record->state() == wire::NODE_STATE_UP;
+}
+
+bool ControlState::IsDown(NodeId node) const {
+  const wire::NodeRecord* record = FindNode(node);
+  return record == nullptr || record->state() == wire::NODE_STATE_DOWN;
+}
+
+bool ControlState::SharesHost(NodeId node, std::span<const NodeId> others) const {
+  const std::string& host = nodes.at(node).process().host();
+  return std::ranges::any_of(
+      others, [&](NodeId other) { return nodes.at(other).process().host() == host; });
+}
+
+std::vector<NodeId> ControlState::ChooseNodes(std::vector<NodeId> chosen, uint64_t seed) const {
+  if (nodes.empty()) return chosen;
+  auto candidate = std::next(nodes.begin(), static_cast<ptrdiff_t>(seed % nodes.size()));
+  for (size_t step = 0; step < nodes.size() && chosen.size() < cluster.replication_factor();
+       ++step) {
+    const NodeId node = candidate->first;
+    if (IsUp(node) && !SharesHost(node, chosen)) chosen.push_back(node);
+    if (++candidate == nodes.end()) candidate = nodes.begin();
+  }
+  return chosen;
+}
+
+std::vector<std::string> ControlState::GetAddresses(std::span<const NodeId> node_ids) const {
+  std::vector<std::string> addresses;
+  for (const NodeId node : node_ids) {
+    if (!IsDown(node)) addresses.push_back(nodes.at(node).process().address());
+  }
+  return addresses;
+}
+
+NodeSpan ControlState::GetGroup(NodeId node) const {
+  const uint32_t size = std::max(cluster.group_size(), 1U);
+  return {node / size * size, size};
+}
+
+std::vector<NodeId> ControlState::GetGroupMembers(NodeId node) const {
+  const NodeSpan group = GetGroup(node);
+  std::vector<NodeId> members;
+  for (NodeId member = group.first; group.Contains(member); ++member) {
+    if (!IsDown(member)) members.push_back(member);
+  }
+  return members;
+}
+
+bool ControlState::IsFenced(uint64_t request_id) const {
+  const wire::GatewayRecord* gateway = FindGateway(request_id);
+  if (gateway == nullptr) return request_id >> kRequestCounterBits <= cluster.last_incarnation();
+  return request_id < gateway->next_request_id() &&
+         !std::ranges::binary_search(gateway->active_request_ids(), request_id);
+}
+
+bool ControlState::IsSegmentLive(const wire::BatchRecord& batch,
+                                 const wire::SegmentRecord& segment) const {
+  if (segment.holds_queries()) return batch.has_open_results();
+  return segment.round() == 0 || segment.round() > cluster.durable_round();
+}
+
+bool ControlState::CanReadQueries(const wire::BatchRecord& batch) const {
+  return std::ranges::none_of(batch.segments(), [&](const wire::SegmentRecord& segment) {
+    return segment.holds_queries() &&
+           std::ranges::all_of(segment.holders(), [&](NodeId holder) { return IsDown(holder); });
+  });
+}
+
+uint64_t ControlState::GetPlannedBytes(uint64_t number) const {
+  const auto round = FindRound(std::min(number, cluster.planned_round()));
+  return round ? round->plan.planned_bytes() : cluster.durable_bytes();
+}
+
+void ControlState::UpdateBatchIndexes(uint64_t sequence) {
+  const wire::BatchRecord* batch = FindBatch(sequence);
+  if (batch == nullptr) return;
+  const auto& subscriptions = batch->subscriptions();
+  SetMembership(open_sequences, sequence, batch->has_open_results());
+  SetMembership(subscribed_sequences, sequence,
+                !std::ranges::all_of(subscriptions, &wire::Subscription::is_complete));
+  SetMembership(unrouted_sequences, sequence, std::ranges::any_of(subscriptions, NeedsPass));
+
+  const auto is_live = [&](const auto& segment) { return IsSegmentLive(*batch, segment); };
+  if (sequence > cluster.planned_sequence() || batch->has_open_results() ||
+      std::ranges::any_of(batch->segments(), is_live)) {
+    sequences_by_upload[batch->upload_id()] = sequence;
+  } else {
+    sequences_by_upload.erase(batch->upload_id());
+    batches.erase(sequence);
+  }
+}
+
+uint64_t CountUpdateBytes(const google::protobuf::RepeatedPtrField<wire::SegmentRecord>& segments) {
+  uint64_t byte_count = 0;
+  for (const wire::SegmentRecord& segment : segments) {
+    if (!segment.holds_queries()) byte_count += segment.packed_bytes();
+  }
+  return byte_count;
+}
+
+Status GetStatus(const wire::Outcome& outcome) {
+  if (outcome.error_code() == 0) return Status::OK();
+  return {static_cast<arrow::StatusCode>(outcome.error_code()), outcome.error_message()};
+}
+
+wire::Outcome MakeOutcome(const Status& status) {
+  wire::Outcome outcome;
+  outcome.set_error_code(static_cast<uint32_t>(status.code()));
+  outcome.set_error_message(status.message());
+  return outcome;
+}
+
+}  // namespace buftree

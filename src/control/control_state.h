@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "control/directory.h"
+#include "control/state.pb.h"
+#include "log/segment_log.h"
+
+namespace buftree {
+
+// The version of control log entries and snapshots, and of the rules that apply them.
+constexpr uint32_t kControlFormatVersion = 1;
+
+// A request id is a gateway's incarnation above this many counter bits.
+constexpr int kRequestCounterBits = 36;
+
+struct Round {
+  wire::RoundPlan plan;
+  std::shared_ptr<const Directory> directory;
+};
+
+// The result of applying the control log up to `cluster.index()`. Every process holds a copy. Only
+// the transitions in control/transitions.h change it, so pointers into it are valid until the next
+// entry is applied: never keep one across a suspension.
+struct ControlState {
+  ControlState();
+
+  static Result<ControlState> ParseSnapshot(std::string_view snapshot);
+  std::string SerializeSnapshot() const;
+
+  wire::LogPosition GetPosition() const;
+  // Returns false if the log up to this state lacks `position`.
+  bool ContainsPosition(const wire::LogPosition& position) const;
+
+  // These return null if there is no such record.
+  const wire::NodeRecord* FindNode(NodeId node) const;
+  const wire::TableRecord* FindTable(uint32_t table_id) const;
+  const wire::BatchRecord* FindBatch(uint64_t sequence) const;
+  const wire::Subscription* FindSubscription(uint64_t sequence, uint64_t stream_id) const;
+  // Returns the gateway that issued `request_id`, unless it has expired or restarted.
+  const wire::GatewayRecord* FindGateway(uint64_t request_id) const;
+  std::shared_ptr<const Round> FindRound(uint64_t number) const;
+
+  bool IsUp(NodeId node) const;
+  bool IsDown(NodeId node) const;
+  // Returns whether `node` shares a host with one of `others`.
+  bool SharesHost(NodeId node, std::span<const NodeId> others) const;
+  // Returns `chosen`, extended to replication_factor nodes on different hosts if possible. Takes
+  // nodes that are up in id order, starting at an offset that `seed` selects.
+  std::vector<NodeId> ChooseNodes(std::vector<NodeId> chosen, uint64_t seed) const;
+  // Returns the addresses of the `node_ids` that are not down.
+  std::vector<std::string> GetAddresses(std::span<const NodeId> node_ids) const;
+
+  NodeSpan GetGroup(NodeId node) const;
+  // Returns the members of `node`'s routing group that are not down.
+  std::vector<NodeId> GetGroupMembers(NodeId node) const;
+
+  // Returns whether the request, upload or stream with this id can never take effect again.
+  bool IsFenced(uint64_t request_id) const;
+  bool IsSegmentLive(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
+  // Returns whether every query segment of `batch` has a holder that is not down.
+  bool CanReadQueries(const wire::BatchRecord& batch) const;
+  // Returns the update bytes in the rounds up to `number`, or up to the durable round if later.
+  uint64_t GetPlannedBytes(uint64_t number) const;
+
+  wire::ClusterRecord cluster;
+  std::map<NodeId, wire::NodeRecord> nodes;
+  std::map<uint32_t, wire::GatewayRecord> gateways;
+  std::map<std::string, wire::TableRecord> tables;
+  std::map<std::string, wire::SessionRecord> sessions;
+  std::set<uint64_t> expired_session_hashes;
+  // By sequence number: those with updates that are not durable, or with open results.
+  std::map<uint64_t, wire::BatchRecord> batches;
+  std::map<uint64_t, wire::ExportRecord> exports;
+  // Consecutive, and ending at the last sequence number.
+  std::deque<wire::HistoryRecord> history;
+  // By request id, until the request is fenced.
+  std::map<uint64_t, wire::Outcome> outcomes;
+  // The rounds after the durable one.
+  std::deque<std::shared_ptr<const Round>> rounds;
+  // The version that the next round will use.
+  std::shared_ptr<Directory> directory;
+
+  // Indexes over `batches`, kept by UpdateBatchIndexes.
+  std::map<uint64_t, uint64_t> sequences_by_upload;
+  std::set<uint64_t> open_sequences;        // With open results.
+  std::set<uint64_t> subscribed_sequences;  // With an incomplete subscription.
+  std::set<uint64_t> unrouted_sequences;    // With a subscription that needs a pass.
+
+  // Called after every change to a batch. Erases the batch once nothing needs it.
+  void UpdateBatchIndexes(uint64_t sequence);
+};
+
+inline bool NeedsPass(const wire::Subscription& subscription) {
+  return !subscription.pending_ranges().empty() || !subscription.pass_ranges().empty();
+}
+
+inline SegmentId GetSegmentId(const wire::BatchRecord& batch, uint32_t segment_index) {
+  return {batch.upload_id(), segment_index};
+}
+
+// Returns the packed bytes of the update segments among `segments`.
+uint64_t CountUpdateBytes(const google::protobuf::RepeatedPtrField<wire::SegmentRecord>& segments);
+
+Status GetStatus(const wire::Outcome& outcome);
+wire::Outcome MakeOutcome(const Status& status);
+
+}  // namespace buftree

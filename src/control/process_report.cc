@@ -1,0 +1,34 @@
+#include "control/process_report.h"
+
+namespace buftree {
+
+wire::ProcessInfo DescribeProcess(const ProcessOptions& options, const Transport& transport) {
+  wire::ProcessInfo process;
+  process.set_id(options.id);
+  process.set_host(options.host);
+  process.set_address(transport.GetAddress());
+  process.set_pid(options.pid);
+  process.set_data_directory(options.data_directory);
+  process.set_memory_bytes(options.memory_bytes);
+  return process;
+}
+
+void AddCounter(wire::ProcessReport& report, std::string_view name, uint64_t value) {
+  wire::Counter* counter = report.add_counters();
+  counter->set_name(name);
+  counter->set_value(value);
+}
+
+void AddProcessCounters(wire::ProcessReport& report, const ProcessOptions& options,
+                        const Transport& transport) {
+  const ResourceUsage usage = options.measure_usage();
+  AddCounter(report, "memory_bytes", usage.memory_bytes);
+  AddCounter(report, "peak_memory_bytes", usage.peak_memory_bytes);
+  AddCounter(report, "cpu_microseconds", usage.cpu_microseconds);
+  const NetworkCounters network = transport.GetCounters();
+  AddCounter(report, "sent_bytes", network.sent_bytes);
+  AddCounter(report, "received_bytes", network.received_bytes);
+  AddCounter(report, "connection_count", network.connection_count);
+}
+
+}  // namespace buftree

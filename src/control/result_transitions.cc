@@ -1,0 +1,135 @@
+// Subscriptions to the results of batches.
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "control/transitions.h"
+#include "record/entry.h"
+
+namespace buftree {
+namespace {
+
+RangeSet GetQueriedRanges(const wire::BatchRecord& batch) {
+  if (std::ranges::none_of(batch.segments(), &wire::SegmentRecord::holds_queries)) return {};
+  return RangeSet(GetTableRange(batch.table_id())).Subtract(FromWire(batch.avoided_ranges()));
+}
+
+template <typename Predicate>
+void EraseSubscriptions(wire::BatchRecord& batch, Predicate is_erased) {
+  auto& subscriptions = *batch.mutable_subscriptions();
+  subscriptions.erase(std::remove_if(subscriptions.begin(), subscriptions.end(), is_erased),
+                      subscriptions.end());
+}
+
+void PublishSubscriptionChange(ControlState& state, uint64_t sequence) {
+  state.UpdateBatchIndexes(sequence);
+  state.cluster.set_subscription_revision(state.cluster.subscription_revision() + 1);
+}
+
+}  // namespace
+
+Status CheckOpenResults(const ControlState& state, uint64_t sequence) {
+  if (state.open_sequences.contains(sequence)) return Status::OK();
+  if (sequence == 0 || sequence > state.cluster.last_sequence()) {
+    return Status::Invalid("sequence ", sequence, " does not exist");
+  }
+  return Status::Invalid("sequence ", sequence,
+                         " has no results: it has no queries, or its results were confirmed or "
+                         "have expired");
+}
+
+Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command) {
+  for (const uint64_t sequence : command.sequences()) {
+    ARROW_RETURN_NOT_OK(CheckOpenResults(state, sequence));
+    if (state.batches.at(sequence).table_id() != command.table_id()) {
+      return Status::Invalid("sequence ", sequence, " belongs to another table than the stream");
+    }
+  }
+  return Status::OK();
+}
+
+Status Subscribe(ControlState& state, const wire::Subscribe& command) {
+  ARROW_RETURN_NOT_OK(CheckSubscribe(state, command));
+  for (const uint64_t sequence : command.sequences()) {
+    wire::BatchRecord& batch = state.batches.at(sequence);
+    EraseSubscriptions(batch, [&](const wire::Subscription& subscription) {
+      return subscription.stream_id() == command.stream_id() ||
+             state.IsFenced(subscription.stream_id());
+    });
+    wire::Subscription& subscription = *batch.add_subscriptions();
+    subscription.set_stream_id(command.stream_id());
+    *subscription.mutable_pending_ranges() = ToWire(GetQueriedRanges(batch));
+    state.UpdateBatchIndexes(sequence);
+  }
+  return Status::OK();
+}
+
+void CloseResults(ControlState& state, uint64_t sequence) {
+  if (!state.open_sequences.contains(sequence)) return;
+  wire::BatchRecord& batch = state.batches.at(sequence);
+  batch.set_has_open_results(false);
+  batch.clear_subscriptions();
+  PublishSubscriptionChange(state, sequence);
+}
+
+void RepeatQueries(ControlState& state, const RangeSet& ranges) {
+  for (const uint64_t sequence : state.subscribed_sequences) {
+    wire::BatchRecord& batch = state.batches.at(sequence);
+    // Nodes skip the queries of a batch whose segments they cannot read, so all are repeated.
+    const RangeSet lost_ranges = state.CanReadQueries(batch)
+                                     ? GetQueriedRanges(batch).Intersect(ranges)
+                                     : GetQueriedRanges(batch);
+    for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
+      if (subscription.is_complete()) continue;
+      RangeSet pending_ranges = FromWire(subscription.pending_ranges());
+      pending_ranges.Add(lost_ranges);
+      *subscription.mutable_pending_ranges() = ToWire(pending_ranges);
+    }
+    state.UpdateBatchIndexes(sequence);
+  }
+}
+
+void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress) {
+  // For each stream, the round through which its results have been delivered; nothing if fenced.
+  std::map<uint64_t, std::optional<uint64_t>> delivered_rounds;
+  const auto get_delivered_round = [&](uint64_t stream_id) -> std::optional<uint64_t>& {
+    const auto [entry, is_new] = delivered_rounds.try_emplace(stream_id);
+    if (is_new && !state.IsFenced(stream_id)) entry->second = progress.answered_round();
+    return entry->second;
+  };
+  for (const wire::StreamFloor& floor : progress.stream_floors()) {
+    if (auto& round = get_delivered_round(floor.stream_id())) {
+      round = std::min(*round, floor.round());
+    }
+  }
+
+  std::vector<uint64_t> changed_sequences;
+  for (const uint64_t sequence : state.subscribed_sequences) {
+    wire::BatchRecord& batch = state.batches.at(sequence);
+    bool is_changed = false;
+    for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
+      const std::optional<uint64_t> round = get_delivered_round(subscription.stream_id());
+      if (round && !NeedsPass(subscription) && subscription.last_round() <= *round) {
+        subscription.set_is_complete(true);
+      }
+      is_changed |= !round || subscription.is_complete();
+    }
+    if (!is_changed) continue;
+    EraseSubscriptions(batch, [&](const wire::Subscription& subscription) {
+      return !get_delivered_round(subscription.stream_id());
+    });
+    changed_sequences.push_back(sequence);
+  }
+  for (const uint64_t sequence : changed_sequences) PublishSubscriptionChange(state, sequence);
+}
+
+void ExpireResults(ControlState& state, uint64_t result_retention) {
+  while (!state.open_sequences.empty()) {
+    const uint64_t sequence = *state.open_sequences.begin();
+    if (state.cluster.time() - state.batches.at(sequence).commit_time() <= result_retention) break;
+    CloseResults(state, sequence);
+  }
+}
+
+}  // namespace buftree

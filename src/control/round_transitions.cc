@@ -1,0 +1,186 @@
+// Planning, closing and truncating rounds, and the horizon.
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/runtime.h"
+#include "control/transitions.h"
+
+namespace buftree {
+namespace {
+
+constexpr int kMaxRoundItems = 4096;
+constexpr uint64_t kSessionScanInterval = Duration(std::chrono::minutes(1)).count();
+
+// Fills one round with committed updates, in order, and then with the queries that follow them.
+class RoundPlanner {
+ public:
+  RoundPlanner(ControlState& state, wire::RoundPlan& plan) : state_(state), plan_(plan) {}
+
+  void PlanUpdates(uint64_t byte_limit) {
+    remaining_bytes_ = static_cast<int64_t>(byte_limit);
+    wire::ClusterRecord& cluster = state_.cluster;
+    while (cluster.planned_sequence() < cluster.last_sequence()) {
+      wire::BatchRecord& batch = state_.batches.at(cluster.planned_sequence() + 1);
+      for (int index = 0; index < batch.segments_size(); ++index) {
+        wire::SegmentRecord& segment = *batch.mutable_segments(index);
+        if (segment.holds_queries() || segment.round() != 0) continue;
+        if (AddItem(batch, index) == nullptr) return;
+        segment.set_round(plan_.number());
+        cluster.set_planned_stamp(batch.first_stamp() + segment.end_op_index());
+        cluster.set_planned_bytes(cluster.planned_bytes() + segment.packed_bytes());
+      }
+      cluster.set_planned_sequence(batch.sequence());
+      cluster.set_planned_stamp(batch.first_stamp() + batch.operation_count());
+      state_.UpdateBatchIndexes(batch.sequence());
+    }
+  }
+
+  void PlanQueries(uint64_t byte_limit) {
+    remaining_bytes_ = static_cast<int64_t>(byte_limit);
+    for (const uint64_t sequence : std::set(state_.unrouted_sequences)) {
+      if (IsFull()) break;
+      wire::BatchRecord& batch = state_.batches.at(sequence);
+      for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
+        if (IsRoutable(state_, batch, subscription)) PlanPass(batch, subscription);
+      }
+      state_.UpdateBatchIndexes(sequence);
+    }
+  }
+
+  static bool IsRoutable(const ControlState& state, const wire::BatchRecord& batch,
+                         const wire::Subscription& subscription) {
+    return batch.sequence() <= state.cluster.planned_sequence() && state.CanReadQueries(batch) &&
+           (!subscription.pass_ranges().empty() ||
+            !GetReachablePendingRanges(state, subscription).IsEmpty());
+  }
+
+ private:
+  static RangeSet GetReachablePendingRanges(const ControlState& state,
+                                            const wire::Subscription& subscription) {
+    return FromWire(subscription.pending_ranges())
+        .Subtract(state.directory->GetUnreachableRanges());
+  }
+
+  bool IsFull() const { return remaining_bytes_ <= 0 || plan_.items_size() >= kMaxRoundItems; }
+
+  // Returns null if the round is full.
+  wire::RoundItem* AddItem(const wire::BatchRecord& batch, int segment_index) {
+    if (IsFull()) return nullptr;
+    remaining_bytes_ -= batch.segments(segment_index).packed_bytes();
+    wire::RoundItem* item = plan_.add_items();
+    item->set_sequence(batch.sequence());
+    item->set_segment_index(segment_index);
+    return item;
+  }
+
+  void PlanPass(const wire::BatchRecord& batch, wire::Subscription& subscription) {
+    if (subscription.pass_ranges().empty()) {
+      const RangeSet pass_ranges = GetReachablePendingRanges(state_, subscription);
+      *subscription.mutable_pass_ranges() = ToWire(pass_ranges);
+      *subscription.mutable_pending_ranges() =
+          ToWire(FromWire(subscription.pending_ranges()).Subtract(pass_ranges));
+      subscription.set_next_segment_index(0);
+    }
+    for (int index = static_cast<int>(subscription.next_segment_index());
+         index < batch.segments_size(); ++index) {
+      if (!batch.segments(index).holds_queries()) continue;
+      wire::RoundItem* item = AddItem(batch, index);
+      if (item == nullptr) return;
+      item->set_stream_id(subscription.stream_id());
+      *item->mutable_ranges() = subscription.pass_ranges();
+      subscription.set_next_segment_index(index + 1);
+      subscription.set_last_round(plan_.number());
+    }
+    subscription.clear_pass_ranges();
+  }
+
+  ControlState& state_;
+  wire::RoundPlan& plan_;
+  int64_t remaining_bytes_ = 0;
+};
+
+void TruncateRounds(ControlState& state, uint64_t durable_round) {
+  while (!state.rounds.empty() && state.rounds.front()->plan.number() <= durable_round) {
+    const auto round = std::move(state.rounds.front());
+    state.rounds.pop_front();
+    state.cluster.set_durable_round(round->plan.number());
+    state.cluster.set_durable_bytes(round->plan.planned_bytes());
+    for (const wire::RoundItem& item : round->plan.items()) {
+      state.UpdateBatchIndexes(item.sequence());
+    }
+  }
+}
+
+// Returns the lowest stamp at which a query, an export or a backfill may still read.
+uint64_t ComputeHorizon(const ControlState& state) {
+  uint64_t horizon = std::min(state.cluster.planned_stamp(), state.history.front().end_stamp());
+  if (!state.open_sequences.empty()) {
+    horizon = std::min(horizon, state.batches.at(*state.open_sequences.begin()).first_stamp());
+  }
+  for (const auto& [id, pin] : state.exports) horizon = std::min(horizon, pin.end_stamp());
+  for (const auto& shard : state.directory->shards()) {
+    for (const wire::Replica& replica : shard->replicas()) {
+      if (!IsComplete(replica)) horizon = std::min(horizon, replica.backfill_stamp());
+    }
+  }
+  return horizon;
+}
+
+}  // namespace
+
+uint64_t CountRoutableQueryBytes(const ControlState& state) {
+  uint64_t byte_count = 0;
+  for (const uint64_t sequence : state.unrouted_sequences) {
+    const wire::BatchRecord& batch = state.batches.at(sequence);
+    for (const wire::Subscription& subscription : batch.subscriptions()) {
+      if (!RoundPlanner::IsRoutable(state, batch, subscription)) continue;
+      for (const wire::SegmentRecord& segment : batch.segments()) {
+        if (segment.holds_queries()) byte_count += segment.packed_bytes();
+      }
+    }
+  }
+  return byte_count;
+}
+
+bool HasWorkToPlan(const ControlState& state) {
+  return state.cluster.has_directory_change() ||
+         state.cluster.planned_sequence() < state.cluster.last_sequence() ||
+         CountRoutableQueryBytes(state) > 0;
+}
+
+void PlanRound(ControlState& state, uint64_t byte_limit) {
+  if (!HasWorkToPlan(state)) return;
+  wire::ClusterRecord& cluster = state.cluster;
+  auto round = std::make_shared<Round>();
+  round->directory = state.directory;
+  round->plan.set_number(cluster.planned_round() + 1);
+  RoundPlanner planner(state, round->plan);
+  planner.PlanUpdates(byte_limit);
+  planner.PlanQueries(byte_limit);
+  round->plan.set_end_stamp(cluster.planned_stamp());
+  round->plan.set_planned_bytes(cluster.planned_bytes());
+  cluster.set_planned_round(round->plan.number());
+  cluster.set_has_directory_change(false);
+  state.rounds.push_back(std::move(round));
+}
+
+void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
+  wire::ClusterRecord& cluster = state.cluster;
+  const uint64_t previous_time = cluster.time();
+  cluster.set_time(previous_time + progress.elapsed_time());
+  cluster.set_closed_round(std::max(cluster.closed_round(), progress.closed_round()));
+  cluster.set_answered_round(progress.answered_round());
+  cluster.set_is_disk_space_low(progress.is_disk_space_low());
+  TruncateRounds(state, progress.durable_round());
+  CompleteSubscriptions(state, progress);
+  ExpireResults(state, progress.result_retention());
+  ExpireSnapshots(state, progress.history_retention());
+  if (cluster.time() / kSessionScanInterval != previous_time / kSessionScanInterval) {
+    ExpireSessions(state);
+  }
+  cluster.set_horizon(ComputeHorizon(state));
+}
+
+}  // namespace buftree

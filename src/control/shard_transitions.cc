@@ -1,0 +1,182 @@
+// Changes to the directory.
+
+#include <algorithm>
+
+#include "control/transitions.h"
+#include "record/entry.h"
+
+namespace buftree {
+namespace {
+
+bool CanAnswer(const ControlState& state, const wire::Replica& replica) {
+  return IsComplete(replica) && state.IsUp(replica.node());
+}
+
+void ChooseQueryNode(const ControlState& state, wire::Shard& shard) {
+  const auto chosen = std::ranges::find_if(
+      shard.replicas(), [&](const wire::Replica& replica) { return CanAnswer(state, replica); });
+  if (wire::Replica* previous =
+          shard.has_query_node() ? FindReplica(shard, shard.query_node()) : nullptr;
+      previous != nullptr &&
+      (chosen == shard.replicas().end() || chosen->node() != previous->node())) {
+    previous->set_last_query_round(state.cluster.planned_round());
+  }
+  if (chosen == shard.replicas().end()) {
+    shard.clear_query_node();
+  } else {
+    shard.set_query_node(chosen->node());
+  }
+}
+
+void StartBackfill(const ControlState& state, wire::Replica& replica) {
+  replica.set_backfill_round(state.cluster.planned_round() + 1);
+  replica.set_backfill_stamp(state.cluster.planned_stamp());
+}
+
+void EraseReplica(wire::Shard& shard, NodeId node) {
+  auto& replicas = *shard.mutable_replicas();
+  replicas.erase(std::ranges::find(replicas, node, &wire::Replica::node));
+}
+
+bool IsInEmptyTable(const ControlState& state, const KeyRange& range) {
+  return std::ranges::any_of(state.tables, [&](const auto& entry) {
+    return entry.second.committed_bytes() == 0 &&
+           GetTableRange(entry.second.id()).Intersect(range) == range;
+  });
+}
+
+bool IsValidReplicaSet(const ControlState& state, std::span<const NodeId> nodes) {
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (state.FindNode(nodes[index]) == nullptr ||
+        state.SharesHost(nodes[index], nodes.first(index))) {
+      return false;
+    }
+  }
+  return nodes.size() == state.cluster.replication_factor();
+}
+
+}  // namespace
+
+void EditShards(ControlState& state, const RangeSet& ranges,
+                const std::function<void(wire::Shard&)>& edit) {
+  if (ranges.IsEmpty()) return;
+  if (state.directory.use_count() > 1) {
+    state.directory = std::make_shared<Directory>(state.directory->shards());
+  }
+  for (const KeyRange& range : ranges) {
+    state.directory->EditShards(range, [&](wire::Shard& shard) {
+      edit(shard);
+      ChooseQueryNode(state, shard);
+    });
+  }
+  state.cluster.set_has_directory_change(true);
+}
+
+void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node) {
+  wire::Replica& replica = *FindReplica(shard, node);
+  if (replica.is_retiring()) {
+    EraseReplica(shard, node);
+  } else {
+    StartBackfill(state, replica);
+  }
+}
+
+void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
+  if (!IsValidReplicaSet(state, command.nodes())) return;
+  const KeyRange range = FromWire(command.range());
+  const bool is_empty = IsInEmptyTable(state, range);
+  // These replicas are complete at once, and only a node that is up is known to have a checkpoint.
+  const auto is_up = [&](NodeId node) { return state.IsUp(node); };
+  if (is_empty && !std::ranges::all_of(command.nodes(), is_up)) return;
+  EditShards(state, RangeSet(range), [&](wire::Shard& shard) {
+    if (shard.replicas().empty() && !is_empty) return;
+    google::protobuf::RepeatedPtrField<wire::Replica> replicas;
+    for (const NodeId node : command.nodes()) {
+      wire::Replica& replica = *replicas.Add();
+      if (const wire::Replica* existing = FindReplica(shard, node)) {
+        replica = *existing;
+        replica.set_is_retiring(false);
+      } else {
+        replica.set_node(node);
+        if (!is_empty) StartBackfill(state, replica);
+      }
+      if (is_empty) {
+        replica.clear_backfill_round();
+        replica.clear_backfill_stamp();
+      }
+    }
+    for (const wire::Replica& replica : shard.replicas()) {
+      if (!is_empty && IsComplete(replica) &&
+          !std::ranges::contains(command.nodes(), replica.node())) {
+        (*replicas.Add() = replica).set_is_retiring(true);
+      }
+    }
+    *shard.mutable_replicas() = std::move(replicas);
+  });
+}
+
+void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command) {
+  const auto record = state.nodes.find(command.node());
+  if (record == state.nodes.end() ||
+      record->second.incarnation() != command.checkpoint().incarnation()) {
+    return;
+  }
+  wire::CheckpointVersion& required = *record->second.mutable_required_checkpoint();
+  if (required.incarnation() != command.checkpoint().incarnation() ||
+      required.counter() < command.checkpoint().counter()) {
+    required = command.checkpoint();
+  }
+  EditShards(state, RangeSet(FromWire(command.range())), [&](wire::Shard& shard) {
+    wire::Replica* replica = FindReplica(shard, command.node());
+    if (replica != nullptr && replica->backfill_round() == command.backfill_round()) {
+      replica->clear_backfill_round();
+      replica->clear_backfill_stamp();
+    }
+  });
+}
+
+void ReportDamage(ControlState& state, const wire::ReportDamage& command) {
+  const NodeId node = command.node();
+  const wire::NodeRecord* record = state.FindNode(node);
+  if (record == nullptr || record->incarnation() != command.incarnation()) return;
+  RangeSet repairable_ranges;
+  for (const KeyRange& range : FromWire(command.ranges())) {
+    for (const size_t index : state.directory->FindShards(range)) {
+      const wire::Shard& shard = state.directory->GetShard(index);
+      const auto is_source = [&](const wire::Replica& replica) {
+        return replica.node() != node && CanAnswer(state, replica);
+      };
+      if (FindReplica(shard, node) != nullptr && std::ranges::any_of(shard.replicas(), is_source)) {
+        repairable_ranges.Add(state.directory->GetRange(index).Intersect(range));
+      }
+    }
+  }
+  EditShards(state, repairable_ranges,
+             [&](wire::Shard& shard) { DiscardReplica(state, shard, node); });
+  RepeatQueries(state, repairable_ranges);
+}
+
+bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeId node,
+                      uint64_t delivered_round) {
+  const wire::Replica* replica = FindReplica(shard, node);
+  if (replica == nullptr || !replica->is_retiring()) return false;
+  // When a node leaves the up state, its queries are repeated elsewhere.
+  if (state.IsUp(node) && delivered_round < replica->last_query_round()) return false;
+  return std::ranges::all_of(shard.replicas(), [&](const wire::Replica& other) {
+    return other.is_retiring() || CanAnswer(state, other);
+  });
+}
+
+void RemoveRetiredReplicas(ControlState& state, const wire::RemoveRetiredReplicas& command) {
+  const NodeId node = command.node();
+  const wire::NodeRecord* record = state.FindNode(node);
+  if (record == nullptr || record->incarnation() != command.incarnation()) return;
+  EditShards(state, RangeSet(state.directory->GetRanges(Directory::Duty::kReplica, {node})),
+             [&](wire::Shard& shard) {
+               if (CanRemoveReplica(state, shard, node, command.delivered_round())) {
+                 EraseReplica(shard, node);
+               }
+             });
+}
+
+}  // namespace buftree

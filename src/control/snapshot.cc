@@ -1,0 +1,128 @@
+// Converts a ControlState to and from a ControlSnapshot.
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <utility>
+
+#include "control/control_state.h"
+
+namespace buftree {
+namespace {
+
+template <typename Records, typename Field>
+void CopyRecords(const Records& records, Field* field) {
+  for (const auto& record : records) *field->Add() = record;
+}
+
+template <typename Field, typename Map, typename GetKey>
+void MoveRecords(Field* field, Map& map, GetKey get_key) {
+  for (auto& record : *field) {
+    const typename Map::key_type key = std::invoke(get_key, record);
+    map.emplace(key, std::move(record));
+  }
+}
+
+class DirectoryWriter {
+ public:
+  explicit DirectoryWriter(wire::ControlSnapshot& snapshot) : snapshot_(snapshot) {}
+
+  // Returns the index of `directory` in the snapshot.
+  uint32_t AddDirectory(const Directory& directory) {
+    if (std::exchange(last_directory_, &directory) != &directory) {
+      auto* output = snapshot_.add_directories();
+      for (const auto& shard : directory.shards()) {
+        const auto [entry, is_new] = shard_indexes_.emplace(shard.get(), snapshot_.shards_size());
+        if (is_new) *snapshot_.add_shards() = *shard;
+        output->add_shard_indexes(entry->second);
+      }
+    }
+    return snapshot_.directories_size() - 1;
+  }
+
+ private:
+  wire::ControlSnapshot& snapshot_;
+  const Directory* last_directory_ = nullptr;
+  std::map<const wire::Shard*, uint32_t> shard_indexes_;
+};
+
+Result<std::vector<std::shared_ptr<Directory>>> ReadDirectories(wire::ControlSnapshot& snapshot) {
+  std::vector<Directory::ShardPointer> all_shards;
+  for (wire::Shard& shard : *snapshot.mutable_shards()) {
+    all_shards.push_back(std::make_shared<wire::Shard>(std::move(shard)));
+  }
+  std::vector<std::shared_ptr<Directory>> directories;
+  for (const auto& directory : snapshot.directories()) {
+    std::vector<Directory::ShardPointer> shards;
+    for (const uint32_t index : directory.shard_indexes()) {
+      if (index >= all_shards.size()) return MakeCorruption("control snapshot lacks shard ", index);
+      shards.push_back(all_shards[index]);
+    }
+    directories.push_back(std::make_shared<Directory>(std::move(shards)));
+  }
+  if (directories.empty()) return MakeCorruption("control snapshot has no directory");
+  return directories;
+}
+
+}  // namespace
+
+std::string ControlState::SerializeSnapshot() const {
+  wire::ControlSnapshot snapshot;
+  snapshot.set_format_version(kControlFormatVersion);
+  *snapshot.mutable_cluster() = cluster;
+  CopyRecords(nodes | std::views::values, snapshot.mutable_nodes());
+  CopyRecords(gateways | std::views::values, snapshot.mutable_gateways());
+  CopyRecords(tables | std::views::values, snapshot.mutable_tables());
+  CopyRecords(sessions | std::views::values, snapshot.mutable_sessions());
+  CopyRecords(expired_session_hashes, snapshot.mutable_expired_session_hashes());
+  CopyRecords(batches | std::views::values, snapshot.mutable_batches());
+  CopyRecords(exports | std::views::values, snapshot.mutable_exports());
+  CopyRecords(history, snapshot.mutable_history());
+  CopyRecords(outcomes | std::views::values, snapshot.mutable_outcomes());
+  DirectoryWriter writer(snapshot);
+  for (const auto& round : rounds) {
+    auto* output = snapshot.add_rounds();
+    *output->mutable_plan() = round->plan;
+    output->set_directory_index(writer.AddDirectory(*round->directory));
+  }
+  writer.AddDirectory(*directory);
+  return snapshot.SerializeAsString();
+}
+
+Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
+  wire::ControlSnapshot snapshot;
+  if (!snapshot.ParseFromString(serialized)) return MakeCorruption("malformed control snapshot");
+  if (snapshot.format_version() != kControlFormatVersion) {
+    return Status::NotImplemented("control snapshot has format version ", snapshot.format_version(),
+                                  "; this build reads version ", kControlFormatVersion);
+  }
+  const auto get_process_id = [](const auto& record) { return record.process().id(); };
+  ControlState state;
+  state.cluster = snapshot.cluster();
+  MoveRecords(snapshot.mutable_nodes(), state.nodes, get_process_id);
+  MoveRecords(snapshot.mutable_gateways(), state.gateways, get_process_id);
+  MoveRecords(snapshot.mutable_tables(), state.tables, &wire::TableRecord::name);
+  MoveRecords(snapshot.mutable_sessions(), state.sessions, &wire::SessionRecord::name);
+  MoveRecords(snapshot.mutable_exports(), state.exports, &wire::ExportRecord::id);
+  MoveRecords(snapshot.mutable_outcomes(), state.outcomes, &wire::Outcome::request_id);
+  state.expired_session_hashes.insert_range(snapshot.expired_session_hashes());
+  state.history.assign_range(snapshot.history());
+  for (wire::BatchRecord& batch : *snapshot.mutable_batches()) {
+    const uint64_t sequence = batch.sequence();
+    state.batches.emplace(sequence, std::move(batch));
+    state.UpdateBatchIndexes(sequence);
+  }
+
+  ARROW_ASSIGN_OR_RAISE(const auto directories, ReadDirectories(snapshot));
+  for (auto& round : *snapshot.mutable_rounds()) {
+    if (round.directory_index() >= directories.size()) {
+      return MakeCorruption("control snapshot lacks directory ", round.directory_index());
+    }
+    state.rounds.push_back(std::make_shared<Round>(std::move(*round.mutable_plan()),
+                                                   directories[round.directory_index()]));
+  }
+  state.directory = directories.back();
+  return state;
+}
+
+}  // namespace buftree

@@ -1,0 +1,151 @@
+#include "control/transitions.h"
+
+#include <utility>
+
+namespace buftree {
+namespace {
+
+constexpr int kMaxRememberedTerms = 1000;
+
+void StartTerm(ControlState& state, const wire::StartTerm& command) {
+  wire::ClusterRecord& cluster = state.cluster;
+  if (cluster.cluster_id() == 0) {
+    cluster.set_cluster_id(command.cluster_id());
+    cluster.set_replication_factor(command.replication_factor());
+    cluster.set_group_size(command.group_size());
+  }
+  cluster.set_active_coordinator(command.coordinator());
+  if (cluster.term_starts_size() == kMaxRememberedTerms) {
+    cluster.mutable_term_starts()->DeleteSubrange(0, 1);
+  }
+  wire::LogPosition* start = cluster.add_term_starts();
+  start->set_index(cluster.index());
+  start->set_term(command.term());
+}
+
+wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& request) {
+  using Request = wire::ClientRequest;
+  switch (request.request_case()) {
+    case Request::kCreateTable:
+      return MakeOutcome(CreateTable(state, request.create_table()));
+    case Request::kDropTable:
+      return MakeOutcome(DropTable(state, request.drop_table()));
+    case Request::kOpenSession:
+      return OpenSession(state, request.open_session());
+    case Request::kCloseSession:
+      state.sessions.erase(request.close_session());
+      break;
+    case Request::kCommitBatch:
+      return CommitBatch(state, request.id(), request.commit_batch());
+    case Request::kAbortBatch:
+      return MakeOutcome(AbortBatch(state, request.abort_batch()));
+    case Request::kSubscribe:
+      return MakeOutcome(Subscribe(state, request.subscribe()));
+    case Request::kConfirmResults:
+      for (const uint64_t sequence : request.confirm_results().sequences()) {
+        CloseResults(state, sequence);
+      }
+      break;
+    case Request::kBeginExport:
+      return BeginExport(state, request.id(), request.begin_export());
+    case Request::kRenewExport:
+      if (const auto pin = state.exports.find(request.renew_export()); pin != state.exports.end()) {
+        pin->second.set_use_time(state.cluster.time());
+      }
+      break;
+    case Request::kEndExport:
+      state.exports.erase(request.end_export());
+      break;
+    case Request::REQUEST_NOT_SET:
+      break;
+  }
+  return {};
+}
+
+wire::Outcome ExecuteRequestOnce(ControlState& state, const wire::ClientRequest& request) {
+  if (const auto earlier = state.outcomes.find(request.id()); earlier != state.outcomes.end()) {
+    return earlier->second;
+  }
+  if (state.IsFenced(request.id())) {
+    return MakeOutcome(MakeUnknownOutcome("the gateway was cut off from the cluster"));
+  }
+  wire::Outcome outcome = ExecuteRequest(state, request);
+  outcome.set_request_id(request.id());
+  if (!outcome.is_deferred()) state.outcomes.emplace(request.id(), outcome);
+  return outcome;
+}
+
+wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command) {
+  using Command = wire::Command;
+  if (!state.ContainsPosition(command.seen_position())) state.cluster.set_is_halted(true);
+  if (state.cluster.is_halted() && !command.has_start_term()) {
+    return MakeOutcome(Status::IOError(
+        "the cluster has halted because etcd has lost control log entries that a process has seen; "
+        "restore the newest etcd data"));
+  }
+  switch (command.command_case()) {
+    case Command::kStartTerm:
+      StartTerm(state, command.start_term());
+      break;
+    case Command::kRegisterNode:
+      return MakeOutcome(RegisterNode(state, command.register_node()));
+    case Command::kSetNodeState:
+      SetNodeState(state, command.set_node_state());
+      break;
+    case Command::kRegisterGateway:
+      RegisterGateway(state, command.register_gateway());
+      break;
+    case Command::kExpireGateway:
+      ExpireGateway(state, command.expire_gateway());
+      break;
+    case Command::kReleaseRequests:
+      ReleaseRequests(state, command.release_requests());
+      break;
+    case Command::kSetReplicas:
+      SetReplicas(state, command.set_replicas());
+      break;
+    case Command::kCompleteBackfill:
+      CompleteBackfill(state, command.complete_backfill());
+      break;
+    case Command::kReportDamage:
+      ReportDamage(state, command.report_damage());
+      break;
+    case Command::kRemoveRetiredReplicas:
+      RemoveRetiredReplicas(state, command.remove_retired_replicas());
+      break;
+    case Command::kReplaceHolder:
+      ReplaceHolder(state, command.replace_holder().node());
+      break;
+    case Command::kRecordProgress:
+      RecordProgress(state, command.record_progress());
+      break;
+    case Command::kPlanRound:
+      PlanRound(state, command.plan_round().byte_limit());
+      break;
+    case Command::kClientRequest:
+      return ExecuteRequestOnce(state, command.client_request());
+    case Command::COMMAND_NOT_SET:
+      break;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_view entry) {
+  wire::ControlEntry parsed;
+  if (!parsed.ParseFromString(entry)) return MakeCorruption("malformed control log entry");
+  if (parsed.format_version() != kControlFormatVersion) {
+    return Status::NotImplemented("control log entry has format version ", parsed.format_version(),
+                                  "; this build reads version ", kControlFormatVersion);
+  }
+  state.cluster.set_index(state.cluster.index() + 1);
+  std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(parsed.commands_size());
+  for (const wire::Command& command : parsed.commands()) {
+    outcomes.push_back(ApplyCommand(state, command));
+  }
+  return outcomes;
+}
+
+}  // namespace buftree

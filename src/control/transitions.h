@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/key_range.h"
+#include "base/status.h"
+#include "control/commands.pb.h"
+#include "control/control_state.h"
+
+// The rules of the control log, as deterministic functions without I/O. Every process applies them
+// to the same entries, so changing one requires a new kControlFormatVersion.
+
+namespace buftree {
+
+// Applies the entry after `state.cluster.index()` and returns the outcome of each command. Leaves
+// `state` unchanged if the entry cannot be parsed.
+Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_view entry);
+
+// membership_transitions.cc
+
+Status RegisterNode(ControlState& state, const wire::RegisterNode& command);
+void SetNodeState(ControlState& state, const wire::SetNodeState& command);
+void ReplaceHolder(ControlState& state, NodeId node);
+void RegisterGateway(ControlState& state, const wire::RegisterGateway& command);
+void ExpireGateway(ControlState& state, const wire::ExpireGateway& command);
+void ReleaseRequests(ControlState& state, const wire::ReleaseRequests& command);
+
+// shard_transitions.cc
+
+// Edits the directory version of the next round, and chooses the edited shards' query nodes.
+void EditShards(ControlState& state, const RangeSet& ranges,
+                const std::function<void(wire::Shard&)>& edit);
+// Stops counting on the node's copy of `shard`: it is backfilled again, or removed if retiring.
+void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node);
+void SetReplicas(ControlState& state, const wire::SetReplicas& command);
+void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command);
+void ReportDamage(ControlState& state, const wire::ReportDamage& command);
+bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeId node,
+                      uint64_t delivered_round);
+void RemoveRetiredReplicas(ControlState& state, const wire::RemoveRetiredReplicas& command);
+
+// commit_transitions.cc
+
+inline constexpr std::string_view kLowDiskSpaceMessage =
+    "a node is low on disk space; only batches without inserts are accepted";
+
+wire::Outcome OpenSession(ControlState& state, const std::string& name);
+wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
+                          const wire::CommitBatch& command);
+Status AbortBatch(ControlState& state, const wire::BatchId& id);
+void ExpireSessions(ControlState& state);
+
+// table_transitions.cc
+
+Status CreateTable(ControlState& state, const wire::TableRecord& command);
+Status DropTable(ControlState& state, const std::string& name);
+Status MakeMissingTableError(const std::string& name);
+wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
+                          const wire::BeginExport& command);
+// Forgets unused exports and old history.
+void ExpireSnapshots(ControlState& state, uint64_t history_retention);
+
+// result_transitions.cc
+
+// Returns an error that says why `sequence` has no results to fetch.
+Status CheckOpenResults(const ControlState& state, uint64_t sequence);
+Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command);
+Status Subscribe(ControlState& state, const wire::Subscribe& command);
+void CloseResults(ControlState& state, uint64_t sequence);
+// Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
+// have been lost.
+void RepeatQueries(ControlState& state, const RangeSet& ranges);
+void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress);
+void ExpireResults(ControlState& state, uint64_t result_retention);
+
+// round_transitions.cc
+
+// Returns the packed bytes of the queries that PlanRound could route now.
+uint64_t CountRoutableQueryBytes(const ControlState& state);
+bool HasWorkToPlan(const ControlState& state);
+void PlanRound(ControlState& state, uint64_t byte_limit);
+void RecordProgress(ControlState& state, const wire::RecordProgress& progress);
+
+}  // namespace buftree

@@ -1,0 +1,1 @@
+add_buftree_module(coordinator buftree_control nlohmann_json::nlohmann_json)

@@ -1,0 +1,230 @@
+#include "coordinator/process_monitor.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace buftree {
+namespace {
+
+// A node may trail the planned round by this many full rounds before planning waits for it.
+constexpr uint64_t kMaxLagRounds = 16;
+// While a node catches up, new rounds are planned at no more than 3/4 of its pace.
+constexpr uint64_t kCatchUpDivisor = 4;
+// In units of node_timeout.
+constexpr int kStallTimeouts = 5;
+constexpr int kGatewayTimeouts = 10;
+
+}  // namespace
+
+void ProcessMonitor::RecordReport(const wire::ProcessReport& report, Time now) {
+  // A report from a later control state may rely on entries that this coordinator lacks.
+  if (!state_.ContainsPosition(report.position())) return;
+  const bool is_coordinator = report.role() == wire::ROLE_COORDINATOR;
+  if (!is_coordinator && report.incarnation() != GetIncarnation(report.role(), report.id())) return;
+
+  Process& process = processes_[{report.role(), report.id()}];
+  const wire::ProcessReport& previous = process.report;
+  if (previous.incarnation() != report.incarnation()) {
+    process = {.progress_time = now,
+               .lag_allowance_bytes = GetLagBytes(report.applied_round()),
+               .target_round = state_.cluster.closed_round()};
+    registration_times_.erase(report.incarnation());
+  } else if (report.report_number() <= previous.report_number()) {
+    return;
+  } else if (report.applied_round() > previous.applied_round()) {
+    const uint64_t applied_bytes = state_.GetPlannedBytes(report.applied_round()) -
+                                   state_.GetPlannedBytes(previous.applied_round());
+    process.lag_allowance_bytes -=
+        std::min(process.lag_allowance_bytes, applied_bytes / kCatchUpDivisor);
+    process.progress_time = now;
+  }
+  auto counters = std::move(*process.report.mutable_counters());
+  process.report = report;
+  if (report.counters().empty()) *process.report.mutable_counters() = std::move(counters);
+  process.report_time = now;
+}
+
+const ProcessMonitor::Process* ProcessMonitor::FindProcess(wire::Role role, uint32_t id) const {
+  const auto entry = processes_.find({role, id});
+  if (entry == processes_.end()) return nullptr;
+  const bool is_current = role == wire::ROLE_COORDINATOR ||
+                          entry->second.report.incarnation() == GetIncarnation(role, id);
+  return is_current ? &entry->second : nullptr;
+}
+
+const wire::ProcessReport* ProcessMonitor::FindReport(wire::Role role, uint32_t id) const {
+  const Process* process = FindProcess(role, id);
+  return process != nullptr ? &process->report : nullptr;
+}
+
+bool ProcessMonitor::IsReporting(wire::Role role, uint32_t id, Time now) const {
+  const Process* process = FindProcess(role, id);
+  return process != nullptr && now - process->report_time <= options_.node_timeout;
+}
+
+uint64_t ProcessMonitor::GetIncarnation(wire::Role role, uint32_t id) const {
+  constexpr uint64_t kUnregistered = std::numeric_limits<uint64_t>::max();
+  if (role == wire::ROLE_NODE) {
+    const wire::NodeRecord* node = state_.FindNode(id);
+    return node != nullptr ? node->incarnation() : kUnregistered;
+  }
+  const auto gateway = state_.gateways.find(id);
+  return gateway != state_.gateways.end() ? gateway->second.incarnation() : kUnregistered;
+}
+
+uint64_t ProcessMonitor::GetAppliedRound(NodeId node) const {
+  const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+  return report != nullptr ? report->applied_round() : 0;
+}
+
+uint64_t ProcessMonitor::GetDeliveredRound(NodeId node) const {
+  const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+  if (report == nullptr) return 0;
+  uint64_t round = report->answered_round();
+  for (const wire::StreamFloor& floor : report->stream_floors()) {
+    round = std::min(round, floor.round());
+  }
+  return round;
+}
+
+uint64_t ProcessMonitor::GetLagBytes(uint64_t applied_round) const {
+  return state_.cluster.planned_bytes() - state_.GetPlannedBytes(applied_round);
+}
+
+uint64_t ProcessMonitor::GetRoundBytes() const {
+  const auto live_count = std::ranges::count_if(state_.nodes, [](const auto& entry) {
+    return entry.second.state() != wire::NODE_STATE_DOWN;
+  });
+  return options_.round_bytes_per_node * std::max<uint64_t>(live_count, 1);
+}
+
+uint64_t ProcessMonitor::ComputeClosedRound() const {
+  std::vector<uint64_t> applied_rounds;
+  for (const auto& [node, record] : state_.nodes) {
+    if (state_.IsUp(node)) applied_rounds.push_back(GetAppliedRound(node));
+  }
+  if (applied_rounds.empty()) return 0;
+  if (options_.awaits_all_nodes) return std::ranges::min(applied_rounds);
+
+  uint64_t closed_round = std::ranges::max(applied_rounds);
+  for (const auto& shard : state_.directory->shards()) {
+    if (!shard->has_query_node()) continue;
+    uint64_t shard_round = 0;
+    for (const wire::Replica& replica : shard->replicas()) {
+      if (IsComplete(replica) && state_.IsUp(replica.node())) {
+        shard_round = std::max(shard_round, GetAppliedRound(replica.node()));
+      }
+    }
+    closed_round = std::min(closed_round, shard_round);
+  }
+  return closed_round;
+}
+
+uint64_t ProcessMonitor::ComputeDurableRound() const {
+  uint64_t durable_round = state_.cluster.planned_round();
+  for (const auto& [node, record] : state_.nodes) {
+    if (state_.IsDown(node) &&
+        state_.directory->GetRanges(Directory::Duty::kReplica, {node}).IsEmpty()) {
+      continue;
+    }
+    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+    durable_round = std::min(durable_round, report != nullptr ? report->durable_round() : 0);
+  }
+  return durable_round;
+}
+
+wire::RecordProgress ProcessMonitor::ComputeProgress() const {
+  wire::RecordProgress progress;
+  progress.set_closed_round(std::max(state_.cluster.closed_round(), ComputeClosedRound()));
+  progress.set_durable_round(ComputeDurableRound());
+  progress.set_result_retention(options_.result_retention.count());
+  progress.set_history_retention(options_.history_retention.count());
+
+  uint64_t answered_round = state_.cluster.planned_round();
+  std::map<uint64_t, uint64_t> floor_rounds;
+  for (const auto& [node, record] : state_.nodes) {
+    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+    if (!state_.IsDown(node) && report != nullptr && report->is_disk_space_low()) {
+      progress.set_is_disk_space_low(true);
+    }
+    if (!state_.IsUp(node)) continue;
+    answered_round = std::min(answered_round, report != nullptr ? report->answered_round() : 0);
+    if (report == nullptr) continue;
+    for (const wire::StreamFloor& floor : report->stream_floors()) {
+      uint64_t& round = floor_rounds.try_emplace(floor.stream_id(), floor.round()).first->second;
+      round = std::min(round, floor.round());
+    }
+  }
+  progress.set_answered_round(answered_round);
+  for (const auto& [stream_id, round] : floor_rounds) {
+    if (round >= answered_round) continue;
+    wire::StreamFloor* floor = progress.add_stream_floors();
+    floor->set_stream_id(stream_id);
+    floor->set_round(round);
+  }
+  return progress;
+}
+
+bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {
+  if (state_.cluster.planned_round() >= closed_round + options_.round_window) return false;
+  const uint64_t lag_limit = kMaxLagRounds * GetRoundBytes();
+  return std::ranges::none_of(state_.nodes, [&](const auto& entry) {
+    const Process* process = FindProcess(wire::ROLE_NODE, entry.first);
+    if (process == nullptr || state_.IsDown(entry.first)) return false;
+    if (!state_.IsUp(entry.first) && now - process->progress_time > options_.node_timeout) {
+      return false;
+    }
+    return GetLagBytes(process->report.applied_round()) > lag_limit + process->lag_allowance_bytes;
+  });
+}
+
+Duration ProcessMonitor::GetSilence(wire::Role role, uint32_t id, Time now) {
+  const Process* process = FindProcess(role, id);
+  const Time heard_time =
+      process != nullptr
+          ? process->report_time
+          : registration_times_.try_emplace(GetIncarnation(role, id), now).first->second;
+  return now - std::max(heard_time, start_time_);
+}
+
+wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, Time now) {
+  if (GetSilence(wire::ROLE_NODE, node, now) > options_.node_timeout) return wire::NODE_STATE_DOWN;
+  if (FindProcess(wire::ROLE_NODE, node) == nullptr) return state_.nodes.at(node).state();
+  Process& process = processes_.at({wire::ROLE_NODE, node});
+  const uint64_t applied_round = process.report.applied_round();
+  if (applied_round >= state_.cluster.closed_round()) process.progress_time = now;
+
+  if (now - std::max(process.progress_time, start_time_) > kStallTimeouts * options_.node_timeout) {
+    process.target_round = state_.cluster.closed_round();
+    process.lag_allowance_bytes = GetLagBytes(applied_round);
+    return wire::NODE_STATE_JOINING;
+  }
+  const bool has_caught_up = process.report.has_checkpoint() &&
+                             applied_round >= process.target_round &&
+                             GetLagBytes(applied_round) <= kMaxLagRounds * GetRoundBytes();
+  return has_caught_up ? wire::NODE_STATE_UP : state_.nodes.at(node).state();
+}
+
+std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {
+  std::vector<wire::Command> commands;
+  for (const auto& [node, record] : state_.nodes) {
+    if (state_.IsDown(node)) continue;
+    if (const wire::NodeState new_state = ChooseNodeState(node, now); new_state != record.state()) {
+      wire::SetNodeState* command = commands.emplace_back().mutable_set_node_state();
+      command->set_node(node);
+      command->set_incarnation(record.incarnation());
+      command->set_state(new_state);
+    }
+  }
+  for (const auto& [id, record] : state_.gateways) {
+    if (record.is_up() &&
+        GetSilence(wire::ROLE_GATEWAY, id, now) > kGatewayTimeouts * options_.node_timeout) {
+      wire::ExpireGateway* command = commands.emplace_back().mutable_expire_gateway();
+      command->set_gateway(id);
+      command->set_incarnation(record.incarnation());
+    }
+  }
+  return commands;
+}
+
+}  // namespace buftree

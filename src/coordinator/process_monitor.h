@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/runtime.h"
+#include "control/calls.pb.h"
+#include "control/control_state.h"
+#include "coordinator/coordinator_options.h"
+
+namespace buftree {
+
+// What the active coordinator knows from reports, and the decisions that follow: the barrier, the
+// durable and answered rounds, and failure detection. It does no I/O, and time is an input.
+class ProcessMonitor {
+ public:
+  ProcessMonitor(const ControlState& state, const CoordinatorOptions& options)
+      : state_(state), options_(options) {}
+
+  // Counts every process as heard from at `now`: silence before a takeover, or during a pause of
+  // the coordinator itself, says nothing about the others.
+  void RestartTimeouts(Time now) { start_time_ = now; }
+
+  void RecordReport(const wire::ProcessReport& report, Time now);
+
+  // Returns the latest report of the process's current incarnation, or null.
+  const wire::ProcessReport* FindReport(wire::Role role, uint32_t id) const;
+  // Returns whether the process has reported within node_timeout.
+  bool IsReporting(wire::Role role, uint32_t id, Time now) const;
+
+  // Returns the round through which `node` has answered its queries and delivered the results.
+  uint64_t GetDeliveredRound(NodeId node) const;
+
+  wire::RecordProgress ComputeProgress() const;
+
+  // Returns whether the window and every node's lag admit another round.
+  bool CanPlanRound(uint64_t closed_round, Time now) const;
+
+  // Returns the commands for processes that fell silent, stalled or caught up.
+  std::vector<wire::Command> DetectStateChanges(Time now);
+
+  // Returns the byte limit of one round.
+  uint64_t GetRoundBytes() const;
+
+ private:
+  struct Process {
+    wire::ProcessReport report;
+    Time report_time{};
+    // When the node last advanced, or was not behind the closed round.
+    Time progress_time{};
+    // Lag that is tolerated above the limit while the node catches up.
+    uint64_t lag_allowance_bytes = 0;
+    // A joining node is up once it has applied this round.
+    uint64_t target_round = 0;
+  };
+
+  const Process* FindProcess(wire::Role role, uint32_t id) const;
+  uint64_t GetIncarnation(wire::Role role, uint32_t id) const;
+  uint64_t GetAppliedRound(NodeId node) const;
+  uint64_t GetLagBytes(uint64_t applied_round) const;
+  Duration GetSilence(wire::Role role, uint32_t id, Time now);
+  uint64_t ComputeClosedRound() const;
+  uint64_t ComputeDurableRound() const;
+  wire::NodeState ChooseNodeState(NodeId node, Time now);
+
+  const ControlState& state_;
+  const CoordinatorOptions& options_;
+  Time start_time_{};
+  std::map<std::pair<wire::Role, uint32_t>, Process> processes_;
+  // By incarnation, for processes that have registered but not yet reported.
+  std::map<uint64_t, Time> registration_times_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,264 @@
+#include "coordinator/sequencer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <set>
+#include <utility>
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "control/transitions.h"
+#include "coordinator/placement.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A proposal that is not admitted within this time is deferred, before its caller's timeout.
+constexpr Duration kAdmissionTimeout = milliseconds(200);
+constexpr Duration kPollInterval = milliseconds(20);
+// An idle coordinator still appends, to advance cluster time and to learn that it was deposed.
+constexpr Duration kIdleEntryInterval = milliseconds(500);
+// Every process applies every entry, and every round costs each node a call per source, so both
+// are spaced further apart in a larger cluster.
+constexpr Duration kEntryIntervalPerNode = std::chrono::microseconds(50);
+constexpr Duration kRoundIntervalPerNode = std::chrono::microseconds(250);
+
+constexpr size_t kMaxProposedBytes = 256 * kKiB;
+constexpr int64_t kMinCheckpointIntervalBytes = 256 * kKiB;
+// What the store spends on an entry besides its contents.
+constexpr int64_t kEntryOverheadBytes = 128;
+// A batch with this many times the bytes of its table so far chooses the table's splitters anew.
+constexpr uint64_t kPlacementGrowthFactor = 3;
+
+const wire::CommitBatch* FindCommit(const wire::Propose& request) {
+  const wire::ClientRequest& client_request = request.command().client_request();
+  return client_request.has_commit_batch() ? &client_request.commit_batch() : nullptr;
+}
+
+void LogCommand(const wire::Command& command) {
+  if (command.has_set_node_state()) {
+    spdlog::info("node {} enters {}", command.set_node_state().node(),
+                 wire::NodeState_Name(command.set_node_state().state()));
+  } else if (command.has_expire_gateway()) {
+    spdlog::info("gateway {} has expired", command.expire_gateway().gateway());
+  }
+}
+
+}  // namespace
+
+Sequencer::Sequencer(Runtime& runtime, ControlStore& store, ControlReplica& replica,
+                     ProcessMonitor& monitor, const CoordinatorOptions& options)
+    : runtime_(runtime),
+      store_(store),
+      replica_(replica),
+      state_(replica.state()),
+      monitor_(monitor),
+      options_(options),
+      input_arrived_(runtime),
+      proposals_finished_(runtime),
+      scope_(runtime) {}
+
+Task<Status> Sequencer::RunTerm() {
+  // The high half counts terms. The low half is random, to tell diverged logs apart.
+  const uint64_t term =
+      ((state_.GetPosition().term() >> 32) + 1) << 32 | runtime_.GenerateRandom() >> 32;
+  wire::ControlEntry first_entry;
+  wire::StartTerm* start = first_entry.add_commands()->mutable_start_term();
+  start->set_term(term);
+  start->set_coordinator(options_.process.id);
+  start->set_cluster_id(runtime_.GenerateRandom() | 1);
+  start->set_replication_factor(options_.replication_factor);
+  start->set_group_size(options_.group_size);
+  Result<bool> is_appended = co_await AppendEntry(std::move(first_entry), term, {});
+
+  is_active_ = is_appended.ValueOr(false);
+  if (is_active_) spdlog::info("active from control log entry {}", state_.cluster.index());
+  admission_ = {};
+  last_entry_time_ = last_build_time_ = runtime_.GetTime();
+  monitor_.RestartTimeouts(runtime_.GetTime());
+  while (is_active_) {
+    has_input_ = false;
+    Proposals proposals;
+    const Time start_time = runtime_.GetTime();
+    std::optional<wire::ControlEntry> entry = BuildEntry(proposals);
+    if (entry) {
+      is_appended = co_await AppendEntry(*std::move(entry), term, std::move(proposals));
+      is_active_ = is_appended.ValueOr(false);
+    } else {
+      co_await input_arrived_.WaitUntil([this] { return has_input_; }, kPollInterval);
+    }
+    const Duration remaining_time =
+        start_time + kEntryIntervalPerNode * std::ssize(state_.nodes) - runtime_.GetTime();
+    if (remaining_time > Duration::zero()) co_await Sleep(runtime_, remaining_time);
+  }
+  co_return is_appended.status();
+}
+
+Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t term,
+                                          Proposals proposals) {
+  entry.set_format_version(kControlFormatVersion);
+  std::string serialized = entry.SerializeAsString();
+  const LogHead head{state_.GetPosition().term(), state_.cluster.index()};
+  const Result<bool> is_appended =
+      co_await Offload(runtime_, [&] { return store_.CompareAndAppend(head, term, serialized); });
+
+  Result<std::vector<wire::Outcome>> outcomes = Status::IOError("the coordinator was deposed");
+  if (is_appended.ValueOr(false)) {
+    bytes_until_checkpoint_ -= std::ssize(serialized) + kEntryOverheadBytes;
+    outcomes = replica_.AppendEntry(MakeBytes(std::move(serialized)));
+    BUFTREE_CHECK(outcomes.ok());
+    if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
+  }
+  for (const auto& proposal : proposals) {
+    proposal->result = outcomes.Map(
+        [&](const auto& all_outcomes) { return all_outcomes[proposal->command_index.value()]; });
+  }
+  proposals_finished_.NotifyAll();
+  co_return is_appended;
+}
+
+std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
+  const Time now = runtime_.GetTime();
+  if (now - std::exchange(last_build_time_, now) > options_.node_timeout / 2) {
+    monitor_.RestartTimeouts(now);
+  }
+  wire::RecordProgress progress = monitor_.ComputeProgress();
+  const uint64_t closed_round = progress.closed_round();
+  bool is_needed = now - last_entry_time_ >= kIdleEntryInterval ||
+                   !google::protobuf::util::MessageDifferencer::Equals(progress, last_progress_);
+  last_progress_ = progress;
+  progress.set_elapsed_time((now - last_entry_time_).count());
+
+  wire::ControlEntry entry;
+  *entry.add_commands()->mutable_record_progress() = std::move(progress);
+  for (wire::Command& command : monitor_.DetectStateChanges(now)) {
+    LogCommand(command);
+    *entry.add_commands() = std::move(command);
+  }
+  admission_.Update(state_, closed_round, monitor_.GetRoundBytes());
+  included = TakeProposals();
+  std::set<uint32_t> committed_table_ids;
+  for (const auto& proposal : included) {
+    const wire::CommitBatch* commit = FindCommit(proposal->request);
+    if (commit != nullptr && committed_table_ids.insert(commit->table_id()).second) {
+      AddPlacement(proposal->request, entry);
+    }
+    proposal->command_index = entry.commands_size();
+    *entry.add_commands() = proposal->request.command();
+  }
+  is_needed |= entry.commands_size() > 1;
+
+  if (now - last_round_time_ >= kRoundIntervalPerNode * std::ssize(state_.nodes) &&
+      monitor_.CanPlanRound(closed_round, now) && (!included.empty() || HasWorkToPlan(state_))) {
+    entry.add_commands()->mutable_plan_round()->set_byte_limit(monitor_.GetRoundBytes());
+    last_round_time_ = now;
+    is_needed = true;
+  }
+  if (!is_needed || (state_.cluster.is_halted() && included.empty())) return std::nullopt;
+  last_entry_time_ = now;
+  return entry;
+}
+
+Sequencer::Proposals Sequencer::TakeProposals() {
+  Proposals taken;
+  std::map<std::string, uint64_t> next_counters;
+  size_t byte_count = 0;
+  // A pass may admit the predecessor of a batch that an earlier pass skipped.
+  for (bool has_taken = true; has_taken;) {
+    has_taken = false;
+    for (auto next = waiting_proposals_.begin();
+         next != waiting_proposals_.end() && byte_count < kMaxProposedBytes;) {
+      const auto proposal = next++;
+      const wire::Propose& request = (*proposal)->request;
+      const wire::CommitBatch* commit = FindCommit(request);
+      if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
+          !AdmitCommit(*commit, next_counters)) {
+        continue;
+      }
+      byte_count += request.command().ByteSizeLong();
+      taken.splice(taken.end(), waiting_proposals_, proposal);
+      has_taken = true;
+    }
+  }
+  return taken;
+}
+
+bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
+                            std::map<std::string, uint64_t>& next_counters) {
+  const uint64_t update_bytes = CountUpdateBytes(commit.segments());
+  if (commit.id().session().empty()) return admission_.AdmitBatch(update_bytes);
+  // Batches that will be refused, or that are repetitions, need no admission.
+  const auto session = state_.sessions.find(commit.id().session());
+  if (session == state_.sessions.end() || session->second.attempt() != commit.id().attempt()) {
+    return true;
+  }
+  uint64_t& next_counter =
+      next_counters.try_emplace(session->first, session->second.next_counter()).first->second;
+  if (commit.id().counter() < next_counter) return true;
+  if (commit.id().counter() > next_counter || !admission_.AdmitBatch(update_bytes)) return false;
+  ++next_counter;
+  return true;
+}
+
+void Sequencer::AddPlacement(const wire::Propose& request, wire::ControlEntry& entry) {
+  const wire::CommitBatch& commit = *FindCommit(request);
+  const wire::TableRecord* table = state_.FindTable(commit.table_id());
+  if (table == nullptr || request.key_samples().empty() ||
+      CountUpdateBytes(commit.segments()) <= kPlacementGrowthFactor * table->committed_bytes()) {
+    return;
+  }
+  std::vector<std::string> samples(request.key_samples().begin(), request.key_samples().end());
+  size_t byte_count = 0;
+  for (wire::SetReplicas& command : PlanPlacement(state_, table->id(), std::move(samples))) {
+    byte_count += command.ByteSizeLong();
+    if (byte_count > kMaxProposedBytes) break;
+    *entry.add_commands()->mutable_set_replicas() = std::move(command);
+  }
+}
+
+Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request) {
+  if (!is_active_) co_return Status::IOError("this coordinator is a standby");
+  const auto proposal = std::make_shared<Proposal>(std::move(request));
+  waiting_proposals_.push_back(proposal);
+  has_input_ = true;
+  input_arrived_.NotifyAll();
+  const auto is_finished = [&] { return proposal->result.has_value(); };
+  co_await proposals_finished_.WaitUntil(is_finished, kAdmissionTimeout);
+  if (!proposal->command_index) {
+    waiting_proposals_.remove(proposal);
+    wire::Outcome outcome;
+    outcome.set_is_deferred(true);
+    co_return outcome;
+  }
+  co_await proposals_finished_.WaitUntil(is_finished);
+  co_return std::move(proposal->result).value();
+}
+
+Task<Result<wire::Outcome>> Sequencer::Propose(wire::Command command) {
+  wire::Propose request;
+  *request.mutable_command() = std::move(command);
+  return Propose(std::move(request));
+}
+
+void Sequencer::RecordReport(const wire::ProcessReport& report) {
+  monitor_.RecordReport(report, runtime_.GetTime());
+  has_input_ = true;
+  input_arrived_.NotifyAll();
+}
+
+Task<> Sequencer::WriteCheckpoint() {
+  is_writing_checkpoint_ = true;
+  const ControlCheckpoint checkpoint{state_.cluster.index(), state_.SerializeSnapshot()};
+  bytes_until_checkpoint_ =
+      std::max(kMinCheckpointIntervalBytes, 2 * std::ssize(checkpoint.contents));
+  const Status status =
+      co_await Offload(runtime_, [&] { return store_.WriteCheckpoint(checkpoint); });
+  if (!status.ok()) spdlog::warn("control log checkpoint failed: {}", status.message());
+  is_writing_checkpoint_ = false;
+}
+
+}  // namespace buftree

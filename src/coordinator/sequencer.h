@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "base/task.h"
+#include "control/calls.pb.h"
+#include "control/control_replica.h"
+#include "coordinator/admission.h"
+#include "coordinator/control_store.h"
+#include "coordinator/coordinator_options.h"
+#include "coordinator/process_monitor.h"
+
+namespace buftree {
+
+// Writes the control log while this coordinator is active. Each entry carries the nodes' progress,
+// all waiting commands and, if the barrier admits one, the next round.
+class Sequencer {
+ public:
+  Sequencer(Runtime& runtime, ControlStore& store, ControlReplica& replica, ProcessMonitor& monitor,
+            const CoordinatorOptions& options);
+
+  // Starts a term and appends entries until an append fails. Returns OK if another coordinator has
+  // appended, and the store's error if the outcome of the append is unknown.
+  // REQUIRES: the replica is at the head of the log.
+  Task<Status> RunTerm();
+
+  bool is_active() const { return is_active_; }
+  const Admission& admission() const { return admission_; }
+
+  // Returns the command's outcome, which is deferred if the command was not admitted in time.
+  Task<Result<wire::Outcome>> Propose(wire::Propose request);
+  Task<Result<wire::Outcome>> Propose(wire::Command command);
+
+  void RecordReport(const wire::ProcessReport& report);
+
+ private:
+  struct Proposal {
+    wire::Propose request;
+    // Its position in the entry that is being appended.
+    std::optional<int> command_index;
+    std::optional<Result<wire::Outcome>> result;
+  };
+  using Proposals = std::list<std::shared_ptr<Proposal>>;
+
+  Task<Result<bool>> AppendEntry(wire::ControlEntry entry, uint64_t term, Proposals proposals);
+  // Returns nothing if no entry is needed yet.
+  std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
+  Proposals TakeProposals();
+  bool AdmitCommit(const wire::CommitBatch& commit, std::map<std::string, uint64_t>& next_counters);
+  void AddPlacement(const wire::Propose& request, wire::ControlEntry& entry);
+  Task<> WriteCheckpoint();
+
+  Runtime& runtime_;
+  ControlStore& store_;
+  ControlReplica& replica_;
+  const ControlState& state_;
+  ProcessMonitor& monitor_;
+  const CoordinatorOptions& options_;
+
+  bool is_active_ = false;
+  Admission admission_;
+  Proposals waiting_proposals_;
+  bool has_input_ = false;
+  Notifier input_arrived_;
+  Notifier proposals_finished_;
+
+  wire::RecordProgress last_progress_;
+  Time last_build_time_{};
+  Time last_entry_time_{};
+  Time last_round_time_{};
+
+  bool is_writing_checkpoint_ = false;
+  int64_t bytes_until_checkpoint_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,108 @@
+#include "coordinator/status_document.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include <nlohmann/json.hpp>
+
+namespace buftree {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json DescribeProcess(std::string_view role, const wire::ProcessInfo& process,
+                     std::string_view state, const wire::ProcessReport* report) {
+  Json counters = Json::object();
+  if (report != nullptr) {
+    for (const wire::Counter& counter : report->counters()) {
+      counters[counter.name()] = counter.value();
+    }
+  }
+  return {
+      {"role", role},
+      {"id", process.id()},
+      {"host", process.host()},
+      {"state", state},
+      {"pid", process.pid()},
+      {"data_directory", process.data_directory()},
+      {"address", process.flight_address().empty() ? process.address() : process.flight_address()},
+      {"counters", std::move(counters)},
+  };
+}
+
+Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
+                       const CoordinatorOptions& options, Time now) {
+  Json processes = Json::array();
+  for (const auto& [id, node] : state.nodes) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, id);
+    std::string_view name = state.IsUp(id) && report != nullptr ? "up" : "joining";
+    if (state.IsDown(id)) name = "down";
+    processes.push_back(DescribeProcess("node", node.process(), name, report));
+  }
+  for (const auto& [id, gateway] : state.gateways) {
+    const bool is_up = gateway.is_up() && monitor.IsReporting(wire::ROLE_GATEWAY, id, now);
+    processes.push_back(DescribeProcess("gateway", gateway.process(), is_up ? "up" : "down",
+                                        monitor.FindReport(wire::ROLE_GATEWAY, id)));
+  }
+  const auto& addresses = options.process.coordinator_addresses;
+  for (uint32_t id = 0; id < addresses.size(); ++id) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_COORDINATOR, id);
+    wire::ProcessInfo process = report != nullptr ? report->process() : wire::ProcessInfo();
+    process.set_id(id);
+    process.set_address(addresses[id]);
+    std::string_view name =
+        monitor.IsReporting(wire::ROLE_COORDINATOR, id, now) ? "standby" : "down";
+    if (id == options.process.id) name = "active";
+    processes.push_back(DescribeProcess("coordinator", process, name, report));
+  }
+  return processes;
+}
+
+}  // namespace
+
+std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
+                                const Admission& admission, const CoordinatorOptions& options,
+                                Time now) {
+  const wire::ClusterRecord& cluster = state.cluster;
+  const auto count_shards = [&](auto is_counted) {
+    return std::ranges::count_if(state.directory->shards(), [&](const auto& shard) {
+      return !shard->replicas().empty() && is_counted(*shard);
+    });
+  };
+  const auto is_underreplicated = [&](const wire::Shard& shard) {
+    return std::ranges::count_if(shard.replicas(), [&](const wire::Replica& replica) {
+             return IsComplete(replica) && state.IsUp(replica.node());
+           }) < cluster.replication_factor();
+  };
+  const auto is_up = [&](const auto& entry) {
+    return state.IsUp(entry.first) && monitor.IsReporting(wire::ROLE_NODE, entry.first, now);
+  };
+  const bool is_ready = !cluster.is_halted() && std::ranges::all_of(state.nodes, is_up) &&
+                        state.directory->GetUnreachableRanges().IsEmpty() &&
+                        state.ChooseNodes({}, 0).size() == cluster.replication_factor();
+  const Json document = {
+      {"is_ready", is_ready},
+      {"is_halted", cluster.is_halted()},
+      {"is_disk_space_low", cluster.is_disk_space_low()},
+      {"replication_factor", cluster.replication_factor()},
+      {"sequence", cluster.last_sequence()},
+      {"planned_round", cluster.planned_round()},
+      {"closed_round", cluster.closed_round()},
+      {"answered_round", cluster.answered_round()},
+      {"durable_round", cluster.durable_round()},
+      {"backlog_bytes", admission.backlog_bytes()},
+      {"backlog_limit_bytes", admission.limit_bytes()},
+      {"unconfirmed_batch_count", state.open_sequences.size()},
+      {"shard_count", count_shards([](const wire::Shard&) { return true; })},
+      {"backfilling_shard_count", count_shards([](const wire::Shard& shard) {
+         return !std::ranges::all_of(shard.replicas(), IsComplete);
+       })},
+      {"underreplicated_shard_count", count_shards(is_underreplicated)},
+      {"unreachable_shard_count",
+       count_shards([](const wire::Shard& shard) { return !shard.has_query_node(); })},
+      {"processes", DescribeProcesses(state, monitor, options, now)},
+  };
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace buftree

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "base/runtime.h"
+#include "control/control_state.h"
+#include "coordinator/admission.h"
+#include "coordinator/coordinator_options.h"
+#include "coordinator/process_monitor.h"
+
+namespace buftree {
+
+// Returns the JSON document of the `status` action in docs/protocol.md.
+std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
+                                const Admission& admission, const CoordinatorOptions& options,
+                                Time now);
+
+}  // namespace buftree

@@ -1,0 +1,1 @@
+add_buftree_module(gateway buftree_control)

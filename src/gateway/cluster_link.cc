@@ -1,0 +1,153 @@
+#include "gateway/cluster_link.h"
+
+#include <tuple>
+#include <utility>
+
+#include "control/process_report.h"
+
+namespace buftree {
+namespace {
+
+constexpr Duration kFenceInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+ClusterLink::ClusterLink(Rpc& rpc, GatewayOptions options)
+    : rpc_(rpc),
+      options_(std::move(options)),
+      nonce_(rpc.runtime().GenerateRandom()),
+      replica_(rpc),
+      client_(rpc, replica_, options_.process.coordinator_addresses),
+      scope_(rpc.runtime()) {
+  scope_.Spawn(FollowLog());
+  scope_.Spawn(Register());
+  scope_.Spawn(SendReports());
+  scope_.Spawn(FenceReleasedIds());
+}
+
+template <typename Attempt>
+std::invoke_result_t<Attempt> ClusterLink::Retry(Attempt attempt) {
+  const Time deadline = rpc_.runtime().GetTime() + kUnavailableTimeout;
+  do {
+    if (auto result = co_await attempt(); result.ok()) co_return result;
+    co_await Sleep(rpc_.runtime(), ControlClient::kRetryDelay);
+  } while (rpc_.runtime().GetTime() < deadline);
+  co_return MakeRefusal("the gateway cannot reach an active coordinator");
+}
+
+Task<Status> ClusterLink::Refresh() {
+  return Retry([this] { return client_.Refresh(); });
+}
+
+Task<Result<std::string>> ClusterLink::GetStatus() {
+  BUFTREE_CO_ASSIGN(const auto response,
+                    co_await Retry([this] { return client_.Call(wire::GetStatus()); }));
+  if (response.payloads.size() != 1) co_return MakeCorruption("GetStatus returned no document");
+  co_return response.payloads.front()->ToString();
+}
+
+bool ClusterLink::IsRegistered() const {
+  return incarnation_ != 0 && state().FindGateway(next_id_) != nullptr;
+}
+
+Task<Result<uint64_t>> ClusterLink::AllocateId() {
+  if (!co_await changed().WaitUntil([this] { return IsRegistered(); }, kUnavailableTimeout)) {
+    co_return MakeRefusal("the gateway has not joined the cluster");
+  }
+  active_ids_.insert(next_id_);
+  co_return next_id_++;
+}
+
+void ClusterLink::ReleaseId(uint64_t id) { has_released_ids_ |= active_ids_.erase(id) == 1; }
+
+Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
+                                                 std::function<bool()> is_cancelled) {
+  while (true) {
+    const auto outcome = co_await Retry([&] { return client_.Propose(proposal); });
+    if (!outcome.ok()) co_return MakeUnknownOutcome(outcome.status().message());
+    BUFTREE_CO_RETURN_NOT_OK(buftree::GetStatus(*outcome));
+    if (!outcome->is_deferred()) co_return outcome;
+    // An earlier proposal that timed out may still be applied.
+    if (is_cancelled()) co_return MakeUnknownOutcome("the client has cancelled the request");
+  }
+}
+
+Task<Result<wire::Outcome>> ClusterLink::Execute(wire::ClientRequest request) {
+  BUFTREE_CO_ASSIGN(const uint64_t id, co_await AllocateId());
+  request.set_id(id);
+  wire::Propose proposal;
+  *proposal.mutable_command()->mutable_client_request() = std::move(request);
+  auto outcome = co_await Execute(std::move(proposal), [] { return false; });
+  ReleaseId(id);
+  co_return outcome;
+}
+
+Task<> ClusterLink::FollowLog() {
+  while (true) {
+    const Status status =
+        co_await replica_.FollowLog(client_.GetCoordinators(), ControlClient::kTimeouts);
+    if (status.IsNotImplemented()) rpc_.runtime().Crash(status);
+    if (!status.ok()) co_await Sleep(rpc_.runtime(), ControlClient::kRetryDelay);
+  }
+}
+
+Task<> ClusterLink::Register() {
+  while (true) {
+    co_await changed().WaitUntil(
+        [this] { return state().cluster.index() != 0 && !IsRegistered(); });
+    const auto entry = state().gateways.find(options_.process.id);
+    const wire::GatewayRecord record =
+        entry != state().gateways.end() ? entry->second : wire::GatewayRecord();
+    if (record.nonce() == nonce_ && record.incarnation() != incarnation_) {
+      incarnation_ = record.incarnation();
+      next_id_ = incarnation_ << kRequestCounterBits;
+      active_ids_.clear();
+      changed().NotifyAll();
+      continue;
+    }
+    if (incarnation_ != 0 && record.nonce() != nonce_) {
+      rpc_.runtime().Crash(
+          Status::IOError("another process has registered as gateway ", options_.process.id));
+      co_return;
+    }
+    wire::Command command;
+    wire::RegisterGateway* registration = command.mutable_register_gateway();
+    *registration->mutable_process() = DescribeProcess(options_.process, rpc_.transport());
+    registration->mutable_process()->set_flight_address(options_.flight_address);
+    registration->set_previous_incarnation(record.incarnation());
+    registration->set_nonce(nonce_);
+    const auto outcome = co_await client_.Propose(std::move(command));
+    if (outcome.ok() && outcome->error_code() != 0) co_await Sleep(rpc_.runtime(), kFenceInterval);
+  }
+}
+
+Task<> ClusterLink::SendReports() {
+  co_await changed().WaitUntil([this] { return incarnation_ != 0; });
+  for (uint64_t report_number = 1;; ++report_number) {
+    wire::SendReports request;
+    wire::ProcessReport& report = *request.add_reports();
+    report.set_role(wire::ROLE_GATEWAY);
+    report.set_id(options_.process.id);
+    report.set_incarnation(incarnation_);
+    report.set_report_number(report_number);
+    *report.mutable_position() = state().GetPosition();
+    AddProcessCounters(report, options_.process, rpc_.transport());
+    std::ignore = co_await client_.Call(std::move(request));
+    co_await Sleep(rpc_.runtime(), ControlClient::kHeartbeatInterval);
+  }
+}
+
+Task<> ClusterLink::FenceReleasedIds() {
+  while (true) {
+    co_await Sleep(rpc_.runtime(), kFenceInterval);
+    if (!std::exchange(has_released_ids_, false)) continue;
+    wire::Command command;
+    wire::ReleaseRequests* release = command.mutable_release_requests();
+    release->set_next_request_id(next_id_);
+    release->mutable_active_request_ids()->Assign(active_ids_.begin(), active_ids_.end());
+    const auto outcome = co_await client_.Propose(std::move(command));
+    has_released_ids_ |= !outcome.ok() || outcome->is_deferred();
+  }
+}
+
+}  // namespace buftree

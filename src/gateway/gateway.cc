@@ -1,0 +1,167 @@
+#include "gateway/gateway.h"
+
+#include <utility>
+
+#include "control/transitions.h"
+#include "gateway/cluster_link.h"
+#include "gateway/exporter.h"
+#include "gateway/result_router.h"
+#include "gateway/uploader.h"
+#include "net/rpc.h"
+
+namespace buftree {
+namespace {
+
+TableInfo ToTableInfo(const wire::TableRecord& table) {
+  return {table.id(), table.name(), table.schema()};
+}
+
+class GatewayProcess final : public Gateway {
+ public:
+  GatewayProcess(Runtime& runtime, Transport& transport, GatewayOptions options)
+      : rpc_(runtime, transport),
+        link_(rpc_, std::move(options)),
+        state_(link_.state()),
+        uploader_(rpc_, link_),
+        router_(rpc_, link_),
+        exporter_(rpc_, link_) {}
+
+  Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) override {
+    wire::ClientRequest request;
+    request.mutable_create_table()->set_name(name);
+    request.mutable_create_table()->set_schema(std::move(schema));
+    BUFTREE_CO_RETURN_NOT_OK(co_await Execute(std::move(request)));
+    co_return FindTable(name);
+  }
+
+  Task<Status> DropTable(std::string name) override {
+    wire::ClientRequest request;
+    request.set_drop_table(std::move(name));
+    return Execute(std::move(request));
+  }
+
+  Task<Result<TableInfo>> GetTable(std::string name) override {
+    BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    co_return FindTable(name);
+  }
+
+  Task<Result<std::vector<TableInfo>>> ListTables() override {
+    BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    std::vector<TableInfo> tables;
+    tables.reserve(state_.tables.size());
+    for (const auto& [name, table] : state_.tables) tables.push_back(ToTableInfo(table));
+    co_return tables;
+  }
+
+  Task<Result<SessionInfo>> OpenSession(std::string session) override {
+    wire::ClientRequest request;
+    request.set_open_session(std::move(session));
+    BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
+    co_return SessionInfo{outcome.attempt(), outcome.next_counter()};
+  }
+
+  Task<Status> CloseSession(std::string session) override {
+    wire::ClientRequest request;
+    request.set_close_session(std::move(session));
+    return Execute(std::move(request));
+  }
+
+  Task<Result<UploadInfo>> BeginUpload(std::string table_name) override {
+    BUFTREE_CO_ASSIGN(TableInfo table, co_await GetTable(std::move(table_name)));
+    co_return co_await uploader_.BeginUpload(std::move(table));
+  }
+
+  Task<Status> StoreSegment(uint64_t upload_id, Segment segment) override {
+    return uploader_.StoreSegment(upload_id, std::move(segment));
+  }
+
+  Task<Result<uint64_t>> CommitBatch(uint64_t upload_id, BatchId batch_id,
+                                     BatchSummary summary) override {
+    return uploader_.CommitBatch(upload_id, std::move(batch_id), std::move(summary));
+  }
+
+  Task<Status> AbortUpload(uint64_t upload_id, BatchId batch_id) override {
+    return uploader_.AbortUpload(upload_id, std::move(batch_id));
+  }
+
+  Task<Result<TableInfo>> GetResultTable(uint64_t sequence) override {
+    BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    BUFTREE_CO_RETURN_NOT_OK(CheckOpenResults(state_, sequence));
+    co_return FindTable(state_.FindBatch(sequence)->table_id());
+  }
+
+  Task<Result<uint64_t>> OpenResultStream(uint32_t table_id) override {
+    return router_.OpenStream(table_id);
+  }
+
+  Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) override {
+    return router_.Subscribe(stream_id, std::move(sequences));
+  }
+
+  Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout) override {
+    return router_.ReadResults(stream_id, timeout);
+  }
+
+  Task<> CloseResultStream(uint64_t stream_id) override {
+    router_.CloseStream(stream_id);
+    co_return;
+  }
+
+  Task<Status> ConfirmResults(std::vector<uint64_t> sequences) override {
+    wire::ClientRequest request;
+    request.mutable_confirm_results()->mutable_sequences()->Assign(sequences.begin(),
+                                                                   sequences.end());
+    return Execute(std::move(request));
+  }
+
+  Task<Result<ExportInfo>> BeginExport(std::string table_name,
+                                       std::optional<uint64_t> sequence) override {
+    BUFTREE_CO_ASSIGN(ExportInfo info,
+                      co_await exporter_.BeginExport(std::move(table_name), sequence));
+    BUFTREE_CO_ASSIGN(info.table, co_await GetExportTable(info.id));
+    co_return info;
+  }
+
+  Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
+    BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await exporter_.FindExport(export_id));
+    co_return FindTable(pin.table_id());
+  }
+
+  Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) override {
+    return exporter_.ReadExport(export_id, std::move(range));
+  }
+
+  Task<Status> EndExport(uint64_t export_id) override { return exporter_.EndExport(export_id); }
+
+  Task<Result<std::string>> GetStatus() override { return link_.GetStatus(); }
+
+ private:
+  Task<Status> Execute(wire::ClientRequest request) {
+    co_return (co_await link_.Execute(std::move(request))).status();
+  }
+
+  Result<TableInfo> FindTable(const std::string& name) const {
+    const auto table = state_.tables.find(name);
+    if (table == state_.tables.end()) return MakeMissingTableError(name);
+    return ToTableInfo(table->second);
+  }
+
+  // REQUIRES: the table exists. Dropping a table ends its results and exports.
+  TableInfo FindTable(uint32_t table_id) const { return ToTableInfo(*state_.FindTable(table_id)); }
+
+  Rpc rpc_;
+  ClusterLink link_;
+  const ControlState& state_;
+  Uploader uploader_;
+  ResultRouter router_;
+  Exporter exporter_;
+};
+
+}  // namespace
+
+std::unique_ptr<Gateway> Gateway::Start(Runtime& runtime, Transport& transport,
+                                        GatewayOptions options) {
+  return std::make_unique<GatewayProcess>(runtime, transport, std::move(options));
+}
+
+}  // namespace buftree

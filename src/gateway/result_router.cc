@@ -1,0 +1,148 @@
+#include "gateway/result_router.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "control/transitions.h"
+
+namespace buftree {
+namespace {
+
+constexpr size_t kMemoryDivisor = 16;
+constexpr size_t kMaxStreamBytes = 2 * kMiB;
+// Shorter than a node's hedge timeout.
+constexpr Duration kQueueTimeout = std::chrono::milliseconds(250);
+
+bool IsEmpty(const ResultEvents& events) {
+  return events.subscribed.empty() && events.rows.empty() && events.completed_sequences.empty() &&
+         events.expired_sequences.empty();
+}
+
+}  // namespace
+
+ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
+    : link_(link),
+      capacity_bytes_(link.options().process.memory_bytes / kMemoryDivisor),
+      changed_(rpc.runtime()),
+      scope_(rpc.runtime()) {
+  rpc.Serve<wire::DeliverResults>(
+      [this](Message<wire::DeliverResults> request) { return ServeDelivery(std::move(request)); });
+  scope_.Spawn(WatchControlState());
+}
+
+Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id) {
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
+  streams_[stream_id] = std::make_shared<Stream>(table_id);
+  co_return stream_id;
+}
+
+Result<std::shared_ptr<ResultRouter::Stream>> ResultRouter::FindStream(uint64_t stream_id) const {
+  const auto stream = streams_.find(stream_id);
+  if (stream == streams_.end() || link_.state().IsFenced(stream_id)) {
+    return MakeRefusal("result stream ", stream_id, " is not open on this gateway");
+  }
+  return stream->second;
+}
+
+Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences) {
+  const ControlState& state = link_.state();
+  if (!sequences.empty() && std::ranges::max(sequences) > state.cluster.last_sequence()) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+  }
+  BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
+  wire::ClientRequest request;
+  wire::Subscribe& command = *request.mutable_subscribe();
+  command.set_stream_id(stream_id);
+  command.set_table_id(stream->table_id);
+  command.mutable_sequences()->Assign(sequences.begin(), sequences.end());
+  BUFTREE_CO_RETURN_NOT_OK(CheckSubscribe(state, command));
+  // Rows may arrive before the outcome does.
+  for (const uint64_t sequence : sequences) {
+    const wire::BatchRecord& batch = *state.FindBatch(sequence);
+    stream->events.subscribed.push_back({sequence, batch.first_stamp(), batch.operation_count()});
+    stream->open_sequences.erase(sequence);
+  }
+  const Status status = (co_await link_.Execute(std::move(request))).status();
+  if (status.ok()) stream->open_sequences.insert_range(sequences);
+  stream->checked_revision.reset();
+  changed_.NotifyAll();
+  co_return status;
+}
+
+void ResultRouter::CollectCompletions(uint64_t stream_id, Stream& stream) {
+  const ControlState& state = link_.state();
+  const uint64_t revision = state.cluster.subscription_revision();
+  if (std::exchange(stream.checked_revision, revision) == revision) return;
+  std::erase_if(stream.open_sequences, [&](uint64_t sequence) {
+    const wire::Subscription* subscription = state.FindSubscription(sequence, stream_id);
+    if (subscription == nullptr) {
+      stream.events.expired_sequences.push_back(sequence);
+    } else if (subscription->is_complete()) {
+      stream.events.completed_sequences.push_back(sequence);
+    }
+    return subscription == nullptr || subscription->is_complete();
+  });
+}
+
+Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duration timeout) {
+  BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
+  co_await changed_.WaitUntil(
+      [&] {
+        CollectCompletions(stream_id, *stream);
+        return !IsEmpty(stream->events) || stream->is_closed;
+      },
+      timeout);
+  // Nodes drop the rows of a fenced stream.
+  BUFTREE_CO_RETURN_NOT_OK(FindStream(stream_id).status());
+  stream->queued_bytes = 0;
+  changed_.NotifyAll();
+  co_return std::exchange(stream->events, {});
+}
+
+void ResultRouter::CloseStream(uint64_t stream_id) {
+  if (const auto stream = streams_.extract(stream_id)) stream.mapped()->is_closed = true;
+  link_.ReleaseId(stream_id);
+  changed_.NotifyAll();
+}
+
+Task<Reply<wire::DeliverResults>> ResultRouter::ServeDelivery(
+    Message<wire::DeliverResults> request) {
+  const uint64_t stream_id = request.body.stream_id();
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) {
+    if (link_.HasIssued(stream_id)) co_return Message<wire::DeliverResults::Response>();
+    co_return Status::IOError("result stream ", stream_id, " belongs to another gateway");
+  }
+  const std::shared_ptr<Stream> stream = entry->second;
+  size_t byte_count = 0;
+  for (const Bytes& payload : request.payloads) {
+    BUFTREE_CO_RETURN_NOT_OK(ValidateEntries(ViewBytes(payload)));
+    byte_count += payload->size();
+  }
+  // Each stream has its own share, so a slow one does not hold up the others.
+  const auto has_room = [&] {
+    return stream->is_closed ||
+           stream->queued_bytes <= std::min(kMaxStreamBytes, capacity_bytes_ / streams_.size());
+  };
+  if (!has_room()) {
+    const Duration timeout = waiting_bytes_ < capacity_bytes_ ? kQueueTimeout : Duration::zero();
+    waiting_bytes_ += byte_count;
+    const bool is_admitted = co_await changed_.WaitUntil(has_room, timeout);
+    waiting_bytes_ -= byte_count;
+    if (!is_admitted) co_return MakeRefusal("result stream ", stream_id, " is full");
+  }
+  stream->queued_bytes += byte_count;
+  stream->events.rows.append_range(request.payloads);
+  changed_.NotifyAll();
+  co_return Message<wire::DeliverResults::Response>();
+}
+
+Task<> ResultRouter::WatchControlState() {
+  while (true) {
+    co_await link_.changed().Wait();
+    changed_.NotifyAll();
+  }
+}
+
+}  // namespace buftree

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/task.h"
+#include "gateway/cluster_link.h"
+#include "gateway/gateway.h"
+#include "net/rpc.h"
+
+namespace buftree {
+
+// Queues the rows that nodes deliver for each result stream, and reports a batch as complete once
+// the control log does. A node reports progress only for rows that are already in the queue, so the
+// completion follows them. See Gateway for the contracts.
+class ResultRouter {
+ public:
+  ResultRouter(Rpc& rpc, ClusterLink& link);
+
+  Task<Result<uint64_t>> OpenStream(uint32_t table_id);
+  Task<Status> Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences);
+  Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout);
+  void CloseStream(uint64_t stream_id);
+
+ private:
+  struct Stream {
+    uint32_t table_id = 0;
+    ResultEvents events;
+    size_t queued_bytes = 0;
+    // Subscribed in the control log, and not yet reported as complete or expired.
+    std::set<uint64_t> open_sequences;
+    // The subscription revision at which `open_sequences` was last compared with the control state.
+    std::optional<uint64_t> checked_revision;
+    bool is_closed = false;
+  };
+
+  Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
+  void CollectCompletions(uint64_t stream_id, Stream& stream);
+  Task<Reply<wire::DeliverResults>> ServeDelivery(Message<wire::DeliverResults> request);
+  Task<> WatchControlState();
+
+  ClusterLink& link_;
+  // For all streams together: rows that are queued, and rows that wait to be queued.
+  const size_t capacity_bytes_;
+  size_t waiting_bytes_ = 0;
+  std::map<uint64_t, std::shared_ptr<Stream>> streams_;
+  Notifier changed_;
+  TaskScope scope_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,137 @@
+#include "gateway/segment_writer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <tuple>
+#include <utility>
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kMinHedgeTimeout = milliseconds(250);
+constexpr Duration kMaxHedgeTimeout = milliseconds(1000);
+constexpr Duration kStoreTimeout = milliseconds(5000);
+constexpr Duration kRetryDelay = milliseconds(25);
+// A gateway prefers this many consecutive nodes, which bounds its connections in a large cluster.
+constexpr size_t kPreferredNodeCount = 32;
+
+}  // namespace
+
+Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegment request,
+                                                                 Bytes contents) {
+  Runtime& runtime = rpc_.runtime();
+  const auto write =
+      std::make_shared<Write>(std::move(request), std::move(contents), Notifier(runtime));
+  const Time deadline = runtime.GetTime() + ClusterLink::kUnavailableTimeout;
+  Status last_error = Status::IOError("too few hosts are up");
+  while (runtime.GetTime() < deadline) {
+    std::erase_if(write->copies, [&](const auto& copy) {
+      const bool has_failed = copy->result && !copy->result->ok();
+      if (has_failed) last_error = copy->result->status();
+      return has_failed;
+    });
+    StartCopies(write);
+    co_await write->changed.Wait(kRetryDelay);
+    Holders holders = GetSyncedHolders(*write);
+    if (holders.size() == link_.state().cluster.replication_factor()) co_return holders;
+  }
+  co_return MakeRefusal("cannot save the batch on ", link_.state().cluster.replication_factor(),
+                        " hosts: ", last_error.message());
+}
+
+void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
+  const Time now = rpc_.runtime().GetTime();
+  std::vector<NodeId> holders;
+  for (const auto& copy : write->copies) {
+    if (!copy->result && now - copy->start_time > GetHedgeTimeout()) continue;
+    if (!link_.state().SharesHost(copy->node, holders)) holders.push_back(copy->node);
+  }
+  while (holders.size() < link_.state().cluster.replication_factor()) {
+    const std::optional<NodeId> node = ChooseHolder(*write, holders);
+    if (!node) return;
+    write->copies.push_back(std::make_shared<Copy>(*node, now));
+    scope_.Spawn(RunCopy(write, write->copies.back(), holders.empty()));
+    holders.push_back(*node);
+  }
+}
+
+std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
+                                                  const std::vector<NodeId>& holders) {
+  const ControlState& state = link_.state();
+  const size_t gateway_rank = std::ranges::count_if(
+      state.gateways, [&](const auto& entry) { return entry.first < link_.options().process.id; });
+  const size_t node_count = state.nodes.size();
+  // Counts the nodes from the first one that this gateway prefers.
+  size_t position = node_count - gateway_rank * node_count / state.gateways.size();
+
+  std::optional<NodeId> best_node;
+  std::tuple<bool, bool, uint64_t, uint64_t> best_cost;
+  for (const auto& [node, record] : state.nodes) {
+    const NodeLoad& load = loads_[node];
+    const std::tuple cost(rpc_.IsSuspected(record.process().address()),
+                          position++ % node_count >= kPreferredNodeCount, load.pending_bytes,
+                          load.written_bytes);
+    if ((best_node && cost >= best_cost) || record.state() == wire::NODE_STATE_DOWN ||
+        load.retry_time > rpc_.runtime().GetTime() || state.SharesHost(node, holders) ||
+        std::ranges::contains(write.copies, node, &Copy::node)) {
+      continue;
+    }
+    best_node = node;
+    best_cost = cost;
+  }
+  return best_node;
+}
+
+SegmentWriter::Holders SegmentWriter::GetSyncedHolders(const Write& write) const {
+  Holders holders;
+  std::vector<NodeId> nodes;
+  for (const auto& copy : write.copies) {
+    if (copy->result && copy->result->ok() && !link_.state().SharesHost(copy->node, nodes) &&
+        nodes.size() < link_.state().cluster.replication_factor()) {
+      nodes.push_back(copy->node);
+      holders.push_back(**copy->result);
+    }
+  }
+  return holders;
+}
+
+Duration SegmentWriter::GetHedgeTimeout() const {
+  return std::clamp(3 * mean_latency_, kMinHedgeTimeout, kMaxHedgeTimeout);
+}
+
+Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy> copy,
+                              bool is_first_holder) {
+  wire::StoreSegment request = write->request;
+  request.set_is_first_holder(is_first_holder);
+  const auto byte_count = static_cast<uint64_t>(write->contents->size());
+  NodeLoad& load = loads_[copy->node];
+  load.pending_bytes += byte_count;
+  // A node that was away does not get every segment until it has caught up with the others.
+  uint64_t max_written_bytes = 0;
+  for (const auto& [node, other] : loads_) {
+    max_written_bytes = std::max(max_written_bytes, other.written_bytes);
+  }
+  load.written_bytes =
+      byte_count +
+      std::max(load.written_bytes,
+               max_written_bytes - std::min<uint64_t>(max_written_bytes, kMaxSegmentPackedBytes));
+  std::vector<Bytes> payloads = {write->contents};
+  const auto response = co_await rpc_.Call(link_.state().nodes.at(copy->node).process().address(),
+                                           request, kStoreTimeout, std::move(payloads));
+  load.pending_bytes -= byte_count;
+
+  const Time now = rpc_.runtime().GetTime();
+  if (response.ok() && response->body.node() == copy->node) {
+    copy->result = response->body;
+    mean_latency_ += (std::min(now - copy->start_time, GetHedgeTimeout()) - mean_latency_) / 16;
+  } else {
+    copy->result = response.ok() ? Status::IOError("node ", copy->node, " has changed its address")
+                                 : response.status();
+    load.retry_time = now + kRetryDelay;
+  }
+  write->changed.NotifyAll();
+}
+
+}  // namespace buftree

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "control/calls.pb.h"
+#include "gateway/cluster_link.h"
+#include "net/rpc.h"
+
+namespace buftree {
+
+// Writes segments to holders on different hosts. It picks holders by load, and replaces one that is
+// slow or refuses.
+class SegmentWriter {
+ public:
+  using Holders = std::vector<wire::StoreSegment::Response>;
+
+  SegmentWriter(Rpc& rpc, ClusterLink& link) : rpc_(rpc), link_(link), scope_(rpc.runtime()) {}
+
+  // Returns replication_factor holders that have synced the segment.
+  Task<Result<Holders>> WriteSegment(wire::StoreSegment request, Bytes contents);
+
+ private:
+  struct Copy {
+    NodeId node = 0;
+    Time start_time{};
+    std::optional<Result<wire::StoreSegment::Response>> result;
+  };
+
+  // Outlives WriteSegment if a slow copy is abandoned.
+  struct Write {
+    wire::StoreSegment request;
+    Bytes contents;
+    Notifier changed;
+    std::vector<std::shared_ptr<Copy>> copies;
+  };
+
+  struct NodeLoad {
+    uint64_t pending_bytes = 0;
+    uint64_t written_bytes = 0;
+    // The node is not chosen before this time, because it has just refused.
+    Time retry_time{};
+  };
+
+  // Starts copies until enough have succeeded or are still within the hedge timeout.
+  void StartCopies(const std::shared_ptr<Write>& write);
+  std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);
+  Holders GetSyncedHolders(const Write& write) const;
+  Duration GetHedgeTimeout() const;
+  Task<> RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy> copy, bool is_first_holder);
+
+  Rpc& rpc_;
+  ClusterLink& link_;
+  std::map<NodeId, NodeLoad> loads_;
+  // Of recent successful copies.
+  Duration mean_latency_{};
+  TaskScope scope_;
+};
+
+}  // namespace buftree

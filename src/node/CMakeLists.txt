@@ -1,0 +1,1 @@
+add_buftree_module(node buftree_round)

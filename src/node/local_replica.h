@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/task.h"
+#include "control/control_replica.h"
+#include "io/file_system.h"
+#include "node/checkpoint.pb.h"
+#include "node/memory_plan.h"
+#include "node/node_options.h"
+#include "tree/buffer_tree.h"
+
+namespace buftree {
+
+// A node's tree, and its coverage: which rounds it holds in memory and on disk, and under which
+// registration. The node's duties share it.
+class LocalReplica {
+ public:
+  // Recovers the tree and its checkpoint. Blocks.
+  static Result<std::unique_ptr<LocalReplica>> Open(Runtime& runtime, FileSystem& file_system,
+                                                    ControlReplica& control,
+                                                    const NodeOptions& options);
+
+  NodeId id() const { return id_; }
+  const MemoryPlan& memory() const { return memory_; }
+  BufferTree& tree() const { return *tree_; }
+  const ControlState& state() const { return control_.state(); }
+  // Notified after every change of this object, the tree or the control state.
+  Notifier& changed() { return changed_; }
+
+  // 0 until this process has registered.
+  uint64_t incarnation() const { return registration_.incarnation(); }
+  uint64_t registered_round() const { return registration_.registered_round(); }
+  // Increases whenever the tree is emptied, which cancels all work that adds to it.
+  uint64_t reset_count() const { return reset_count_; }
+  const wire::NodeCheckpoint& applied() const { return applied_; }
+  const wire::NodeCheckpoint& durable() const { return durable_; }
+
+  // Returns whether this process has registered, and its disk has a checkpoint that the cluster
+  // would accept after a restart.
+  bool HasCheckpoint() const;
+  uint64_t GetDurableRound() const;
+  // Returns the round through which all queries are answered and their results taken.
+  uint64_t GetAnsweredRound() const;
+
+  // Returns the keys for which the current directory counts on this node's copy.
+  const RangeSet& GetCompleteRanges() const;
+  // Returns whether the disk is too full for more inserts. The rest is for merges and deletes.
+  bool IsDiskSpaceLow() const;
+
+  void AcceptRegistration(const wire::NodeRecord& record);
+  void FinishRound(const wire::RoundPlan& plan);
+  // Starts a checkpoint of everything added so far, and returns its version.
+  wire::CheckpointVersion StartCheckpoint();
+  bool IsDurable(const wire::CheckpointVersion& version) const;
+
+ private:
+  LocalReplica(Runtime& runtime, FileSystem& file_system, ControlReplica& control,
+               const NodeOptions& options);
+
+  Status ReadDurableState();
+  void SaveAppliedState();
+  void HandleChange();
+  Task<> WatchControlState();
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  ControlReplica& control_;
+  const NodeId id_;
+  const size_t memory_bytes_;
+  const MemoryPlan memory_;
+  Notifier changed_;
+  std::unique_ptr<BufferTree> tree_;
+
+  wire::NodeRecord registration_;
+  uint64_t reset_count_ = 0;
+  wire::NodeCheckpoint applied_;
+  wire::NodeCheckpoint durable_;
+  TaskScope scope_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,165 @@
+#include "node/result_outbox.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr CallTimeouts kDeliveryTimeouts = {milliseconds(600), milliseconds(2000)};
+constexpr Duration kRetryDelay = milliseconds(25);
+// When memory is full, a stream whose oldest chunk has waited this long is spooled.
+constexpr Duration kSlowStreamAge = milliseconds(1000);
+constexpr size_t kDeliveryBytes = 512 * kKiB;
+constexpr size_t kMaxChunksPerDelivery = 256;
+
+}  // namespace
+
+ResultOutbox::ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool spool)
+    : rpc_(rpc),
+      local_(local),
+      state_(local.state()),
+      spool_(std::move(spool)),
+      scope_(rpc.runtime()) {
+  rpc.Serve<wire::DeliverResults>(
+      [this](Message<wire::DeliverResults> request) { return ForwardResults(std::move(request)); });
+  scope_.Spawn(CollectResults());
+}
+
+void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
+  for (const auto& [stream_id, queue] : queues_) {
+    if (queue.empty()) continue;
+    wire::StreamFloor* floor = report.add_stream_floors();
+    floor->set_stream_id(stream_id);
+    floor->set_round(queue.front()->floor_round);
+  }
+}
+
+Task<> ResultOutbox::CollectResults() {
+  while (true) {
+    if (memory_bytes_ >= local_.memory().outbox_bytes) {
+      const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
+      if (!co_await SpoolChunk()) co_await local_.changed().WaitUntil(has_room, kSlowStreamAge / 4);
+      continue;
+    }
+    const uint64_t floor_round = local_.GetAnsweredRound();
+    std::optional<ResultChunk> results = local_.tree().TakeResults();
+    if (!results) {
+      co_await local_.changed().Wait();
+      continue;
+    }
+    memory_bytes_ += results->packed.size();
+    const auto [queue, is_new] = queues_.try_emplace(results->stream_id);
+    queue->second.push_back(std::make_shared<Chunk>(floor_round, rpc_.runtime().GetTime(),
+                                                    MakeBytes(std::move(results->packed))));
+    if (is_new) scope_.Spawn(DeliverStream(results->stream_id));
+  }
+}
+
+Task<bool> ResultOutbox::SpoolChunk() {
+  std::shared_ptr<Chunk> chunk;
+  for (const auto& [stream_id, queue] : queues_) {
+    if (queue.empty() || rpc_.runtime().GetTime() - queue.front()->queue_time < kSlowStreamAge) {
+      continue;
+    }
+    const auto newest = std::find_if(queue.rbegin(), queue.rend(), [](const auto& candidate) {
+      return candidate->packed != nullptr && !candidate->is_busy;
+    });
+    if (newest != queue.rend()) chunk = *newest;
+  }
+  if (chunk == nullptr || local_.IsDiskSpaceLow()) co_return false;
+  chunk->is_busy = true;
+  const auto handle = co_await spool_.WriteChunk(chunk->packed);
+  chunk->is_busy = false;
+  if (handle.ok()) {
+    chunk->handle = *handle;
+    memory_bytes_ -= std::exchange(chunk->packed, nullptr)->size();
+  }
+  local_.changed().NotifyAll();
+  co_return handle.ok();
+}
+
+Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
+  Queue& queue = queues_.at(stream_id);
+  while (!queue.empty()) {
+    co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
+    std::vector<Bytes> payloads;
+    for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
+                                byte_count < kDeliveryBytes && !queue[payloads.size()]->is_busy;) {
+      Chunk& chunk = *queue[payloads.size()];
+      chunk.is_busy = true;
+      Result<Bytes> packed = chunk.packed;
+      if (chunk.handle) packed = co_await spool_.ReadChunk(*chunk.handle);
+      if (!packed.ok()) {
+        // The restart has this node's queries repeated.
+        rpc_.runtime().Crash(packed.status());
+        co_return;
+      }
+      byte_count += (*packed)->size();
+      payloads.push_back(*std::move(packed));
+    }
+    const size_t chunk_count = payloads.size();
+    co_await DeliverChunks(stream_id, std::move(payloads));
+    for (size_t index = 0; index < chunk_count; ++index) {
+      const std::shared_ptr<Chunk> chunk = std::move(queue.front());
+      queue.pop_front();
+      if (chunk->handle) {
+        scope_.Spawn(spool_.FreeChunk(*chunk->handle));
+      } else {
+        memory_bytes_ -= chunk->packed->size();
+      }
+    }
+    local_.changed().NotifyAll();
+  }
+  queues_.erase(stream_id);
+}
+
+Task<> ResultOutbox::DeliverChunks(uint64_t stream_id, std::vector<Bytes> payloads) {
+  wire::DeliverResults request;
+  request.set_stream_id(stream_id);
+  while (!state_.IsFenced(stream_id)) {
+    const auto response = co_await rpc_.CallAny(GetRoute(*state_.FindGateway(stream_id)), request,
+                                                kDeliveryTimeouts, payloads);
+    if (response.ok()) break;
+    co_await Sleep(rpc_.runtime(), kRetryDelay);
+  }
+}
+
+std::vector<std::string> ResultOutbox::GetRoute(const wire::GatewayRecord& gateway) const {
+  const bool has_routing_level = state_.cluster.group_size() != 0;
+  std::vector<NodeId> relays = state_.GetGroupMembers(local_.id());
+  if (!has_routing_level) {
+    relays.clear();
+    // The relay is only a detour around a broken link.
+    if (rpc_.IsSuspected(gateway.process().address())) {
+      relays = state_.ChooseNodes({}, rpc_.runtime().GenerateRandom());
+    }
+  }
+  std::vector<std::string> route;
+  if (!relays.empty()) {
+    const NodeId relay = relays[gateway.process().id() % relays.size()];
+    if (relay != local_.id()) route = state_.GetAddresses({&relay, 1});
+  }
+  route.push_back(gateway.process().address());
+  return route;
+}
+
+Task<Reply<wire::DeliverResults>> ResultOutbox::ForwardResults(
+    Message<wire::DeliverResults> request) {
+  const wire::GatewayRecord* gateway = state_.FindGateway(request.body.stream_id());
+  if (gateway == nullptr || forwarded_bytes_ > local_.memory().relay_pool_bytes) {
+    co_return MakeRefusal("node ", local_.id(), " cannot forward results now");
+  }
+  size_t byte_count = 0;
+  for (const Bytes& payload : request.payloads) byte_count += payload->size();
+  forwarded_bytes_ += byte_count;
+  auto response = co_await rpc_.Call(gateway->process().address(), request.body,
+                                     kDeliveryTimeouts.call, std::move(request.payloads));
+  forwarded_bytes_ -= byte_count;
+  co_return response;
+}
+
+}  // namespace buftree

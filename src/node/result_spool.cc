@@ -1,0 +1,52 @@
+#include "node/result_spool.h"
+
+#include <cstring>
+#include <string>
+#include <tuple>
+#include <utility>
+
+#include <xxhash.h>
+
+namespace buftree {
+
+Result<ResultSpool> ResultSpool::Open(Runtime& runtime, FileSystem& file_system) {
+  ARROW_ASSIGN_OR_RAISE(auto file, file_system.CreateFile("result-spool"));
+  return ResultSpool(runtime, std::move(file));
+}
+
+Task<Result<ResultSpool::Handle>> ResultSpool::WriteChunk(Bytes chunk) {
+  Handle handle{.offset = end_offset_, .size = static_cast<size_t>(chunk->size())};
+  end_offset_ += RoundUpToIoAlignment(handle.size);
+  byte_count_ += handle.size;
+  const Status status = co_await Offload(runtime_, [&] {
+    handle.checksum = XXH3_64bits(chunk->data(), handle.size);
+    const AlignedBuffer buffer(handle.size);
+    std::memcpy(buffer.data(), chunk->data(), handle.size);
+    std::memset(buffer.data() + handle.size, 0, buffer.size() - handle.size);
+    return file_->Write(handle.offset, buffer.span(), IoPriority::kForeground);
+  });
+  if (status.ok()) co_return handle;
+  co_await FreeChunk(handle);
+  co_return status;
+}
+
+Task<Result<Bytes>> ResultSpool::ReadChunk(Handle handle) {
+  return Offload(runtime_, [this, handle]() -> Result<Bytes> {
+    const AlignedBuffer buffer(handle.size);
+    ARROW_RETURN_NOT_OK(file_->Read(handle.offset, buffer.span(), IoPriority::kForeground));
+    if (XXH3_64bits(buffer.data(), handle.size) != handle.checksum) {
+      return MakeCorruption("spooled results at offset ", handle.offset, " failed verification");
+    }
+    return MakeBytes(std::string(buffer.data(), handle.size));
+  });
+}
+
+Task<> ResultSpool::FreeChunk(Handle handle) {
+  // If this fails, the space returns when the file is next reused or emptied.
+  std::ignore = co_await Offload(
+      runtime_, [&] { return file_->PunchHole(handle.offset, RoundUpToIoAlignment(handle.size)); });
+  byte_count_ -= handle.size;
+  if (byte_count_ == 0) end_offset_ = 0;
+}
+
+}  // namespace buftree

@@ -1,0 +1,198 @@
+#include "node/round_applier.h"
+
+#include <chrono>
+#include <map>
+#include <string>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+namespace buftree {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+// Failed fetches between two log messages.
+constexpr int kWarningInterval = 100;
+constexpr size_t kRelayCandidateCount = 3;
+
+// Cuts queries down to a set of keys, in portions. A range query becomes one query per piece.
+class QueryClipper {
+ public:
+  explicit QueryClipper(std::string_view packed) : remaining_(packed) {}
+
+  bool IsFinished() const { return remaining_.empty(); }
+
+  // Returns at most `byte_limit` bytes, or one entry.
+  std::string ClipQueries(const RangeSet& ranges, size_t byte_limit) {
+    std::string output;
+    const auto append_entry = [&](const Entry& entry) {
+      if (!output.empty() && output.size() + GetPackedSize(entry) > byte_limit) return false;
+      AppendEntry(entry, output);
+      return true;
+    };
+    while (!remaining_.empty()) {
+      const Entry query = ReadEntry(remaining_.data());
+      if (query.kind == EntryKind::kRange) {
+        const RangeValue value = DecodeRangeValue(query.value);
+        const KeyRange rest{std::string(std::max<std::string_view>(query.key, next_lower_)),
+                            std::string(value.upper)};
+        for (const KeyRange& piece : RangeSet(rest).Intersect(ranges)) {
+          const std::string piece_value = EncodeRangeValue({piece.upper, value.limit});
+          if (!append_entry({piece.lower, piece_value, query.stamp, query.kind})) return output;
+          next_lower_ = piece.upper;
+        }
+        next_lower_.clear();
+      } else if (ranges.Contains(query.key) && !append_entry(query)) {
+        return output;
+      }
+      remaining_.remove_prefix(GetPackedSize(query));
+    }
+    return output;
+  }
+
+ private:
+  std::string_view remaining_;
+  // The pieces of the first remaining query that lie below this key have been returned.
+  std::string next_lower_;
+};
+
+}  // namespace
+
+Task<> RoundApplier::Run() {
+  while (true) {
+    std::shared_ptr<const Round> round;
+    co_await local_.changed().WaitUntil([&] {
+      round = state_.FindRound(local_.applied().round() + 1);
+      return local_.incarnation() != 0 && round != nullptr;
+    });
+    reset_count_ = local_.reset_count();
+    AdoptDirectory(*round);
+    co_await ApplyItems(*round, false);
+    co_await ApplyItems(*round, true);
+    if (!IsCancelled()) local_.FinishRound(round->plan);
+  }
+}
+
+void RoundApplier::AdoptDirectory(const Round& round) {
+  started_round_ = round.plan.number();
+  if (round.directory == directory_) return;
+  const auto get_ranges = [this](const Directory& directory) -> const RangeSet& {
+    return directory.GetRanges(Directory::Duty::kReplica, {local_.id()});
+  };
+  RangeSet dropped_ranges = (directory_ != nullptr ? get_ranges(*directory_) : RangeSet(KeyRange{}))
+                                .Subtract(get_ranges(*round.directory));
+  directory_ = round.directory;
+  for (const size_t index : directory_->FindShards()) {
+    const wire::Replica* replica = FindReplica(directory_->GetShard(index), local_.id());
+    if (replica != nullptr && replica->backfill_round() == round.plan.number()) {
+      dropped_ranges.Add(directory_->GetRange(index));
+    }
+  }
+  for (const KeyRange& range : dropped_ranges) local_.tree().DropRange(range);
+}
+
+bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
+  if (item.stream_id() == 0) return true;
+  // Each case in which queries are skipped has them repeated, or ends their subscription.
+  const wire::Subscription* subscription =
+      state_.FindSubscription(item.sequence(), item.stream_id());
+  return round.plan.number() > local_.registered_round() && subscription != nullptr &&
+         !subscription->is_complete() && state_.CanReadQueries(*state_.FindBatch(item.sequence()));
+}
+
+std::vector<NodeId> RoundApplier::GetSources(const wire::RoundItem& item) const {
+  const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
+  // The round was truncated while this node was down, so its next registration resets it.
+  if (segment == nullptr) return {};
+  const uint32_t group_size = state_.cluster.group_size();
+  if (group_size == 0) return {segment->holders().begin(), segment->holders().end()};
+
+  // The relay has the position in this group that the first holder has in its own, so a relay
+  // fetches from one node per group.
+  std::vector<NodeId> relays = state_.GetGroupMembers(local_.id());
+  const NodeId first_choice = state_.GetGroup(local_.id()).first + segment->holders(0) % group_size;
+  auto first = std::ranges::find(relays, first_choice);
+  if (first == relays.end() && !relays.empty()) {
+    first = relays.begin() + static_cast<ptrdiff_t>(first_choice % relays.size());
+  }
+  std::ranges::rotate(relays, first);
+  relays.resize(std::min(relays.size(), kRelayCandidateCount - 1));
+  if (!std::ranges::contains(relays, local_.id())) relays.push_back(local_.id());
+  return relays;
+}
+
+Task<> RoundApplier::ApplyItems(const Round& round, bool are_queries) {
+  const auto duty = are_queries ? Directory::Duty::kQueryNode : Directory::Duty::kReplica;
+  if (round.directory->GetRanges(duty, {local_.id()}).IsEmpty()) co_return;
+  std::map<std::vector<NodeId>, ItemGroup> groups_by_sources;
+  for (int index = 0; index < round.plan.items_size(); ++index) {
+    const wire::RoundItem& item = round.plan.items(index);
+    if ((item.stream_id() != 0) == are_queries && IsNeeded(round, item)) {
+      groups_by_sources[GetSources(item)].push_back(index);
+    }
+  }
+  std::deque<ItemGroup> groups;
+  for (auto& [sources, group] : groups_by_sources) groups.push_back(std::move(group));
+
+  const size_t lane_count = local_.memory().fetch_bytes / local_.memory().credit_bytes;
+  std::vector<Task<>> lanes;
+  while (lanes.size() < std::min(lane_count, groups.size())) {
+    lanes.push_back(ApplyGroups(round, groups));
+  }
+  if (!lanes.empty()) co_await AwaitAll(rpc_.runtime(), std::move(lanes));
+}
+
+Task<> RoundApplier::ApplyGroups(const Round& round, std::deque<ItemGroup>& groups) {
+  const Duration hedge_timeout = kHolderHedgeTimeout * (state_.cluster.group_size() == 0 ? 1 : 2);
+  while (!groups.empty()) {
+    wire::FetchSlices request;
+    request.set_round(round.plan.number());
+    request.mutable_item_indexes()->Assign(groups.front().begin(), groups.front().end());
+    request.set_destination(local_.id());
+    request.set_credit_bytes(local_.memory().credit_bytes);
+    groups.pop_front();
+
+    SliceFetcher fetcher(rpc_, std::move(request));
+    for (int failure_count = 0; !fetcher.IsFinished() && !IsCancelled();) {
+      const wire::RoundItem& item = round.plan.items(static_cast<int>(fetcher.GetNextItemIndex()));
+      if (!IsNeeded(round, item)) {
+        fetcher.SkipNextItem();
+        continue;
+      }
+      auto parts =
+          co_await fetcher.FetchParts(state_.GetAddresses(GetSources(item)), hedge_timeout);
+      if (!parts.ok()) {
+        if (++failure_count % kWarningInterval == 0) {
+          spdlog::warn("round {} is waiting for a segment of sequence {}: {}", round.plan.number(),
+                       item.sequence(), parts.status().message());
+        }
+        co_await Sleep(rpc_.runtime(), kRetryDelay);
+        continue;
+      }
+      for (SlicePart& part : *parts) {
+        if (item.stream_id() != 0) {
+          co_await AddQueries(round, std::move(part));
+          continue;
+        }
+        co_await local_.changed().WaitUntil(
+            [this] { return local_.tree().CanAddUpdates() || IsCancelled(); });
+        if (!IsCancelled()) local_.tree().AddUpdates(ViewBytes(part.packed));
+      }
+    }
+  }
+}
+
+Task<> RoundApplier::AddQueries(const Round& round, SlicePart part) {
+  const wire::RoundItem& item = round.plan.items(static_cast<int>(part.item_index));
+  const RangeSet assigned_ranges = GetSliceRanges(round, item, {local_.id()});
+  for (QueryClipper clipper(ViewBytes(part.packed)); !clipper.IsFinished();) {
+    co_await local_.changed().WaitUntil([this] { return local_.tree().CanAddQueries(); });
+    if (IsCancelled() || !IsNeeded(round, item)) co_return;
+    // A copy that was discarded after this round was planned may already be gone from the tree.
+    const std::string queries = clipper.ClipQueries(
+        assigned_ranges.Intersect(local_.GetCompleteRanges()), local_.memory().credit_bytes);
+    if (!queries.empty()) local_.tree().AddQueries(round.plan.number(), item.stream_id(), queries);
+  }
+}
+
+}  // namespace buftree

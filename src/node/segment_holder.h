@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "base/lru_cache.h"
+#include "base/task.h"
+#include "control/calls.pb.h"
+#include "log/segment_log.h"
+#include "net/rpc.h"
+#include "node/local_replica.h"
+
+namespace buftree {
+
+// Stores segments for gateways, and keeps the log equal to what the control state assigns to this
+// node: it deletes the segments that are dead and copies those that are missing.
+class SegmentHolder {
+ public:
+  SegmentHolder(Rpc& rpc, LocalReplica& local, std::unique_ptr<SegmentLog> log);
+
+  Task<Result<Bytes>> ReadSegment(SegmentId id, IoPriority priority);
+
+  const SegmentLog& log() const { return *log_; }
+  size_t missing_count() const { return missing_count_; }
+
+ private:
+  Task<Reply<wire::StoreSegment>> ServeStore(Message<wire::StoreSegment> request);
+  Task<Reply<wire::CopySegment>> ServeCopy(wire::CopySegment request);
+
+  // Returns the segment if it is committed, live and assigned to this node.
+  const wire::SegmentRecord* FindAssignedSegment(SegmentId id) const;
+  Task<> RemoveDeadSegments();
+  Task<> CopyMissingSegments();
+  Task<Status> CopySegment(SegmentId id);
+  Task<> ScrubSegments();
+
+  Rpc& rpc_;
+  LocalReplica& local_;
+  const ControlState& state_;
+  const std::unique_ptr<SegmentLog> log_;
+  // Spares the first holder a disk read between the commit and the round.
+  LruCache<SegmentId, Bytes> cache_;
+  size_t missing_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace buftree

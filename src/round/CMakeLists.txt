@@ -1,0 +1,1 @@
+add_buftree_module(round buftree_control)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/key_range.h"
+#include "record/entry.h"
+
+namespace buftree {
+
+// Packed entries in entry order, indexed so that the slice for any set of keys is found without
+// reading the others.
+class SortedEntries {
+ public:
+  struct Slice {
+    std::string packed;
+    // The last entry in `packed`, if more may follow it.
+    std::optional<Entry> resume_entry;
+  };
+
+  // REQUIRES: `packed` is valid, in entry order and shorter than 4 GiB.
+  explicit SortedEntries(std::string packed);
+
+  // Returns the entries after `resume_entry` that touch `ranges`: at least one if there is any, and
+  // otherwise up to `byte_limit` bytes. A range query is returned once, and is not clipped.
+  Slice ExtractSlice(const RangeSet& ranges, const std::optional<Entry>& resume_entry,
+                     size_t byte_limit) const;
+
+  size_t GetMemoryBytes() const {
+    return packed_.capacity() + (offsets_.capacity() + range_indexes_.capacity()) * 4;
+  }
+
+ private:
+  size_t GetEntryCount() const { return offsets_.size() - 1; }
+  Entry GetEntry(size_t index) const { return ReadEntry(packed_.data() + offsets_[index]); }
+  // Returns the first index from `first_index` on whose entry is not `is_before`.
+  template <typename Predicate>
+  size_t FindIndex(size_t first_index, Predicate is_before) const;
+
+  std::string packed_;
+  // Of each entry, and of the end.
+  std::vector<uint32_t> offsets_;
+  std::vector<uint32_t> range_indexes_;
+};
+
+}  // namespace buftree
