@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include <arrow/type_fwd.h>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "record/entry.h"
+#include "record/schema.h"
+
+struct XXH3_state_s;
+
+namespace buftree {
+
+// Packed entries in row order, with op_index values as their stamps.
+struct PackedOperations {
+  std::string updates;
+  std::string queries;
+};
+
+// Checks the buffer sizes, offsets and dictionary indices of untrusted Arrow data. Invalid values
+// are left to BatchEncoder, which names their row.
+Status ValidateLayout(const arrow::RecordBatch& rows);
+
+// Validates and encodes the rows of one batch, in order. Not thread-safe.
+class BatchEncoder {
+ public:
+  // One call of EncodeRows appends at most this many bytes.
+  static constexpr size_t kMaxStepBytes =
+      sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxEncodedValueBytes;
+
+  BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table);
+
+  // Appends the entries of some rows of `rows`, starting at `begin_row`, and returns the index of
+  // the row to continue with. A range that can return nothing has no entry. An Invalid error names
+  // the row of the batch, the column and the value, and the encoder must not be used afterwards.
+  // REQUIRES: ValidateBatchSchema and ValidateLayout accept `rows`; begin_row < rows.num_rows().
+  Result<int64_t> EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row,
+                             PackedOperations& output);
+
+  uint64_t GetOperationCount() const { return operation_count_; }
+
+  // Whether a row was a lookup or a range, with or without an entry.
+  bool HasQueries() const { return has_queries_; }
+
+  // Depends on the operations only, and not on Arrow types or record batch boundaries.
+  uint64_t ComputeDigest() const;
+
+ private:
+  struct HashDeleter {
+    void operator()(XXH3_state_s* state) const;
+  };
+  using HashState = std::unique_ptr<XXH3_state_s, HashDeleter>;
+
+  static HashState CreateHashState();
+  std::shared_ptr<arrow::RecordBatch> SliceStep(const arrow::RecordBatch& rows,
+                                                int64_t begin_row) const;
+
+  std::string table_prefix_;
+  std::shared_ptr<const TableSchema> table_;
+  // An upper bound on the size of an entry, apart from its variable-length input.
+  size_t fixed_row_bytes_;
+  uint64_t operation_count_ = 0;
+  bool has_queries_ = false;
+  HashState update_hash_ = CreateHashState();
+  HashState query_hash_ = CreateHashState();
+};
+
+}  // namespace buftree

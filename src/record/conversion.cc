@@ -1,0 +1,207 @@
+#include "record/conversion.h"
+
+#include <format>
+#include <string>
+
+#include <arrow/api.h>
+#include <arrow/compute/api_vector.h>
+#include <arrow/compute/cast.h>
+
+#include "record/schema.h"
+#include "record/text_parsing.h"
+
+namespace buftree {
+namespace {
+
+using ArrayPointer = std::shared_ptr<arrow::Array>;
+using TypePointer = std::shared_ptr<arrow::DataType>;
+using arrow::compute::Cast;
+
+bool IsByteString(arrow::Type::type id) {
+  return arrow::is_base_binary_like(id) || arrow::is_binary_view_like(id) ||
+         id == arrow::Type::FIXED_SIZE_BINARY;
+}
+
+bool IsDateOrTimestamp(arrow::Type::type id) {
+  return arrow::is_date(id) || id == arrow::Type::TIMESTAMP;
+}
+
+bool IsNumber(arrow::Type::type id) { return arrow::is_numeric(id) || arrow::is_decimal(id); }
+
+// Removes dictionary encoding and extension types.
+Result<ArrayPointer> UnwrapColumn(const ArrayPointer& column) {
+  if (column->type_id() == arrow::Type::EXTENSION) {
+    return UnwrapColumn(static_cast<const arrow::ExtensionArray&>(*column).storage());
+  }
+  if (column->type_id() != arrow::Type::DICTIONARY) return column;
+  const auto& encoded = static_cast<const arrow::DictionaryArray&>(*column);
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer values, UnwrapColumn(encoded.dictionary()));
+  if (!arrow::is_binary_view_like(values->type_id())) {
+    return arrow::compute::Take(*values, *encoded.indices());
+  }
+  // Take has no kernel for views.
+  const auto& views = static_cast<const arrow::BinaryViewArray&>(*values);
+  arrow::BinaryBuilder builder;
+  for (int64_t row = 0; row < encoded.length(); ++row) {
+    const bool is_null = encoded.IsNull(row) || views.IsNull(encoded.GetValueIndex(row));
+    ARROW_RETURN_NOT_OK(is_null ? builder.AppendNull()
+                                : builder.Append(views.GetView(encoded.GetValueIndex(row))));
+  }
+  return builder.Finish();
+}
+
+Status CheckEqual(const arrow::Array& original, const arrow::Array& restored) {
+  if (original.Equals(restored, arrow::EqualOptions().nans_equal(true))) return Status::OK();
+  return Status::Invalid("the conversion changes a value");
+}
+
+// Arrow's checked casts miss some losses, such as float64 to float32, so this casts back too.
+Result<ArrayPointer> CastReversibly(const arrow::Array& column, const TypePointer& type) {
+  arrow::compute::CastOptions options;
+  options.allow_float_truncate = arrow::is_floating(type->id());
+  ARROW_ASSIGN_OR_RAISE(ArrayPointer converted, Cast(column, type, options));
+  options.allow_float_truncate = arrow::is_floating(column.type_id());
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer restored, Cast(*converted, column.type(), options));
+  ARROW_RETURN_NOT_OK(CheckEqual(column, *restored));
+  return converted;
+}
+
+Result<ArrayPointer> ConvertByteStrings(const arrow::Array& column, const TypePointer& type) {
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer bytes, Cast(column, arrow::binary()));
+  if (IsByteString(type->id())) return Cast(*bytes, type);
+  return ParseTextColumn(static_cast<const arrow::BinaryArray&>(*bytes), type);
+}
+
+Result<ArrayPointer> ConvertThroughText(const arrow::Array& column, const TypePointer& type) {
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer text, Cast(column, arrow::utf8()));
+  return ConvertByteStrings(*text, type);
+}
+
+TypePointer RemoveTimeZone(const TypePointer& type) {
+  if (type->id() != arrow::Type::TIMESTAMP) return type;
+  return arrow::timestamp(static_cast<const arrow::TimestampType&>(*type).unit());
+}
+
+// Arrow stores every timestamp in UTC, so a zone only affects how it is displayed.
+Result<ArrayPointer> ConvertTimes(const arrow::Array& column, const TypePointer& type) {
+  ARROW_ASSIGN_OR_RAISE(ArrayPointer times, column.View(RemoveTimeZone(column.type())));
+  if (const TypePointer target = RemoveTimeZone(type); !times->type()->Equals(target)) {
+    ARROW_ASSIGN_OR_RAISE(times, CastReversibly(*times, target));
+  }
+  return times->View(type);
+}
+
+int GetScale(const arrow::DataType& type) {
+  return static_cast<const arrow::DecimalType&>(type).scale();
+}
+
+Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointer& type) {
+  if (column.type_id() == arrow::Type::HALF_FLOAT) {
+    ARROW_ASSIGN_OR_RAISE(const ArrayPointer widened, Cast(column, arrow::float64()));
+    return ConvertNumbers(*widened, type);
+  }
+  const bool is_from_decimal = arrow::is_decimal(column.type_id());
+  const bool is_to_decimal = arrow::is_decimal(type->id());
+  if (!is_from_decimal && !is_to_decimal) return CastReversibly(column, type);
+  if (is_from_decimal && is_to_decimal && GetScale(*column.type()) == GetScale(*type)) {
+    ARROW_RETURN_NOT_OK(column.ValidateFull());
+    return CastReversibly(column, type);
+  }
+  ARROW_ASSIGN_OR_RAISE(ArrayPointer converted, ConvertThroughText(column, type));
+  if (arrow::is_floating(type->id())) {
+    ARROW_ASSIGN_OR_RAISE(const ArrayPointer restored,
+                          ConvertThroughText(*converted, column.type()));
+    ARROW_RETURN_NOT_OK(CheckEqual(column, *restored));
+  }
+  return converted;
+}
+
+// Checks UTF-8 and decimal precision.
+Status ValidateValues(const arrow::Array& column) {
+  if (arrow::is_decimal(column.type_id())) return column.ValidateFull();
+  if (column.type_id() != arrow::Type::STRING) return Status::OK();
+  const auto& strings = static_cast<const arrow::StringArray&>(column);
+  const uint8_t* bytes = strings.raw_data() + strings.value_offset(0);
+  uint8_t all_bits = 0;
+  for (int64_t index = 0, size = strings.total_values_length(); index < size; ++index) {
+    all_bits |= bytes[index];
+  }
+  return all_bits < 0x80 ? Status::OK() : strings.ValidateUTF8();
+}
+
+// As ConvertColumn, but an error does not identify the row.
+Result<ArrayPointer> ConvertValues(const ArrayPointer& column, const TypePointer& type) {
+  if (column->null_count() == column->length()) {
+    return arrow::MakeArrayOfNull(type, column->length());
+  }
+  if (column->type()->Equals(type)) {
+    ARROW_RETURN_NOT_OK(ValidateValues(*column));
+    return column;
+  }
+  const arrow::Type::type from = column->type_id();
+  const arrow::Type::type to = type->id();
+  if (IsByteString(from)) return ConvertByteStrings(*column, type);
+  if (IsDateOrTimestamp(from) && IsDateOrTimestamp(to)) return ConvertTimes(*column, type);
+  if (IsNumber(from) && IsNumber(to)) return ConvertNumbers(*column, type);
+  if (arrow::is_integer(from) && to == arrow::Type::BOOL) return CastReversibly(*column, type);
+  if (arrow::is_integer(from) && to == arrow::Type::STRING) return Cast(*column, type);
+  return Status::Invalid("the types are unrelated");
+}
+
+// REQUIRES: ConvertValues fails for `column`.
+int64_t FindFirstInvalidRow(const ArrayPointer& column, const TypePointer& type) {
+  int64_t begin = 0;
+  for (int64_t end = column->length(); end - begin > 1;) {
+    const int64_t middle = begin + (end - begin) / 2;
+    (ConvertValues(column->Slice(begin, middle - begin), type).ok() ? begin : end) = middle;
+  }
+  return begin;
+}
+
+std::string QuoteBytes(std::string_view bytes) {
+  constexpr size_t kMaxShownBytes = 80;
+  const std::string_view shown = bytes.substr(0, kMaxShownBytes);
+  const bool is_utf8 = arrow::StringScalar(std::string(shown)).ValidateFull().ok();
+  std::string quoted = "'";
+  for (const unsigned char byte : shown) {
+    if (byte >= 0x80 ? is_utf8 : byte >= ' ' && byte != 0x7f) {
+      quoted += static_cast<char>(byte);
+    } else {
+      quoted += std::format("\\x{:02x}", byte);
+    }
+  }
+  return quoted + (shown == bytes ? "'" : std::format("...' ({} bytes)", bytes.size()));
+}
+
+Result<std::string> FormatValue(const arrow::Array& column, int64_t index) {
+  ARROW_ASSIGN_OR_RAISE(ArrayPointer value, UnwrapColumn(column.Slice(index, 1)));
+  if (value->IsNull(0)) return "null";
+  ARROW_ASSIGN_OR_RAISE(value, value->View(RemoveTimeZone(value->type())));
+  ARROW_ASSIGN_OR_RAISE(const std::shared_ptr<arrow::Scalar> scalar, value->GetScalar(0));
+  if (!IsByteString(value->type_id())) return scalar->ToString();
+  return QuoteBytes(static_cast<const arrow::BaseBinaryScalar&>(*scalar).view());
+}
+
+}  // namespace
+
+Result<ArrayPointer> ConvertColumn(const ArrayPointer& column, const TypePointer& type,
+                                   std::string_view column_name, int64_t first_row_index) {
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer plain, UnwrapColumn(column));
+  Result<ArrayPointer> converted = ConvertValues(plain, type);
+  if (converted.ok()) return converted;
+  const int64_t index = FindFirstInvalidRow(plain, type);
+  const std::string problem =
+      IsByteString(plain->type_id()) && type->id() == arrow::Type::STRING
+          ? "is not valid UTF-8"
+          : std::format("of Arrow type {} cannot be converted to {} without loss",
+                        plain->type()->ToString(), FormatTypeName(*type));
+  return MakeValueError(*plain, index, first_row_index + index, column_name, problem);
+}
+
+Status MakeValueError(const arrow::Array& column, int64_t index, int64_t row_index,
+                      std::string_view column_name, std::string_view problem) {
+  return Status::Invalid("row ", row_index, ", column '", column_name, "': value ",
+                         FormatValue(column, index).ValueOr("(unprintable)"), " ", problem);
+}
+
+}  // namespace buftree

@@ -1,0 +1,262 @@
+#include "record/operation_rows.h"
+
+#include <algorithm>
+#include <array>
+#include <format>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include <arrow/api.h>
+
+#include "record/column_view.h"
+#include "record/conversion.h"
+
+namespace buftree {
+namespace {
+
+// Indexed by EntryKind.
+constexpr std::array<std::string_view, 4> kOpNames = {"insert", "delete", "lookup", "range"};
+
+std::optional<EntryKind> ParseOpName(std::string_view name) {
+  // Every name has 5 or 6 letters, so they are compared as integers, without a branch per name.
+  constexpr auto pack_lower_case = [](std::string_view text) {
+    uint64_t word = text.size();
+    for (size_t index = 0; index < 5; ++index) word = word << 8 | static_cast<uint8_t>(text[index]);
+    return (word << 8 | static_cast<uint8_t>(text.back())) | 0x2020'2020'2020;
+  };
+  if (name.size() < 5 || name.size() > 6) return std::nullopt;
+  const uint64_t word = pack_lower_case(name);
+  size_t match = 0;
+  for (size_t index = 0; index < kOpNames.size(); ++index) {
+    match += word == pack_lower_case(kOpNames[index]) ? index + 1 : 0;
+  }
+  if (match == 0) return std::nullopt;
+  return static_cast<EntryKind>(match - 1);
+}
+
+class RowReader {
+ public:
+  RowReader(const TableSchema& table, const arrow::RecordBatch& batch, int64_t first_row_index)
+      : table_(table), batch_(batch), first_row_index_(first_row_index) {}
+
+  Result<OperationRows> Read() && {
+    ARROW_RETURN_NOT_OK(ReadKinds());
+    ARROW_RETURN_NOT_OK(ReadColumns());
+    for (size_t index = 0; index < rows_.keys.size(); ++index) {
+      ARROW_RETURN_NOT_OK(CheckKeyIsPresent(index));
+      ARROW_RETURN_NOT_OK(CheckOnlyInRanges(*rows_.ends[index], GetEndName(index)));
+    }
+    ARROW_RETURN_NOT_OK(CheckOnlyInRanges(*rows_.limits, kLimitColumn));
+    for (size_t row = 0; row < rows_.kinds.size(); ++row) {
+      if (rows_.kinds[row] == EntryKind::kRange) ARROW_RETURN_NOT_OK(CheckBounds(row));
+    }
+    ARROW_RETURN_NOT_OK(CheckSizes());
+    return std::move(rows_);
+  }
+
+ private:
+  const std::string& GetName(int field_index) const {
+    return table_.GetArrowSchema()->field(field_index)->name();
+  }
+  const std::string& GetKeyName(size_t index) const {
+    return GetName(table_.GetKeyIndices()[index]);
+  }
+  std::string GetEndName(size_t index) const { return kEndColumnPrefix + GetKeyName(index); }
+
+  Status MakeError(const arrow::Array& column, size_t row, std::string_view name,
+                   std::string_view problem) const {
+    return MakeValueError(column, row, first_row_index_ + row, name, problem);
+  }
+
+  Result<std::shared_ptr<arrow::Array>> ReadColumn(const std::string& name,
+                                                   const std::shared_ptr<arrow::DataType>& type) {
+    const std::shared_ptr<arrow::Array> column = batch_.GetColumnByName(name);
+    if (column == nullptr) return arrow::MakeArrayOfNull(type, batch_.num_rows());
+    return ConvertColumn(column, type, name, first_row_index_);
+  }
+
+  Status ReadKinds() {
+    rows_.kinds.assign(batch_.num_rows(), EntryKind::kInsert);
+    const std::shared_ptr<arrow::Array> ops = batch_.GetColumnByName(kOpColumn);
+    if (ops == nullptr || ReadKindsFromDictionary(*ops)) return Status::OK();
+    ARROW_ASSIGN_OR_RAISE(const auto names, ReadColumn(kOpColumn, arrow::utf8()));
+    const ColumnView view(*names);
+    for (size_t row = 0; row < rows_.kinds.size(); ++row) {
+      const std::optional<EntryKind> kind = ParseOpName(view.GetVariable(row));
+      if (!kind) return MakeError(*names, row, kOpColumn, "is not insert, delete, lookup or range");
+      rows_.kinds[row] = *kind;
+    }
+    return Status::OK();
+  }
+
+  // Parses each name once. Returns false unless `ops` is a short dictionary of valid names.
+  bool ReadKindsFromDictionary(const arrow::Array& ops) {
+    if (ops.type_id() != arrow::Type::DICTIONARY || ops.null_count() > 0) return false;
+    const auto& encoded = static_cast<const arrow::DictionaryArray&>(ops);
+    const arrow::Array& names = *encoded.dictionary();
+    if (names.type_id() != arrow::Type::STRING || names.length() > 127) return false;
+    std::vector<EntryKind> kinds;
+    for (const auto name : static_cast<const arrow::StringArray&>(names)) {
+      const std::optional<EntryKind> kind = name.and_then(ParseOpName);
+      if (!kind) return false;
+      kinds.push_back(*kind);
+    }
+    const ColumnView indices(*encoded.indices());
+    for (size_t row = 0; row < rows_.kinds.size(); ++row) {
+      rows_.kinds[row] = kinds[*indices.GetFixed(row)];  // The index fits its lowest byte.
+    }
+    return true;
+  }
+
+  Status ReadColumns() {
+    const arrow::Schema& schema = *table_.GetArrowSchema();
+    for (const int index : table_.GetKeyIndices()) {
+      const auto& type = schema.field(index)->type();
+      ARROW_ASSIGN_OR_RAISE(rows_.keys.emplace_back(), ReadColumn(GetName(index), type));
+      ARROW_ASSIGN_OR_RAISE(rows_.ends.emplace_back(),
+                            ReadColumn(kEndColumnPrefix + GetName(index), type));
+    }
+    for (const int index : table_.GetValueIndices()) {
+      ARROW_ASSIGN_OR_RAISE(rows_.values.emplace_back(),
+                            ReadColumn(GetName(index), schema.field(index)->type()));
+    }
+    ARROW_ASSIGN_OR_RAISE(const auto limits, ReadColumn(kLimitColumn, arrow::uint64()));
+    rows_.limits = std::static_pointer_cast<arrow::UInt64Array>(limits);
+    return Status::OK();
+  }
+
+  // Returns the first row other than a range whose value in `column` is null, or is not null.
+  std::optional<size_t> FindPointOperation(const arrow::Array& column, bool is_null) const {
+    if (column.null_count() == (is_null ? 0 : column.length())) return std::nullopt;
+    const ColumnView view(column);
+    for (size_t row = 0; row < rows_.kinds.size(); ++row) {
+      if (view.IsNull(row) == is_null && rows_.kinds[row] != EntryKind::kRange) return row;
+    }
+    return std::nullopt;
+  }
+
+  std::string_view GetOpName(size_t row) const {
+    return kOpNames[static_cast<size_t>(rows_.kinds[row])];
+  }
+
+  Status CheckKeyIsPresent(size_t index) const {
+    const std::optional<size_t> row = FindPointOperation(*rows_.keys[index], /*is_null=*/true);
+    if (!row) return Status::OK();
+    const bool is_absent = batch_.schema()->GetFieldIndex(GetKeyName(index)) < 0;
+    return MakeError(*rows_.keys[index], *row, GetKeyName(index),
+                     std::format("is not allowed in a key column with op '{}'{}", GetOpName(*row),
+                                 is_absent ? "; the batch has no such column" : ""));
+  }
+
+  Status CheckOnlyInRanges(const arrow::Array& column, std::string_view name) const {
+    const std::optional<size_t> row = FindPointOperation(column, /*is_null=*/false);
+    if (!row) return Status::OK();
+    return MakeError(column, *row, name,
+                     std::format("is allowed with op 'range' only, not '{}'", GetOpName(*row)));
+  }
+
+  Status CheckBounds(size_t row) const {
+    bool has_end = false;
+    for (size_t index = 1; index < rows_.keys.size(); ++index) {
+      if (rows_.keys[index]->IsValid(row) && rows_.keys[index - 1]->IsNull(row)) {
+        return MakeGapError(*rows_.keys[index], row, GetKeyName(index), GetKeyName(index - 1));
+      }
+      has_end = has_end || rows_.ends[index - 1]->IsValid(row);
+      const arrow::Array& previous = *(has_end ? rows_.ends : rows_.keys)[index - 1];
+      if (rows_.ends[index]->IsValid(row) && previous.IsNull(row)) {
+        return MakeGapError(*rows_.ends[index], row, GetEndName(index),
+                            has_end ? GetEndName(index - 1) : GetKeyName(index - 1));
+      }
+    }
+    return Status::OK();
+  }
+
+  Status MakeGapError(const arrow::Array& column, size_t row, std::string_view name,
+                      std::string_view null_name) const {
+    return MakeError(column, row, name,
+                     std::format("follows a null in column '{}' of the range bound", null_name));
+  }
+
+  // Adds the user-facing size of each value to `sizes`.
+  static void AddSizes(const arrow::ArrayVector& columns, std::vector<size_t>& sizes) {
+    size_t fixed_bytes = 0;
+    for (const auto& column : columns) {
+      const ColumnView view(*column);
+      fixed_bytes += view.GetWidth();
+      if (view.GetWidth() > 0) continue;
+      for (size_t row = 0; row < sizes.size(); ++row) sizes[row] += view.GetVariable(row).size();
+    }
+    for (size_t& size : sizes) size += fixed_bytes;
+  }
+
+  // Names the longest variable-length value of the first row whose size exceeds `limit`.
+  template <typename GetColumnName>
+  Status CheckLimit(const std::vector<size_t>& sizes, size_t limit, std::string_view subject,
+                    const arrow::ArrayVector& columns, GetColumnName get_name) const {
+    const auto size = std::ranges::find_if(sizes, [&](size_t bytes) { return bytes > limit; });
+    if (size == sizes.end()) return Status::OK();
+    const size_t row = size - sizes.begin();
+    const auto longest = std::ranges::max_element(columns, {}, [&](const auto& column) {
+      const ColumnView view(*column);
+      return view.GetWidth() > 0 ? 0 : view.GetVariable(row).size();
+    });
+    return MakeError(
+        **longest, row, get_name(longest - columns.begin()),
+        std::format("makes the {} {} bytes long; the limit is {}", subject, *size, limit));
+  }
+
+  Status CheckSizes() const {
+    std::vector<size_t> sizes(rows_.kinds.size());
+    AddSizes(rows_.ends, sizes);
+    ARROW_RETURN_NOT_OK(CheckLimit(sizes, kMaxKeyBytes, "range bound", rows_.ends,
+                                   [&](size_t index) { return GetEndName(index); }));
+    std::ranges::fill(sizes, 0);
+    AddSizes(rows_.keys, sizes);
+    ARROW_RETURN_NOT_OK(CheckLimit(sizes, kMaxKeyBytes, "key", rows_.keys,
+                                   [&](size_t index) { return GetKeyName(index); }));
+    AddSizes(rows_.values, sizes);
+    return CheckLimit(sizes, kMaxRecordBytes, "record", rows_.values,
+                      [&](size_t index) { return GetName(table_.GetValueIndices()[index]); });
+  }
+
+  const TableSchema& table_;
+  const arrow::RecordBatch& batch_;
+  const int64_t first_row_index_;
+  OperationRows rows_;
+};
+
+}  // namespace
+
+Status ValidateBatchSchema(const TableSchema& table, const arrow::Schema& batch_schema) {
+  const arrow::Schema& schema = *table.GetArrowSchema();
+  std::set<std::string> known_names = {kOpColumn, kLimitColumn};
+  for (const auto& field : schema.fields()) {
+    known_names.insert(field->name());
+    if (!field->nullable()) known_names.insert(kEndColumnPrefix + field->name());
+  }
+  for (const auto& field : batch_schema.fields()) {
+    const std::string& name = field->name();
+    if (!known_names.contains(name)) {
+      std::string names;
+      for (const auto& column : schema.fields()) names += column->name() + ", ";
+      return Status::Invalid("unknown column '", name, "'; the columns are ", names,
+                             "op, limit and end_<key column>");
+    }
+    if (batch_schema.GetFieldIndex(name) < 0) {
+      return Status::Invalid("column '", name, "' appears twice");
+    }
+    if (const auto type = InferTableType(field->type()); !type.ok()) {
+      return Status::Invalid("column '", name, "': ", type.status().message());
+    }
+  }
+  return Status::OK();
+}
+
+Result<OperationRows> ReadOperationRows(const TableSchema& table, const arrow::RecordBatch& rows,
+                                        int64_t first_row_index) {
+  return RowReader(table, rows, first_row_index).Read();
+}
+
+}  // namespace buftree

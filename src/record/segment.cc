@@ -1,0 +1,118 @@
+#include "record/segment.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include <xxhash.h>
+
+#include "base/check.h"
+#include "record/block.h"
+#include "record/entry_sort.h"
+
+namespace buftree {
+namespace {
+
+constexpr uint32_t kSegmentVersion = 1;
+constexpr size_t kBlockPackedBytes = 64 * kKiB;
+constexpr size_t kPrefetchDistance = 8;
+
+struct SegmentHeader {
+  uint64_t checksum;  // XXH3 of all following bytes.
+  uint32_t version;
+  uint32_t packed_bytes;
+};
+
+uint64_t ComputeChecksum(std::string_view contents) {
+  contents.remove_prefix(sizeof(uint64_t));
+  return XXH3_64bits(contents.data(), contents.size());
+}
+
+std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>& offsets) {
+  const SegmentHeader header{0, kSegmentVersion, static_cast<uint32_t>(packed.size())};
+  std::string contents(reinterpret_cast<const char*>(&header), sizeof header);
+  contents.reserve(packed.size() / 2);
+  std::string block;
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const char* later_entry =
+        packed.data() + offsets[std::min(index + kPrefetchDistance, offsets.size() - 1)];
+    __builtin_prefetch(later_entry);
+    __builtin_prefetch(later_entry + 64);
+    const char* entry = packed.data() + offsets[index];
+    block.append(entry, GetPackedSize(ReadEntry(entry)));
+    if (block.size() >= kBlockPackedBytes || index + 1 == offsets.size()) {
+      EncodeBlock(block, contents);
+      block.clear();
+    }
+  }
+  const uint64_t checksum = ComputeChecksum(contents);
+  std::memcpy(contents.data(), &checksum, sizeof checksum);
+  return contents;
+}
+
+}  // namespace
+
+Segment BuildSegment(std::string_view packed, size_t sample_count) {
+  BUFTREE_CHECK(!packed.empty() && packed.size() <= kMaxSegmentPackedBytes);
+  const std::vector<uint32_t> offsets = SortEntryOffsets(packed);
+  const auto read_entry = [&](uint32_t offset) { return ReadEntry(packed.data() + offset); };
+
+  Segment segment;
+  segment.holds_queries = read_entry(0).kind >= EntryKind::kLookup;
+  segment.has_inserts = !segment.holds_queries && std::ranges::any_of(offsets, [&](auto offset) {
+    return read_entry(offset).kind == EntryKind::kInsert;
+  });
+  segment.end_op_index = read_entry(std::ranges::max(offsets)).stamp + 1;
+  segment.packed_bytes = packed.size();
+  segment.contents = MakeBytes(EncodeContents(packed, offsets));
+  sample_count = std::min(sample_count, offsets.size());
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const size_t rank = (2 * sample + 1) * offsets.size() / (2 * sample_count);
+    segment.key_samples.emplace_back(read_entry(offsets[rank]).key);
+  }
+  return segment;
+}
+
+Status DecodeSegment(std::string_view contents, Stamp first_stamp,
+                     const std::function<void(std::string_view packed)>& consume) {
+  SegmentHeader header;
+  if (contents.size() < sizeof header) return MakeCorruption("truncated segment header");
+  std::memcpy(&header, contents.data(), sizeof header);
+  if (header.checksum != ComputeChecksum(contents)) {
+    return MakeCorruption("checksum mismatch in a segment of ", contents.size(), " bytes");
+  }
+  if (header.version != kSegmentVersion || header.packed_bytes > kMaxSegmentPackedBytes) {
+    return MakeCorruption("unsupported segment: version ", header.version, ", packed_bytes ",
+                          header.packed_bytes);
+  }
+  contents.remove_prefix(sizeof header);
+
+  BlockDecoder decoder;
+  std::string packed;
+  size_t packed_bytes = 0;
+  while (!contents.empty()) {
+    ARROW_ASSIGN_OR_RAISE(const size_t block_size, GetBlockSize(contents));
+    ARROW_RETURN_NOT_OK(decoder.Decode(contents.substr(0, block_size)));
+    contents.remove_prefix(block_size);
+    packed_bytes += decoder.GetPackedBytes();
+    if (packed_bytes > header.packed_bytes) break;
+    packed.clear();
+    decoder.AppendEntries(packed, first_stamp);
+    consume(packed);
+  }
+  if (packed_bytes == header.packed_bytes) return Status::OK();
+  return MakeCorruption("a segment has ", packed_bytes, " packed bytes; expected ",
+                        header.packed_bytes);
+}
+
+bool TouchesRanges(std::string_view packed, const RangeSet& ranges) {
+  if (ranges.IsEmpty()) return false;
+  for (const Entry entry : EntryRange(packed)) {
+    const bool touches = entry.kind == EntryKind::kRange
+                             ? ranges.Overlaps(entry.key, DecodeRangeValue(entry.value).upper)
+                             : ranges.Contains(entry.key);
+    if (touches) return true;
+  }
+  return false;
+}
+
+}  // namespace buftree

@@ -1,0 +1,169 @@
+#include "record/value_codec.h"
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include <arrow/array.h>
+#include <arrow/buffer.h>
+#include <arrow/util/bitmap_generate.h>
+
+#include "record/schema.h"
+
+namespace buftree {
+namespace {
+
+// The length before a variable-length value is one byte if it is below kLongLength. Otherwise it
+// is kLongLength and a uint32.
+constexpr uint8_t kLongLength = 0xFF;
+
+size_t GetLengthBytes(size_t length) { return length < kLongLength ? 1 : 1 + sizeof(uint32_t); }
+
+size_t GetBitmapBytes(size_t column_count) { return (column_count + 7) / 8; }
+
+void WriteNullBits(const ColumnView& column, size_t column_index, RowIndices rows,
+                   std::span<char*> outputs) {
+  for (size_t index = 0; index < rows.size(); ++index) {
+    char& byte = outputs[index][column_index / 8];
+    byte = static_cast<char>(byte | (column.IsNull(rows[index]) ? 1 << column_index % 8 : 0));
+  }
+}
+
+// A null is written as zeros, so that equal records have equal encodings.
+void WriteFixedColumn(const ColumnView& column, size_t offset, RowIndices rows,
+                      std::span<char*> outputs) {
+  DispatchWidth(column.GetWidth(), [=](auto width) {
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (column.IsNull(rows[index])) {
+        std::memset(outputs[index] + offset, 0, width);
+      } else {
+        std::memcpy(outputs[index] + offset, column.GetFixed(rows[index]), width);
+      }
+    }
+  });
+}
+
+void WriteVariableColumn(const ColumnView column, RowIndices rows, std::span<char*> outputs) {
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const std::string_view value = column.GetVariable(rows[index]);
+    const auto length = static_cast<uint32_t>(value.size());
+    char* output = outputs[index];
+    *output = static_cast<char>(std::min<uint32_t>(length, kLongLength));
+    if (length >= kLongLength) std::memcpy(output + 1, &length, sizeof length);
+    output += GetLengthBytes(length);
+    outputs[index] = output + value.copy(output, length);
+  }
+}
+
+Result<std::shared_ptr<arrow::ArrayData>> ReadFixedColumn(
+    const std::shared_ptr<arrow::DataType>& type, size_t offset,
+    std::span<const std::string_view> values) {
+  const size_t column_width = GetFixedWidth(*type);
+  ARROW_ASSIGN_OR_RAISE(Bytes contents, arrow::AllocateBuffer(values.size() * column_width));
+  DispatchWidth(column_width, [=, output = contents->mutable_data_as<char>()](auto width) {
+    for (size_t row = 0; row < values.size(); ++row) {
+      std::memcpy(output + row * width, values[row].data() + offset, width);
+    }
+  });
+  return MakeFixedColumn(type, values.size(), std::move(contents));
+}
+
+// Removes one column from the front of each element of `inputs`.
+Result<std::shared_ptr<arrow::ArrayData>> ReadVariableColumn(
+    const std::shared_ptr<arrow::DataType>& type, std::span<std::string_view> inputs) {
+  std::vector<std::string_view> values(inputs.size());
+  for (size_t row = 0; row < inputs.size(); ++row) {
+    const std::string_view input = inputs[row];
+    uint32_t length = input.empty() ? 0 : static_cast<uint8_t>(input.front());
+    const size_t length_bytes = GetLengthBytes(length);
+    if (length == kLongLength && input.size() >= length_bytes) {
+      std::memcpy(&length, input.data() + 1, sizeof length);
+    }
+    if (length_bytes + length > input.size()) {
+      return MakeCorruption("a value ends inside a column of type ", type->ToString());
+    }
+    values[row] = input.substr(length_bytes, length);
+    inputs[row].remove_prefix(length_bytes + length);
+  }
+  return MakeVariableColumn(type, values);
+}
+
+Status ReadNullBitmaps(std::span<const std::string_view> values, arrow::ArrayDataVector& columns) {
+  uint8_t any_null_bits = 0;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (index % 8 == 0) {
+      any_null_bits = 0;
+      for (const std::string_view value : values) any_null_bits |= value[index / 8];
+    }
+    const int mask = 1 << index % 8;
+    if ((any_null_bits & mask) == 0) continue;
+    ARROW_ASSIGN_OR_RAISE(Bytes validity, arrow::AllocateEmptyBitmap(values.size()));
+    auto value = values.begin();
+    arrow::internal::GenerateBitsUnrolled(validity->mutable_data(), 0, values.size(),
+                                          [&] { return ((*value++)[index / 8] & mask) == 0; });
+    columns[index]->buffers[0] = std::move(validity);
+    columns[index]->null_count = arrow::kUnknownNullCount;
+  }
+  return Status::OK();
+}
+
+}  // namespace
+
+void AddValueSizes(std::span<const ColumnView> columns, RowIndices rows, std::span<size_t> sizes) {
+  size_t fixed_bytes = GetBitmapBytes(columns.size());
+  for (const ColumnView& column : columns) {
+    fixed_bytes += column.GetWidth();
+    if (column.GetWidth() > 0) continue;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const size_t length = column.GetVariable(rows[index]).size();
+      sizes[index] += GetLengthBytes(length) + length;
+    }
+  }
+  for (size_t& size : sizes) size += fixed_bytes;
+}
+
+void WriteValues(std::span<const ColumnView> columns, RowIndices rows, std::span<char*> outputs) {
+  size_t offset = 0;
+  for (; offset < GetBitmapBytes(columns.size()); ++offset) {
+    for (char* output : outputs) output[offset] = 0;
+  }
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const ColumnView& column = columns[index];
+    if (column.HasNulls()) WriteNullBits(column, index, rows, outputs);
+    if (column.GetWidth() > 0) WriteFixedColumn(column, offset, rows, outputs);
+    offset += column.GetWidth();
+  }
+  for (char*& output : outputs) output += offset;
+  for (const ColumnView& column : columns) {
+    if (column.GetWidth() == 0) WriteVariableColumn(column, rows, outputs);
+  }
+}
+
+Result<arrow::ArrayDataVector> DecodeValues(const arrow::DataTypeVector& types,
+                                            std::span<const std::string_view> values) {
+  size_t offset = GetBitmapBytes(types.size());
+  size_t fixed_bytes = offset;
+  for (const auto& type : types) fixed_bytes += GetFixedWidth(*type);
+  std::vector<std::string_view> remaining(values.begin(), values.end());
+  for (std::string_view& value : remaining) {
+    if (value.size() < fixed_bytes) {
+      return MakeCorruption("a value has ", value.size(), " bytes; expected at least ",
+                            fixed_bytes);
+    }
+    value.remove_prefix(fixed_bytes);
+  }
+  arrow::ArrayDataVector columns;
+  for (const auto& type : types) {
+    const size_t width = GetFixedWidth(*type);
+    ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), width > 0 ? ReadFixedColumn(type, offset, values)
+                                                            : ReadVariableColumn(type, remaining));
+    offset += width;
+  }
+  if (!std::ranges::all_of(remaining, &std::string_view::empty)) {
+    return MakeCorruption("a value has bytes after its last column");
+  }
+  ARROW_RETURN_NOT_OK(ReadNullBitmaps(values, columns));
+  return columns;
+}
+
+}  // namespace buftree
