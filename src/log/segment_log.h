@@ -28,7 +28,8 @@ struct SegmentId {
 class SegmentLog {
  public:
   // Recovers the log from the files whose names start with "log-". Blocks. A torn tail or a
-  // corrupt record loses only the segments in it.
+  // corrupt record loses only the segments in it. Contents that were synced before the last group
+  // of their file are verified when they are read, not here.
   static Result<std::unique_ptr<SegmentLog>> Open(Runtime& runtime, FileSystem& file_system);
 
   virtual ~SegmentLog() = default;
@@ -42,7 +43,7 @@ class SegmentLog {
   virtual Task<Result<Bytes>> ReadSegment(SegmentId id, IoPriority priority) = 0;
 
   // A file is deleted once all its segments are removed. Until then, recovery may bring a removed
-  // segment back.
+  // segment back. Has no effect on a segment that is not durable yet.
   virtual void RemoveSegment(SegmentId id) = 0;
 
   // These cover durable segments only. The list is in ascending order.

@@ -12,11 +12,22 @@ namespace buftree {
 
 // The header and payloads of one frame never exceed this in total.
 constexpr size_t kMaxFrameBytes = 16 * kMiB;
+constexpr size_t kMaxFramePayloadCount = 65536;
 
 struct Frame {
   std::string header;
   std::vector<Bytes> payloads;
 };
+
+inline size_t CountFrameBytes(const Frame& frame) {
+  size_t total_bytes = frame.header.size();
+  for (const Bytes& payload : frame.payloads) total_bytes += payload->size();
+  return total_bytes;
+}
+
+inline bool IsWithinFrameLimits(const Frame& frame) {
+  return frame.payloads.size() <= kMaxFramePayloadCount && CountFrameBytes(frame) <= kMaxFrameBytes;
+}
 
 struct NetworkCounters {
   uint64_t sent_bytes = 0;

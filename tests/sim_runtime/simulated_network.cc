@@ -37,8 +37,8 @@ class SimulatedNetwork::Endpoint final : public Transport {
   }
 
   void Send(const std::string& peer, Frame frame) override {
-    const size_t frame_bytes = CountBytes(frame);
-    BUFTREE_CHECK(frame_bytes <= kMaxFrameBytes);
+    const size_t frame_bytes = CountFrameBytes(frame);
+    BUFTREE_CHECK(IsWithinFrameLimits(frame));
     if (!runtime_.IsAlive()) return;
     sent_bytes_ += frame_bytes;
     network_.simulator_.AddToTrace(frame_bytes);
@@ -57,12 +57,6 @@ class SimulatedNetwork::Endpoint final : public Transport {
   bool IsAlive() const { return runtime_.IsAlive(); }
 
  private:
-  static size_t CountBytes(const Frame& frame) {
-    size_t total_bytes = frame.header.size();
-    for (const Bytes& payload : frame.payloads) total_bytes += payload->size();
-    return total_bytes;
-  }
-
   SeededRandom& GetRandom() { return network_.simulator_.GetRandom(); }
 
   Duration GenerateDelay() {
@@ -85,7 +79,7 @@ class SimulatedNetwork::Endpoint final : public Transport {
     }
     receiver.runtime_.Schedule(delay, [&receiver, sender = GetNameSeenBy(receiver, peer),
                                        frame = std::move(frame)]() mutable {
-      receiver.received_bytes_ += CountBytes(frame);
+      receiver.received_bytes_ += CountFrameBytes(frame);
       receiver.last_arrival_times_.try_emplace(sender);
       if (receiver.handlers_.on_frame) receiver.handlers_.on_frame(sender, std::move(frame));
     });

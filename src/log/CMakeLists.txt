@@ -1,0 +1,1 @@
+add_buftree_module(log buftree_io)

@@ -1,0 +1,233 @@
+#include "log/log_file.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+#include <format>
+#include <optional>
+#include <utility>
+
+// Inlining compiles the hash for this build's vector instructions.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace buftree {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kSaltDigitCount = 16;
+constexpr uint64_t kRecordAlignment = 8;
+// Recovery reads all unused space, so little is allocated ahead.
+constexpr uint64_t kAllocationStepBytes = kMiB;
+
+// Stored as it is in memory, which is little-endian and without padding.
+struct RecordHeader {
+  // Covers the remaining fields, the file's salt and the header's offset. Never zero.
+  uint64_t checksum;
+  uint64_t contents_checksum;
+  // The start of this record's group. All earlier bytes were synced before it was written.
+  uint64_t group_offset;
+  uint64_t upload_id;
+  uint32_t index;
+  uint32_t size;
+};
+static_assert(sizeof(RecordHeader) == 40);
+
+uint64_t RoundUp(uint64_t value, uint64_t step) { return (value + step - 1) / step * step; }
+
+uint64_t CountRecordBytes(uint64_t contents_size) {
+  return RoundUp(sizeof(RecordHeader) + contents_size, kRecordAlignment);
+}
+
+std::string FormatName(bool holds_queries, uint64_t salt) {
+  return std::format("{}v{}-{}-{:016x}", LogFile::kNamePrefix, kFormatVersion,
+                     holds_queries ? "queries" : "updates", salt);
+}
+
+Result<uint64_t> ParseSalt(const std::string& name) {
+  uint64_t salt = 0;
+  const char* const end = name.data() + name.size();
+  std::from_chars(end - std::min(name.size(), kSaltDigitCount), end, salt, 16);
+  if (name == FormatName(false, salt) || name == FormatName(true, salt)) return salt;
+  return Status::NotImplemented("file ", name, " is not a log file of format version ",
+                                kFormatVersion);
+}
+
+uint64_t ComputeHeaderChecksum(const RecordHeader& header, uint64_t salt, uint64_t offset) {
+  RecordHeader covered = header;
+  covered.checksum = offset;
+  return XXH3_64bits_withSeed(&covered, sizeof(covered), salt) | 1;
+}
+
+// REQUIRES: `bytes` has at least the size of a header.
+std::optional<RecordHeader> ParseHeader(std::string_view bytes, uint64_t salt, uint64_t offset) {
+  RecordHeader header{};
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  if (header.checksum == 0 || header.checksum != ComputeHeaderChecksum(header, salt, offset)) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+// Writes a known number of consecutive bytes in requests of the largest size.
+class GroupWriter {
+ public:
+  GroupWriter(File& file, uint64_t offset, uint64_t total_bytes)
+      : file_(file), offset_(offset), buffer_(std::min(total_bytes, kMaxIoRequestBytes)) {}
+
+  Status AppendBytes(std::string_view bytes) {
+    while (!bytes.empty()) {
+      const size_t size = bytes.copy(buffer_.data() + used_bytes_, buffer_.size() - used_bytes_);
+      bytes.remove_prefix(size);
+      used_bytes_ += size;
+      if (used_bytes_ == buffer_.size()) ARROW_RETURN_NOT_OK(Flush());
+    }
+    return Status::OK();
+  }
+
+  void PadTo(uint64_t alignment) {
+    const size_t padded_bytes = RoundUp(used_bytes_, alignment);
+    std::fill(buffer_.data() + used_bytes_, buffer_.data() + padded_bytes, '\0');
+    used_bytes_ = padded_bytes;
+  }
+
+  // Writes the buffered bytes, padded to a page.
+  Status Flush() {
+    PadTo(kIoAlignment);
+    ARROW_RETURN_NOT_OK(file_.Write(offset_, buffer_.span().first(used_bytes_), IoPriority::kLog));
+    offset_ += std::exchange(used_bytes_, 0);
+    return Status::OK();
+  }
+
+  uint64_t GetOffset() const { return offset_ + used_bytes_; }
+
+ private:
+  File& file_;
+  uint64_t offset_;
+  const AlignedBuffer buffer_;
+  size_t used_bytes_ = 0;
+};
+
+// A part of an AlignedBuffer that owns all of it.
+class AlignedBufferSlice final : public arrow::Buffer {
+ public:
+  AlignedBufferSlice(AlignedBuffer buffer, size_t offset, size_t size)
+      : Buffer(std::string_view(buffer.data() + offset, size)), buffer_(std::move(buffer)) {}
+
+ private:
+  const AlignedBuffer buffer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogFile>> LogFile::Create(FileSystem& file_system, bool holds_queries,
+                                                 uint64_t salt) {
+  std::string name = FormatName(holds_queries, salt);
+  ARROW_ASSIGN_OR_RAISE(auto file, file_system.CreateFile(name));
+  ARROW_RETURN_NOT_OK(file_system.SyncDirectory());
+  return std::make_unique<LogFile>(std::move(name), salt, std::move(file), 0);
+}
+
+Result<std::unique_ptr<LogFile>> LogFile::Open(FileSystem& file_system, const std::string& name) {
+  ARROW_ASSIGN_OR_RAISE(const uint64_t salt, ParseSalt(name));
+  ARROW_ASSIGN_OR_RAISE(auto file, file_system.OpenFile(name));
+  ARROW_RETURN_NOT_OK(file->Sync());
+  ARROW_ASSIGN_OR_RAISE(const uint64_t size, file->GetSize());
+  return std::make_unique<LogFile>(name, salt, std::move(file), size - size % kIoAlignment);
+}
+
+LogFile::LogFile(std::string name, uint64_t salt, std::shared_ptr<File> file, uint64_t size)
+    : name_(std::move(name)),
+      salt_(salt),
+      file_(std::move(file)),
+      synced_bytes_(size),
+      allocated_bytes_(size) {}
+
+Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segment> segments) {
+  const uint64_t group_offset = synced_bytes_;
+  uint64_t group_bytes = 0;
+  for (const Segment& segment : segments) group_bytes += CountRecordBytes(segment.contents->size());
+  ARROW_RETURN_NOT_OK(AllocateThrough(group_offset + RoundUpToIoAlignment(group_bytes)));
+
+  std::vector<Record> records;
+  GroupWriter writer(*file_, group_offset, group_bytes);
+  for (const Segment& segment : segments) {
+    const std::string_view contents = ViewBytes(segment.contents);
+    RecordHeader header{.contents_checksum = XXH3_64bits(contents.data(), contents.size()),
+                        .group_offset = group_offset,
+                        .upload_id = segment.id.upload_id,
+                        .index = segment.id.index,
+                        .size = static_cast<uint32_t>(contents.size())};
+    header.checksum = ComputeHeaderChecksum(header, salt_, writer.GetOffset());
+    records.push_back({segment.id, writer.GetOffset(), header.size});
+    ARROW_RETURN_NOT_OK(writer.AppendBytes({reinterpret_cast<char*>(&header), sizeof(header)}));
+    ARROW_RETURN_NOT_OK(writer.AppendBytes(contents));
+    writer.PadTo(kRecordAlignment);
+  }
+  ARROW_RETURN_NOT_OK(writer.Flush());
+  ARROW_RETURN_NOT_OK(file_->Sync());
+  synced_bytes_ = writer.GetOffset();
+  return records;
+}
+
+Result<std::vector<LogFile::Record>> LogFile::ScanRecords(ReadWindow& window) const {
+  const ReadWindow::Source source{salt_, *file_, synced_bytes_};
+  std::vector<Record> candidates;
+  uint64_t last_group_offset = 0;
+  for (uint64_t offset = 0; offset + sizeof(RecordHeader) <= source.size;) {
+    ARROW_ASSIGN_OR_RAISE(const auto bytes, window.Read(source, offset, sizeof(RecordHeader)));
+    const std::optional<RecordHeader> header = ParseHeader(bytes, salt_, offset);
+    // Padding, unused space and damage are all crossed by searching for the next valid header.
+    if (!header || offset + CountRecordBytes(header->size) > source.size) {
+      offset += kRecordAlignment;
+      continue;
+    }
+    candidates.push_back({{header->upload_id, header->index}, offset, header->size});
+    last_group_offset = header->group_offset;
+    offset += CountRecordBytes(header->size);
+  }
+
+  std::vector<Record> records;
+  for (const Record& record : candidates) {
+    const bool may_be_torn = record.offset >= last_group_offset;
+    const Status status = may_be_torn ? ReadRecord(record, window).status() : Status::OK();
+    if (IsCorruption(status)) continue;
+    ARROW_RETURN_NOT_OK(status);
+    records.push_back(record);
+  }
+  return records;
+}
+
+Result<Bytes> LogFile::ReadRecord(const Record& record, ReadWindow& window) const {
+  ARROW_ASSIGN_OR_RAISE(const Bytes bytes, ReadRecordBytes(record, window));
+  const std::optional<RecordHeader> header = ParseHeader(ViewBytes(bytes), salt_, record.offset);
+  Bytes contents = arrow::SliceBuffer(bytes, sizeof(RecordHeader));
+  if (!header || header->contents_checksum != XXH3_64bits(contents->data(), contents->size())) {
+    return MakeCorruption("the record at offset ", record.offset, " of ", name_,
+                          " fails its checksum");
+  }
+  return contents;
+}
+
+Status LogFile::AllocateThrough(uint64_t end_offset) {
+  if (end_offset <= allocated_bytes_) return Status::OK();
+  if (end_offset < kFullBytes) end_offset = RoundUp(end_offset, kAllocationStepBytes);
+  ARROW_RETURN_NOT_OK(file_->Allocate(end_offset));
+  allocated_bytes_ = end_offset;
+  return Status::OK();
+}
+
+Result<Bytes> LogFile::ReadRecordBytes(const Record& record, ReadWindow& window) const {
+  const size_t size = sizeof(RecordHeader) + record.size;
+  if (size < ReadWindow::kSeekEquivalentBytes) {
+    ARROW_ASSIGN_OR_RAISE(const auto bytes,
+                          window.Read({salt_, *file_, synced_bytes_}, record.offset, size));
+    return MakeBytes(std::string(bytes));
+  }
+  const size_t page_offset = record.offset % kIoAlignment;
+  AlignedBuffer buffer(page_offset + size);
+  ARROW_RETURN_NOT_OK(file_->Read(record.offset - page_offset, buffer.span(), window.priority()));
+  return std::make_shared<AlignedBufferSlice>(std::move(buffer), page_offset, size);
+}
+
+}  // namespace buftree

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "io/file_system.h"
+#include "log/read_window.h"
+#include "log/segment_log.h"
+
+namespace buftree {
+
+// One append-only file of the segment log, in the format of docs/log.md. Methods that return a
+// Result block. One thread may append while others read.
+class LogFile {
+ public:
+  static constexpr std::string_view kNamePrefix = "log-";
+  // A file takes no further group once it has this size.
+  static constexpr uint64_t kFullBytes = 16 * kMiB;
+  static constexpr size_t kMaxContentsBytes = 64 * kMiB;
+
+  struct Segment {
+    SegmentId id;
+    Bytes contents;
+  };
+
+  struct Record {
+    SegmentId id;
+    // Of the record's header.
+    uint64_t offset;
+    // Of the contents.
+    uint32_t size;
+  };
+
+  // Creates a file and syncs the directory. `salt` is random. It is part of the name and seeds the
+  // header checksums, so that bytes inside a segment never pass for a header.
+  static Result<std::unique_ptr<LogFile>> Create(FileSystem& file_system, bool holds_queries,
+                                                 uint64_t salt);
+
+  // Opens a file of an earlier process for reading, and syncs it.
+  static Result<std::unique_ptr<LogFile>> Open(FileSystem& file_system, const std::string& name);
+
+  LogFile(std::string name, uint64_t salt, std::shared_ptr<File> file, uint64_t size);
+
+  // Writes one group, starting at a new page, and syncs it. Returns a record for each segment.
+  // REQUIRES: the file comes from Create, and no earlier call has failed.
+  Result<std::vector<Record>> AppendGroup(std::span<const Segment> segments);
+
+  // Returns the records that have a valid header and cannot be torn.
+  Result<std::vector<Record>> ScanRecords(ReadWindow& window) const;
+
+  // Returns the verified contents or a corruption error.
+  Result<Bytes> ReadRecord(const Record& record, ReadWindow& window) const;
+
+  const std::string& name() const { return name_; }
+  uint64_t GetSyncedBytes() const { return synced_bytes_; }
+  uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
+
+ private:
+  Status AllocateThrough(uint64_t end_offset);
+  // Returns the header and the contents.
+  Result<Bytes> ReadRecordBytes(const Record& record, ReadWindow& window) const;
+
+  const std::string name_;
+  const uint64_t salt_;
+  const std::shared_ptr<File> file_;
+  std::atomic<uint64_t> synced_bytes_;
+  std::atomic<uint64_t> allocated_bytes_;
+};
+
+}  // namespace buftree

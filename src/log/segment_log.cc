@@ -1,0 +1,236 @@
+#include "log/segment_log.h"
+
+#include <array>
+#include <chrono>
+#include <deque>
+#include <map>
+#include <ranges>
+#include <string>
+#include <utility>
+
+#include "log/log_file.h"
+#include "log/log_index.h"
+#include "log/log_reader.h"
+
+namespace buftree {
+namespace {
+
+// Bounds how long the first segment of a group waits for the others, and what recovery verifies.
+constexpr size_t kMaxGroupBytes = 4 * kMiB;
+// An empty active file is kept this long, so that light load does not create a file per segment.
+constexpr Duration kEmptyFileRetention = std::chrono::seconds(1);
+
+class GroupCommitLog final : public SegmentLog {
+ public:
+  // Does not call `runtime`, so Open may run on any thread.
+  GroupCommitLog(Runtime& runtime, FileSystem& file_system, LogIndex index)
+      : runtime_(runtime), file_system_(file_system), index_(std::move(index)) {
+    for (const auto& [id, location] : index_) AddReference(location.file);
+    for (Stream& stream : streams_) scope_.Spawn(RunWriteLoop(stream));
+    scope_.Spawn(RunDeleteLoop());
+  }
+
+  Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents) override {
+    if (std::cmp_greater(contents->size(), LogFile::kMaxContentsBytes)) {
+      co_return Status::Invalid("a segment of ", contents->size(), " bytes exceeds the limit of ",
+                                LogFile::kMaxContentsBytes);
+    }
+    if (index_.contains(id)) co_return Status::OK();
+    if (!pending_appends_.contains(id)) {
+      pending_appends_[id] = std::make_shared<PendingAppend>(Notifier(runtime_));
+      queued_bytes_ += contents->size();
+      Stream& stream = streams_[holds_queries ? 1 : 0];
+      stream.queue.push_back({id, std::move(contents)});
+      stream.segment_added.NotifyAll();
+    }
+    const std::shared_ptr<PendingAppend> append = pending_appends_.at(id);
+    co_await append->finished.Wait();
+    co_return append->status;
+  }
+
+  Task<Result<Bytes>> ReadSegment(SegmentId id, IoPriority priority) override {
+    if (!index_.contains(id)) {
+      co_return Status::KeyError("segment ", id.upload_id, ".", id.index, " is not in the log");
+    }
+    const SegmentLocation location = index_.at(id);
+    Result<Bytes> contents = co_await readers_[std::to_underlying(priority)].ReadSegment(location);
+    // Meanwhile the segment may have been removed and stored again.
+    const auto current = index_.find(id);
+    if (IsCorruption(contents.status()) && current != index_.end() &&
+        current->second.file == location.file &&
+        current->second.record.offset == location.record.offset) {
+      RemoveSegment(id);
+    }
+    co_return contents;
+  }
+
+  void RemoveSegment(SegmentId id) override {
+    if (const auto entry = index_.extract(id)) ReleaseReference(entry.mapped().file);
+  }
+
+  bool HasSegment(SegmentId id) const override { return index_.contains(id); }
+
+  std::vector<SegmentId> ListSegments() const override {
+    return std::ranges::to<std::vector>(std::views::keys(index_));
+  }
+
+  size_t GetQueuedBytes() const override { return queued_bytes_; }
+
+  uint64_t GetDiskBytes() const override {
+    uint64_t disk_bytes = deleting_bytes_;
+    for (const auto& [file, count] : reference_counts_) disk_bytes += file->GetAllocatedBytes();
+    return disk_bytes;
+  }
+
+ private:
+  using FilePointer = std::shared_ptr<LogFile>;
+  using Group = std::vector<LogFile::Segment>;
+
+  struct PendingAppend {
+    Notifier finished;
+    Status status;
+  };
+
+  // The updates or the queries.
+  struct Stream {
+    bool holds_queries;
+    Notifier segment_added;
+    std::deque<LogFile::Segment> queue;
+    FilePointer active_file;
+    uint64_t started_group_count = 0;
+    bool is_writing = false;
+  };
+
+  Task<> RunWriteLoop(Stream& stream) {
+    while (true) {
+      co_await stream.segment_added.WaitUntil([&] { return !stream.queue.empty(); });
+      ++stream.started_group_count;
+      const Group group = TakeGroup(stream);
+      stream.is_writing = true;
+      const Status status = co_await WriteGroup(stream, group);
+      stream.is_writing = false;
+      if (!status.ok() && !IsDiskFull(status)) {
+        runtime_.Crash(status);
+        co_return;
+      }
+      // A failed write may leave a torn group, and only the last group of a file may be torn.
+      if (!status.ok() || stream.active_file->GetSyncedBytes() >= LogFile::kFullBytes) {
+        SealActiveFile(stream);
+      }
+      for (const LogFile::Segment& segment : group) FinishAppend(segment, status);
+    }
+  }
+
+  static Group TakeGroup(Stream& stream) {
+    Group group;
+    for (size_t group_bytes = 0; !stream.queue.empty(); stream.queue.pop_front()) {
+      group_bytes += stream.queue.front().contents->size();
+      if (!group.empty() && group_bytes > kMaxGroupBytes) break;
+      group.push_back(std::move(stream.queue.front()));
+    }
+    return group;
+  }
+
+  Task<Status> WriteGroup(Stream& stream, const Group& group) {
+    if (!stream.active_file) {
+      const uint64_t salt = runtime_.GenerateRandom();
+      const auto create = [&] { return LogFile::Create(file_system_, stream.holds_queries, salt); };
+      BUFTREE_CO_ASSIGN(stream.active_file, co_await Offload(runtime_, create));
+      AddReference(stream.active_file);
+    }
+    const auto append = [&] { return stream.active_file->AppendGroup(group); };
+    BUFTREE_CO_ASSIGN(const auto records, co_await Offload(runtime_, append));
+    for (const LogFile::Record& record : records) {
+      index_[record.id] = {stream.active_file, record};
+      AddReference(stream.active_file);
+    }
+    co_return Status::OK();
+  }
+
+  void FinishAppend(const LogFile::Segment& segment, const Status& status) {
+    queued_bytes_ -= segment.contents->size();
+    const auto append = std::move(pending_appends_.extract(segment.id).mapped());
+    append->status = status;
+    append->finished.NotifyAll();
+  }
+
+  void SealActiveFile(Stream& stream) {
+    if (stream.active_file) ReleaseReference(std::exchange(stream.active_file, nullptr));
+  }
+
+  void AddReference(const FilePointer& file) { ++reference_counts_[file]; }
+
+  void ReleaseReference(const FilePointer& file) {
+    const size_t reference_count = --reference_counts_.at(file);
+    if (reference_count == 0) {
+      reference_counts_.erase(file);
+      deleting_bytes_ += file->GetAllocatedBytes();
+      obsolete_files_.push_back(file);
+      file_obsoleted_.NotifyAll();
+    }
+    for (Stream& stream : streams_) {
+      if (reference_count == 1 && stream.active_file == file && !stream.is_writing) {
+        ScheduleSealIfIdle(stream);
+      }
+    }
+  }
+
+  // REQUIRES: the active file holds no segment, and no group is being written.
+  void ScheduleSealIfIdle(Stream& stream) {
+    runtime_.Schedule(kEmptyFileRetention, [this, &stream, count = stream.started_group_count] {
+      if (stream.started_group_count == count) SealActiveFile(stream);
+    });
+  }
+
+  Task<> RunDeleteLoop() {
+    while (true) {
+      co_await file_obsoleted_.WaitUntil([this] { return !obsolete_files_.empty(); });
+      std::vector<FilePointer> files = std::exchange(obsolete_files_, {});
+      const uint64_t file_bytes = deleting_bytes_;
+      const Status status =
+          co_await Offload(runtime_, [&] { return DeleteFiles(std::move(files)); });
+      if (!status.ok()) {
+        runtime_.Crash(status);
+        co_return;
+      }
+      deleting_bytes_ -= file_bytes;
+    }
+  }
+
+  // Blocks. It also closes the files, which is when the file system frees their space.
+  Status DeleteFiles(std::vector<FilePointer> files) {
+    for (const FilePointer& file : files)
+      ARROW_RETURN_NOT_OK(file_system_.RemoveFile(file->name()));
+    return file_system_.SyncDirectory();
+  }
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  LogIndex index_;
+  // One for each indexed segment in the file, and one while it is an active file.
+  std::map<FilePointer, size_t> reference_counts_;
+
+  std::map<SegmentId, std::shared_ptr<PendingAppend>> pending_appends_;
+  size_t queued_bytes_ = 0;
+  std::array<Stream, 2> streams_{{{false, Notifier(runtime_)}, {true, Notifier(runtime_)}}};
+
+  // Indexed by IoPriority.
+  std::array<LogReader, 3> readers_{{{runtime_, IoPriority::kLog},
+                                     {runtime_, IoPriority::kForeground},
+                                     {runtime_, IoPriority::kBackground}}};
+
+  std::vector<FilePointer> obsolete_files_;
+  uint64_t deleting_bytes_ = 0;
+  Notifier file_obsoleted_{runtime_};
+
+  TaskScope scope_{runtime_};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SegmentLog>> SegmentLog::Open(Runtime& runtime, FileSystem& file_system) {
+  ARROW_ASSIGN_OR_RAISE(LogIndex index, RecoverLogIndex(file_system));
+  return std::make_unique<GroupCommitLog>(runtime, file_system, std::move(index));
+}
+
+}  // namespace buftree

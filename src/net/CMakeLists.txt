@@ -1,0 +1,1 @@
+add_buftree_module(net buftree_io)

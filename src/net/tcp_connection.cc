@@ -1,0 +1,141 @@
+#include "net/tcp_connection.h"
+
+#include <algorithm>
+#include <iterator>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include <asio/read.hpp>
+
+namespace buftree {
+namespace {
+
+// Asio passes at most this many buffers to one system call.
+constexpr size_t kMaxBuffersPerWrite = 64;
+
+}  // namespace
+
+auto TcpConnection::MakeCompletion(void (TcpConnection::*on_transferred)(size_t)) {
+  return [self = shared_from_this(), on_transferred](const asio::error_code& error, size_t size) {
+    if (self->is_closed_) return;
+    if (error) {
+      self->handlers_.on_error(Status::IOError(error.message()));
+    } else {
+      std::invoke(on_transferred, *self, size);
+    }
+  };
+}
+
+void TcpConnection::AttachSocket(Socket socket) {
+  socket_.emplace(std::move(socket));
+  ++counters_.connection_count;
+  ReadPrefix();
+  WriteQueuedBuffers();
+}
+
+bool TcpConnection::Send(Frame frame) {
+  const size_t size = CountEncodedBytes(frame);
+  if (!budget_.TryReserveSend(size, queued_bytes_)) return false;
+  queued_bytes_ += size;
+  const bool was_idle = send_queue_.empty();
+  std::ranges::move(EncodeFrame(std::move(frame)), std::back_inserter(send_queue_));
+  if (was_idle && IsConnected()) WriteQueuedBuffers();
+  return true;
+}
+
+void TcpConnection::Close() {
+  is_closed_ = true;
+  if (IsConnected()) {
+    --counters_.connection_count;
+    // The socket object stays, because a pending async_read refers to it.
+    asio::error_code ignored_error;
+    socket_->close(ignored_error);
+  }
+  send_queue_.clear();
+  budget_.ReleaseSend(std::exchange(queued_bytes_, 0));
+  budget_.ReleaseReceive(std::exchange(reserved_receive_bytes_, 0));
+}
+
+void TcpConnection::AddElapsedTime(Duration elapsed) {
+  time_since_send_ += elapsed;
+  time_since_receive_ += elapsed;
+}
+
+void TcpConnection::WriteQueuedBuffers() {
+  if (send_queue_.empty()) return;
+  std::vector<asio::const_buffer> buffers;
+  for (const Bytes& bytes : send_queue_ | std::views::take(kMaxBuffersPerWrite)) {
+    buffers.emplace_back(bytes->data(), bytes->size());
+  }
+  buffers.front() += send_offset_;
+  socket_->async_write_some(buffers, MakeCompletion(&TcpConnection::HandleWrite));
+}
+
+void TcpConnection::HandleWrite(size_t size) {
+  counters_.sent_bytes += size;
+  time_since_send_ = {};
+  budget_.ReleaseSend(size);
+  queued_bytes_ -= size;
+  send_offset_ += size;
+  while (!send_queue_.empty() && std::cmp_greater_equal(send_offset_, send_queue_[0]->size())) {
+    send_offset_ -= send_queue_.front()->size();
+    send_queue_.pop_front();
+  }
+  WriteQueuedBuffers();
+}
+
+void TcpConnection::ReadPrefix() {
+  asio::async_read(*socket_, asio::buffer(&prefix_, sizeof(prefix_)),
+                   MakeCompletion(&TcpConnection::HandlePrefix));
+}
+
+void TcpConnection::HandlePrefix(size_t size) {
+  CountReceivedBytes(size);
+  if (const Status status = ValidateFramePrefix(prefix_, channel_); !status.ok()) {
+    handlers_.on_error(status);
+    return;
+  }
+  budget_.ReserveReceive(prefix_.body_size,
+                         [self = shared_from_this()] { return self->BeginBody(); });
+}
+
+bool TcpConnection::BeginBody() {
+  if (is_closed_) return false;
+  reserved_receive_bytes_ = prefix_.body_size;
+  // Waiting for memory was not the peer's silence.
+  time_since_receive_ = {};
+  body_.resize_and_overwrite(prefix_.body_size, [](char*, size_t size) { return size; });
+  body_offset_ = 0;
+  ReadBody();
+  return true;
+}
+
+void TcpConnection::ReadBody() {
+  socket_->async_read_some(asio::buffer(body_) + body_offset_,
+                           MakeCompletion(&TcpConnection::HandleBody));
+}
+
+void TcpConnection::HandleBody(size_t size) {
+  CountReceivedBytes(size);
+  body_offset_ += size;
+  if (body_offset_ < body_.size()) {
+    ReadBody();
+    return;
+  }
+  Result<Frame> frame = DecodeFrame(prefix_, MakeBytes(std::exchange(body_, {})));
+  budget_.ReleaseReceive(std::exchange(reserved_receive_bytes_, 0));
+  if (!frame.ok()) {
+    handlers_.on_error(frame.status());
+    return;
+  }
+  ReadPrefix();
+  handlers_.on_frame(std::move(*frame));
+}
+
+void TcpConnection::CountReceivedBytes(size_t size) {
+  counters_.received_bytes += size;
+  time_since_receive_ = {};
+}
+
+}  // namespace buftree

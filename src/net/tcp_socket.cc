@@ -1,0 +1,152 @@
+#include "net/tcp_socket.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <charconv>
+#include <exception>
+#include <format>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include <asio/awaitable.hpp>
+#include <asio/cancel_after.hpp>
+#include <asio/co_spawn.hpp>
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+
+namespace buftree {
+namespace {
+
+using asio::ip::tcp;
+using SocketTask = asio::awaitable<Result<EstablishedSocket>>;
+
+constexpr int kKeepaliveIdleSeconds = 2;
+constexpr int kKeepaliveIntervalSeconds = 1;
+// Keeps unsent data in the accounted send queue instead of kernel memory.
+constexpr int kMaxUnsentKernelBytes = 256 * kKiB;
+
+void ThrowIfFailed(int result) {
+  if (result != 0) throw std::system_error(errno, std::generic_category());
+}
+
+// A child process must not keep a port or a connection open.
+void SetCloseOnExec(int descriptor) { ThrowIfFailed(fcntl(descriptor, F_SETFD, FD_CLOEXEC)); }
+
+void ConfigureSocket(Socket& socket, const SocketTimeouts& timeouts) {
+  const auto set_option = [&](int level, int name, int value) {
+    ThrowIfFailed(setsockopt(socket.native_handle(), level, name, &value, sizeof(value)));
+  };
+  SetCloseOnExec(socket.native_handle());
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, timeouts.silence / std::chrono::milliseconds(1));
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes);
+}
+
+SocketTask ExchangeHandshakes(Socket socket, Handshake handshake, SocketTimeouts timeouts) {
+  ConfigureSocket(socket, timeouts);
+  Handshake peer_handshake;
+  co_await asio::async_write(socket, asio::buffer(&handshake, sizeof(handshake)));
+  co_await asio::async_read(socket, asio::buffer(&peer_handshake, sizeof(peer_handshake)));
+  using enum Handshake::Role;
+  const Status status =
+      ValidateHandshake(peer_handshake, handshake.role == kClient ? kServer : kClient);
+  if (!status.ok()) co_return status;
+  co_return EstablishedSocket{std::move(socket), peer_handshake};
+}
+
+SocketTask ResolveAndConnect(Socket socket, std::string address, Handshake handshake,
+                             SocketTimeouts timeouts) {
+  const Result<HostPort> target = HostPort::Parse(address);
+  if (!target.ok()) co_return target.status();
+  // Asio resolves on one thread, so a numeric address must not queue behind a slow name.
+  asio::error_code parse_error;
+  std::vector endpoints{
+      tcp::endpoint(asio::ip::make_address(target->host, parse_error), target->port)};
+  if (parse_error) {
+    tcp::resolver resolver(socket.get_executor());
+    const std::string port = std::to_string(target->port);
+    const auto entries = co_await resolver.async_resolve(target->host, port);
+    endpoints.assign(entries.begin(), entries.end());
+  }
+  co_await asio::async_connect(socket, endpoints);
+  co_return co_await ExchangeHandshakes(std::move(socket), handshake, timeouts);
+}
+
+// Asio reports the errors of a coroutine as exceptions.
+asio::awaitable<void> RunAndReport(asio::any_io_executor executor, SocketTask task,
+                                   SocketCallback on_done) {
+  Result<EstablishedSocket> result;
+  try {
+    result = co_await std::move(task);
+  } catch (const std::system_error& error) {
+    const bool is_timeout = error.code() == asio::error::operation_aborted;
+    result = Status::IOError(is_timeout ? "connection set-up timed out" : error.code().message());
+  }
+  // co_spawn may run the task inside its caller, and the task may fail without suspending.
+  asio::post(executor, [on_done = std::move(on_done), result = std::move(result)]() mutable {
+    on_done(std::move(result));
+  });
+}
+
+void SpawnWithTimeout(const asio::any_io_executor& executor, SocketTask task, Duration timeout,
+                      SocketCallback on_done) {
+  asio::co_spawn(executor, RunAndReport(executor, std::move(task), std::move(on_done)),
+                 asio::cancel_after(timeout, [](const std::exception_ptr& exception) {
+                   if (exception) std::rethrow_exception(exception);
+                 }));
+}
+
+}  // namespace
+
+Result<HostPort> HostPort::Parse(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon != std::string::npos) {
+    HostPort result{.host = address.substr(0, colon)};
+    if (result.host.starts_with('[') && result.host.ends_with(']')) {
+      result.host = result.host.substr(1, result.host.size() - 2);
+    }
+    const char* const end = address.data() + address.size();
+    const auto parsed = std::from_chars(address.data() + colon + 1, end, result.port);
+    if (parsed.ec == std::errc() && parsed.ptr == end && !result.host.empty()) return result;
+  }
+  return Status::Invalid("invalid address '", address, "', expected HOST:PORT");
+}
+
+std::string HostPort::ToString() const {
+  return host.contains(':') ? std::format("[{}]:{}", host, port) : std::format("{}:{}", host, port);
+}
+
+Result<tcp::acceptor> OpenListener(asio::io_context& context, const HostPort& address) {
+  try {
+    const auto entries = tcp::resolver(context).resolve(address.host, std::to_string(address.port));
+    tcp::acceptor acceptor(context, entries.begin()->endpoint(), /*reuse_addr=*/true);
+    SetCloseOnExec(acceptor.native_handle());
+    return acceptor;
+  } catch (const std::system_error& error) {
+    return Status::IOError("cannot listen on ", address.ToString(), ": ", error.code().message());
+  }
+}
+
+void ConnectSocket(asio::io_context& context, const std::string& address,
+                   const Handshake& handshake, const SocketTimeouts& timeouts,
+                   SocketCallback on_done) {
+  SpawnWithTimeout(context.get_executor(),
+                   ResolveAndConnect(Socket(context), address, handshake, timeouts),
+                   timeouts.connect, std::move(on_done));
+}
+
+void AcceptHandshake(Socket socket, const SocketTimeouts& timeouts, SocketCallback on_done) {
+  const asio::any_io_executor executor = socket.get_executor();
+  SpawnWithTimeout(executor, ExchangeHandshakes(std::move(socket), Handshake{}, timeouts),
+                   timeouts.connect, std::move(on_done));
+}
+
+}  // namespace buftree
