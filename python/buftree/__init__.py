@@ -1,0 +1,29 @@
+"""Client for buftree. It takes and returns Arrow tables; start with `connect`."""
+
+from buftree._client import Client, connect
+from buftree._errors import (
+    BuftreeError,
+    InvalidInputError,
+    RefusedError,
+    ResultExpiredError,
+    UnknownOutcomeError,
+)
+from buftree._export import Export
+from buftree._schema import TableInfo
+from buftree._session import Acknowledgement, Session
+from buftree._upload import Batch
+
+__all__ = [
+    "Acknowledgement",
+    "Batch",
+    "BuftreeError",
+    "Client",
+    "Export",
+    "InvalidInputError",
+    "RefusedError",
+    "ResultExpiredError",
+    "Session",
+    "TableInfo",
+    "UnknownOutcomeError",
+    "connect",
+]

@@ -1,0 +1,147 @@
+"""The entry point: `connect` and Client."""
+
+import contextlib
+import json
+import os
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Self
+
+import pyarrow as pa
+
+from buftree import _results
+from buftree._errors import InvalidInputError, RefusedError, UnknownOutcomeError
+from buftree._export import Export
+from buftree._gateways import GatewayPool, JsonObject
+from buftree._schema import TableInfo, format_schema, parse_table_info
+from buftree._session import DEFAULT_MAX_IN_FLIGHT, Acknowledgement, Session
+from buftree._upload import Batch
+
+
+class Client:
+    """A connection to a cluster. Created by `connect`. Thread-safe."""
+
+    def __init__(self, gateways: GatewayPool) -> None:
+        self._gateways = gateways
+
+    def create_table(self, table: str, schema: pa.Schema, key: Sequence[str]) -> None:
+        """Succeeds without a change if `table` exists with the same columns and key."""
+        self._gateways.call_action("create_table", table=table, schema=format_schema(schema, key))
+
+    def describe_table(self, table: str) -> TableInfo:
+        return parse_table_info(self._gateways.call_action("describe_table", table=table))
+
+    def list_tables(self) -> list[TableInfo]:
+        return list(map(parse_table_info, self._gateways.call_action("list_tables")["tables"]))
+
+    def drop_table(self, table: str) -> None:
+        self.describe_table(table)
+        # A retry finds no table if the reply to the first call was lost.
+        with contextlib.suppress(InvalidInputError):
+            self._gateways.call_action("drop_table", table=table)
+
+    def submit(self, table: str, batch: Batch) -> Acknowledgement:
+        """Returns once `batch` is saved."""
+        return self.submit_many(table, [batch])[0]
+
+    def submit_many(
+        self,
+        table: str,
+        batches: Iterable[Batch],
+        *,
+        on_acknowledgement: Callable[[Acknowledgement], object] | None = None,
+        max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
+    ) -> list[Acknowledgement]:
+        """Calls Session.submit_many in a temporary session."""
+        try:
+            session = self.open_session(f"python-{uuid.uuid4()}", resume=True)
+        except UnknownOutcomeError as error:
+            raise RefusedError(f"no batch was sent: {error}") from error
+        try:
+            return session.submit_many(
+                table, batches, on_acknowledgement=on_acknowledgement, max_in_flight=max_in_flight
+            )
+        finally:
+            self._gateways.release_resource("close_session", session=session.name)
+
+    def open_session(self, name: str, *, resume: bool = False) -> Session:
+        """Opens or creates the session `name`, and fences its earlier users.
+
+        By default the session starts at its first batch, and repeating a saved batch returns the
+        original acknowledgement. With `resume`, it continues after the saved batches, whose count
+        is `next_counter`, and the cluster forgets their acknowledgements.
+        """
+        return Session(self._gateways, name, resume)
+
+    def execute(self, table: str, batch: Batch) -> pa.Table:
+        """Submits `batch`, then reads, confirms and returns its result."""
+        acknowledgement = self.submit(table, batch)
+        if not acknowledgement.has_queries:
+            return _results.create_empty_result(self.describe_table(table))
+        result = self.read_result(table, acknowledgement.sequence)
+        self._gateways.release_resource("confirm", sequences=[acknowledgement.sequence])
+        return result
+
+    def read_result(self, table: str, sequence: int) -> pa.Table:
+        """Returns `op_index` and the table's columns, ordered by `op_index`, then key."""
+        return dict(self.read_results(table, [sequence]))[sequence]
+
+    def read_results(self, table: str, sequences: Iterable[int]) -> Iterator[tuple[int, pa.Table]]:
+        """Yields (sequence, result) for each batch in order of completion, from one stream."""
+        return _results.read_results(self._gateways, self.describe_table(table), sequences)
+
+    def confirm_results(self, sequences: Iterable[int]) -> None:
+        """Releases results that are safely stored. They cannot be read again."""
+        self._gateways.call_action("confirm", sequences=list(sequences))
+
+    def open_export(self, table: str, *, sequence: int | None = None) -> Export:
+        """Pins `table` as of `sequence`, by default the latest acknowledged batch."""
+        return Export(self._gateways, table, sequence)
+
+    def get_status(self) -> JsonObject:
+        """Returns the status document of docs/protocol.md."""
+        return self._gateways.call_action("status")
+
+    def close(self) -> None:
+        self._gateways.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+
+def connect(
+    cluster: str | os.PathLike[str] | Sequence[str] | None = None, *, retry_timeout: float = 60.0
+) -> Client:
+    """Returns a client. Connections are established on first use.
+
+    `cluster` is a local cluster's directory, or HOST:PORT gateway addresses as a sequence or
+    separated by commas. It defaults to the environment variable BUFTREE_CLUSTER. A call that fails
+    is retried through other gateways for `retry_timeout` seconds.
+    """
+    if cluster is None:
+        cluster = os.environ.get("BUFTREE_CLUSTER", "")
+    if not cluster:
+        raise InvalidInputError("no cluster is named: pass `cluster` or set BUFTREE_CLUSTER")
+    if isinstance(cluster, str | os.PathLike):
+        if os.path.isdir(cluster):
+            return Client(GatewayPool(_read_gateway_addresses(Path(cluster)), retry_timeout))
+        cluster = [address.strip() for address in os.fspath(cluster).split(",")]
+    for address in cluster:
+        host, _, port = address.rpartition(":")
+        if not host or not port.isdecimal():
+            raise InvalidInputError(f"cluster {address!r} is neither a directory nor HOST:PORT")
+    return Client(GatewayPool(cluster, retry_timeout))
+
+
+def _read_gateway_addresses(cluster_directory: Path) -> list[str]:
+    path = cluster_directory / "cluster.json"
+    if not path.is_file():
+        raise InvalidInputError(
+            f"{str(cluster_directory)!r} is not a cluster: it has no {path.name}"
+        )
+    addresses: list[str] = json.loads(path.read_text())["gateways"]
+    return addresses

@@ -1,0 +1,45 @@
+"""One exception class per error class of the protocol."""
+
+import re
+
+
+class BuftreeError(Exception):
+    """The base class of every error, and the class of errors that have no more specific one."""
+
+
+class InvalidInputError(BuftreeError):
+    """The input is invalid. Nothing was applied."""
+
+
+class RefusedError(BuftreeError):
+    """Nothing was applied. The same request may succeed later."""
+
+
+class UnknownOutcomeError(BuftreeError):
+    """The request may have been applied. Repeating a batch in the same session is safe."""
+
+
+class ResultExpiredError(BuftreeError):
+    """A result was confirmed elsewhere, or expired, before it was complete."""
+
+
+_ERROR_CLASSES: dict[str, type[BuftreeError]] = {
+    "invalid": InvalidInputError,
+    "refused": RefusedError,
+    "unknown": UnknownOutcomeError,
+    "failed": BuftreeError,
+}
+
+# Flight may put its own text before and after the gateway's message.
+_GATEWAY_MESSAGE = re.compile(
+    r"(?:Unknown error: |(?:Flight|gRPC) [\w ]+, with message: )?"
+    r"(invalid|refused|unknown|failed): (.*?)"
+    r"(?:\. Detail: \w+|\. gRPC client debug context: .*|\. Client context: .*)*",
+    re.DOTALL,
+)
+
+
+def parse_gateway_error(message: str) -> BuftreeError | None:
+    """Returns the error that a gateway reported, or None if `message` is from the connection."""
+    match = _GATEWAY_MESSAGE.fullmatch(message)
+    return _ERROR_CLASSES[match[1]](match[2]) if match else None

@@ -1,0 +1,157 @@
+"""Connections to the gateways, failover between them, and the retry policy."""
+
+import contextlib
+import itertools
+import json
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar
+
+import pyarrow as pa
+from pyarrow import flight
+
+from buftree._errors import (
+    BuftreeError,
+    InvalidInputError,
+    UnknownOutcomeError,
+    parse_gateway_error,
+)
+
+JsonObject = dict[str, Any]
+_T = TypeVar("_T")
+
+_PING_INTERVAL_MILLISECONDS = 2000
+_PING_TIMEOUT_MILLISECONDS = 3000
+_UNARY_CALL_OPTIONS = flight.FlightCallOptions(timeout=60)
+_FAILED_GATEWAY_EXCLUSION_SECONDS = 30.0
+_MIN_BACKOFF_SECONDS = 0.01
+_MAX_BACKOFF_SECONDS = 1.0
+
+# pyarrow cannot cancel a blocked DoPut, and a stream has no useful deadline. HTTP/2 pings fail
+# every call on a connection whose gateway is paused or unreachable.
+_CHANNEL_OPTIONS = [
+    ("grpc.keepalive_time_ms", _PING_INTERVAL_MILLISECONDS),
+    ("grpc.keepalive_timeout_ms", _PING_TIMEOUT_MILLISECONDS),
+    ("grpc.http2.ping_timeout_ms", _PING_TIMEOUT_MILLISECONDS),
+    ("grpc.http2.max_pings_without_data", 0),
+    # Despite its name, this is the timeout of a connection attempt.
+    ("grpc.min_reconnect_backoff_ms", _PING_TIMEOUT_MILLISECONDS),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+]
+
+
+def encode_json(value: JsonObject) -> bytes:
+    return json.dumps(value).encode()
+
+
+def decode_json(buffer: pa.Buffer | None) -> JsonObject:
+    """Parses a message's metadata. Absent metadata is an empty object."""
+    value: JsonObject = json.loads(buffer.to_pybytes()) if buffer else {}
+    return value
+
+
+class Gateway:
+    """The connection to one gateway."""
+
+    def __init__(self, address: str) -> None:
+        self.address = address
+        self.excluded_until = 0.0
+        try:
+            self.client = flight.connect(f"grpc://{address}", generic_options=_CHANNEL_OPTIONS)
+        except pa.ArrowException as error:
+            raise InvalidInputError(f"gateway address {address!r} is not HOST:PORT") from error
+
+    @contextlib.contextmanager
+    def translate_errors(self) -> Iterator[None]:
+        """Raises the Flight errors of the enclosed calls as BuftreeError."""
+        try:
+            yield
+        except (flight.FlightError, pa.ArrowException, OSError) as error:
+            if gateway_error := parse_gateway_error(str(error)):
+                raise gateway_error from None
+            self.excluded_until = time.monotonic() + _FAILED_GATEWAY_EXCLUSION_SECONDS
+            raise UnknownOutcomeError(f"connection to {self.address} failed: {error}") from error
+
+    def call_action(self, action: str, body: JsonObject) -> JsonObject:
+        request = flight.Action(action, encode_json(body))
+        with self.translate_errors():
+            (result,) = self.client.do_action(request, _UNARY_CALL_OPTIONS)
+        return decode_json(result.body)
+
+    def get_flight_info(self, command: JsonObject) -> flight.FlightInfo:
+        descriptor = flight.FlightDescriptor.for_command(encode_json(command))
+        with self.translate_errors():
+            return self.client.get_flight_info(descriptor, _UNARY_CALL_OPTIONS)
+
+    def read_stream(self, ticket: bytes) -> Iterator[flight.FlightStreamChunk]:
+        """Yields the messages of a DoGet call, and cancels the call if closed early."""
+        with self.translate_errors():
+            reader = self.client.do_get(flight.Ticket(ticket))
+            try:
+                yield from reader
+            finally:
+                reader.cancel()
+
+
+class RetryPolicy:
+    """Allows retries for `timeout` seconds after the first failure, and at least `min_count`."""
+
+    def __init__(self, timeout: float, min_count: int) -> None:
+        self._timeout = timeout
+        self._min_count = min_count
+        self._failure_count = 0
+        self._deadline = 0.0
+
+    def record_progress(self) -> None:
+        self._failure_count = 0
+
+    def wait_or_raise(self, error: BuftreeError) -> None:
+        """Sleeps until the next retry, or raises `error` if there is none."""
+        if self._failure_count == 0:
+            self._deadline = time.monotonic() + self._timeout
+        self._failure_count += 1
+        is_exhausted = self._failure_count > self._min_count and time.monotonic() >= self._deadline
+        if is_exhausted or isinstance(error, InvalidInputError):
+            raise error
+        time.sleep(min(_MIN_BACKOFF_SECONDS * self._failure_count**2, _MAX_BACKOFF_SECONDS))
+
+
+class GatewayPool:
+    """Distributes calls over the gateways whose connection has not failed recently. Thread-safe."""
+
+    def __init__(self, addresses: Sequence[str], retry_timeout: float) -> None:
+        self._gateways = [Gateway(address) for address in addresses]
+        self._retry_timeout = retry_timeout
+        self._call_counter = itertools.count()
+
+    def select_gateway(self) -> Gateway:
+        now = time.monotonic()
+        candidates = [gateway for gateway in self._gateways if gateway.excluded_until <= now]
+        if not candidates:
+            gateway = min(self._gateways, key=lambda gateway: gateway.excluded_until)
+            gateway.excluded_until = 0.0
+            return gateway
+        return candidates[next(self._call_counter) % len(candidates)]
+
+    def create_retry_policy(self) -> RetryPolicy:
+        return RetryPolicy(self._retry_timeout, min_count=len(self._gateways))
+
+    def call_with_retries(self, call: Callable[[Gateway], _T]) -> _T:
+        retry_policy = self.create_retry_policy()
+        while True:
+            try:
+                return call(self.select_gateway())
+            except BuftreeError as error:
+                retry_policy.wait_or_raise(error)
+
+    def call_action(self, action: str, **body: object) -> JsonObject:
+        return self.call_with_retries(lambda gateway: gateway.call_action(action, body))
+
+    def release_resource(self, action: str, **body: object) -> None:
+        """Calls `action` once and ignores errors, for a resource that also expires by itself."""
+        with contextlib.suppress(BuftreeError):
+            self.select_gateway().call_action(action, body)
+
+    def close(self) -> None:
+        for gateway in self._gateways:
+            gateway.client.close()

@@ -1,0 +1,77 @@
+"""Conversion between Arrow schemas and the protocol's table schemas."""
+
+import dataclasses
+import re
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from buftree._errors import InvalidInputError
+from buftree._gateways import JsonObject
+
+_SIMPLE_TYPES = {
+    name: pa.type_for_alias(name)
+    for name in (
+        *("int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
+        *("float32", "float64", "bool", "date32", "string", "binary"),
+    )
+}
+_SIMPLE_TYPE_NAMES = {arrow_type: name for name, arrow_type in _SIMPLE_TYPES.items()} | {
+    pa.large_string(): "string",
+    pa.string_view(): "string",
+    pa.large_binary(): "binary",
+    pa.binary_view(): "binary",
+}
+_MAX_DECIMAL128_PRECISION = 38
+
+
+@dataclasses.dataclass(frozen=True)
+class TableInfo:
+    """A table's name, its columns as results and exports have them, and its key columns."""
+
+    name: str
+    schema: pa.Schema
+    key: tuple[str, ...]
+
+
+def _format_type(column_name: str, arrow_type: pa.DataType) -> str:
+    if arrow_type in _SIMPLE_TYPE_NAMES:
+        return _SIMPLE_TYPE_NAMES[arrow_type]
+    if pa.types.is_dictionary(arrow_type):
+        return _format_type(column_name, arrow_type.value_type)
+    if pa.types.is_timestamp(arrow_type):
+        return f"timestamp[{arrow_type.unit}]"
+    if pa.types.is_decimal(arrow_type):
+        return f"decimal({arrow_type.precision},{arrow_type.scale})"
+    if pa.types.is_fixed_size_binary(arrow_type):
+        return f"fixed_binary({arrow_type.byte_width})"
+    raise InvalidInputError(f"column {column_name!r} has the unsupported type {arrow_type}")
+
+
+def _parse_type(type_name: str) -> pa.DataType:
+    match re.findall(r"\w+", type_name):
+        case ["timestamp", unit]:
+            return pa.timestamp(unit, "UTC")
+        case ["decimal", precision, scale]:
+            is_wide = int(precision) > _MAX_DECIMAL128_PRECISION
+            return (pa.decimal256 if is_wide else pa.decimal128)(int(precision), int(scale))
+        case ["fixed_binary", byte_width]:
+            return pa.binary(int(byte_width))
+        case _:
+            return _SIMPLE_TYPES[type_name]
+
+
+def format_schema(schema: pa.Schema, key: Sequence[str]) -> JsonObject:
+    columns = [
+        {"name": field.name, "type": _format_type(field.name, field.type)} for field in schema
+    ]
+    return {"columns": columns, "key": [key] if isinstance(key, str) else list(key)}
+
+
+def parse_table_info(description: JsonObject) -> TableInfo:
+    key = tuple(description["schema"]["key"])
+    fields = [
+        pa.field(column["name"], _parse_type(column["type"]), nullable=column["name"] not in key)
+        for column in description["schema"]["columns"]
+    ]
+    return TableInfo(description["table"], pa.schema(fields), key)
