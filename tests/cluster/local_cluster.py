@@ -1,0 +1,154 @@
+"""Runs the buftree binary, and controls the processes of a local cluster."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import buftree
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("BUFTREE_BINARY", REPOSITORY / "build/release/buftree")).resolve()
+MIB = 1 << 20
+# Only a hang reaches this, also on two slow cores.
+TIMEOUT_SECONDS = 300
+
+with_and_without_routing = pytest.mark.parametrize("routing", ["direct", "routed"])
+
+_SANITIZER_REPORT = re.compile(r"(?:ERROR|WARNING): \w+Sanitizer|runtime error:")
+_LOG_TAIL_LINE_COUNT = 25
+
+
+def run_buftree(
+    *arguments: object, cluster: object = None, expected_exit_code: int = 0
+) -> subprocess.CompletedProcess[str]:
+    environment = {name: value for name, value in os.environ.items() if name != "BUFTREE_CLUSTER"}
+    if cluster is not None:
+        environment["BUFTREE_CLUSTER"] = str(cluster)
+    process = subprocess.run(
+        [BINARY, *map(str, arguments)],
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        errors="replace",
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert process.returncode == expected_exit_code, (
+        f"{arguments} exited with {process.returncode}, not {expected_exit_code}:\n"
+        f"{process.stdout[-4000:]}\n{process.stderr[-4000:]}"
+    )
+    return process
+
+
+def parse_json_lines(text: str) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def wait_until(condition: Callable[[], object], describe_state: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout in the state {describe_state()}"
+        time.sleep(0.2)
+
+
+def is_running(pid: int) -> bool:
+    """A zombie has an empty command line."""
+    return bool(_read_command_line(pid))
+
+
+def _read_command_line(pid: int) -> bytes:
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return b""
+
+
+class LocalCluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._expected_pids: set[int] = set()
+
+    def start(self, node_count: int, *options: object) -> None:
+        run_buftree("cluster", "start", "--dir", self.directory, "--nodes", node_count, *options)
+        self._expected_pids = {process["pid"] for process in self.get_processes()}
+
+    def stop(self) -> None:
+        self._expected_pids.clear()
+        run_buftree("cluster", "stop", "--dir", self.directory)
+
+    def destroy(self) -> None:
+        """Leaves no process running, even if `cluster stop` fails."""
+        try:
+            if self.find_pids():
+                self.stop()
+        finally:
+            self.kill_processes(self.find_pids())
+
+    def run(
+        self, *arguments: object, expected_exit_code: int = 0
+    ) -> subprocess.CompletedProcess[str]:
+        return run_buftree(
+            *arguments, cluster=self.directory, expected_exit_code=expected_exit_code
+        )
+
+    def get_status(self) -> dict[str, Any]:
+        with buftree.connect(self.directory) as client:
+            return client.get_status()
+
+    def get_processes(self, role: str | None = None) -> list[dict[str, Any]]:
+        processes = self.get_status()["processes"]
+        return [process for process in processes if role in (None, process["role"])]
+
+    def get_gateway_addresses(self) -> list[str]:
+        return [gateway["address"] for gateway in self.get_processes("gateway")]
+
+    def get_node_counters(self, name: str) -> list[int]:
+        return [node["counters"][name] for node in self.get_processes("node")]
+
+    def find_pids(self) -> list[int]:
+        """Returns the processes, etcd included, that have a path in this cluster as an argument."""
+        prefix = os.fsencode(self.directory) + b"/"
+        pids = (int(name) for name in os.listdir("/proc") if name.isdecimal())
+        return [pid for pid in pids if prefix in _read_command_line(pid)]
+
+    def kill_processes(self, pids: list[int]) -> None:
+        self._expected_pids.difference_update(pids)
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, pids)), lambda: pids)
+
+    @contextlib.contextmanager
+    def pause_process(self, pid: int) -> Iterator[None]:
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    def assert_healthy(self) -> None:
+        """Fails if a process has exited by itself or has logged a sanitizer report."""
+        for name, text in self._read_logs().items():
+            if match := _SANITIZER_REPORT.search(text):
+                raise AssertionError(f"{name}: {text[match.start() :][:8000]}")
+        exited_pids = [pid for pid in self._expected_pids if not is_running(pid)]
+        assert not exited_pids, f"the processes {exited_pids} have exited"
+
+    def format_log_tails(self) -> str:
+        return "\n".join(
+            "\n".join([f"==> {name} <==", *text.splitlines()[-_LOG_TAIL_LINE_COUNT:]])
+            for name, text in self._read_logs().items()
+        )
+
+    def _read_logs(self) -> dict[str, str]:
+        paths = sorted(self.directory.glob("logs/*"))
+        return {path.name: path.read_text(errors="replace") for path in paths}

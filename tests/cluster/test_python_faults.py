@@ -1,0 +1,212 @@
+"""The Python client against a scripted gateway, for cases that a cluster cannot be made to show."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from model import convert_to_rows
+from pyarrow import flight
+
+import buftree
+
+_SCHEMA = pa.schema({"name": pa.string()})
+_RESULT_SCHEMA = pa.schema(
+    {"sequence": pa.uint64(), "op_index": pa.uint64(), "limit": pa.uint64(), "name": pa.string()}
+)
+_BATCH = pa.table({"name": ["a"]})
+
+_Message = tuple[pa.RecordBatch, dict[str, Any]]
+
+
+class ScriptedGateway(flight.FlightServerBase):
+    """Serves one session. Each call takes the next element of its script."""
+
+    def __init__(self) -> None:
+        super().__init__("grpc://127.0.0.1:0")
+        # The class of the error to report, and whether the batch is saved nevertheless.
+        self.put_errors: list[tuple[str, bool]] = []
+        self.put_commands: list[dict[str, Any]] = []
+        self.saved_count = 0
+        # Every stream but the last ends with an error.
+        self.streams: list[list[_Message]] = []
+        self.tickets: list[dict[str, Any]] = []
+        self._attempt = 0
+
+    def do_action(self, context: object, action: flight.Action) -> list[bytes]:
+        self._attempt += action.type == "open_session"
+        schema = {"columns": [{"name": "name", "type": "string"}], "key": ["name"]}
+        replies = {
+            "open_session": {"attempt": self._attempt, "next_counter": self.saved_count},
+            "describe_table": {"table": "names", "schema": schema},
+        }
+        return [json.dumps(replies.get(action.type, {})).encode()]
+
+    def do_put(self, context: object, descriptor: Any, reader: Any, writer: Any) -> None:
+        command = json.loads(descriptor.command)
+        self.put_commands.append(command)
+        list(reader)
+        error_class, is_saved = self.put_errors.pop(0) if self.put_errors else ("", True)
+        self.saved_count = max(self.saved_count, command["counter"] + is_saved)
+        if error_class:
+            raise flight.FlightServerError(f"{error_class}: scripted error")
+        reply = {"sequence": 10 + command["counter"], "operations": 1, "has_queries": False}
+        writer.write(pa.py_buffer(json.dumps(reply).encode()))
+
+    def get_flight_info(self, context: object, descriptor: Any) -> flight.FlightInfo:
+        endpoints = [flight.FlightEndpoint(b'{"from": "a"}', [])]
+        metadata = b'{"export": "1", "sequence": 5}'
+        return flight.FlightInfo(_SCHEMA, descriptor, endpoints, app_metadata=metadata)
+
+    def do_get(self, context: object, ticket: flight.Ticket) -> flight.GeneratorStream:
+        self.tickets.append(json.loads(ticket.ticket))
+        messages = self.streams.pop(0)
+
+        def generate_messages() -> Iterator[tuple[pa.RecordBatch, bytes]]:
+            for record_batch, metadata in messages:
+                yield record_batch, json.dumps(metadata).encode()
+            if self.streams:
+                raise flight.FlightUnavailableError("scripted disconnection")
+
+        return flight.GeneratorStream(messages[0][0].schema, generate_messages())
+
+
+def _create_result_message(*rows: tuple[object, ...], **metadata: list[int]) -> _Message:
+    records = [dict(zip(_RESULT_SCHEMA.names, row, strict=True)) for row in rows]
+    return pa.RecordBatch.from_pylist(records, _RESULT_SCHEMA), metadata
+
+
+def _create_export_message(name: str, next_name: str) -> _Message:
+    return pa.record_batch({"name": [name]}), {"from": next_name}
+
+
+@pytest.fixture
+def gateway() -> Iterator[ScriptedGateway]:
+    with ScriptedGateway() as gateway:
+        yield gateway
+
+
+@pytest.fixture
+def client(gateway: ScriptedGateway) -> Iterator[buftree.Client]:
+    """Retries once."""
+    with buftree.connect(f"127.0.0.1:{gateway.port}", retry_timeout=0) as client:
+        yield client
+
+
+def test_lost_acknowledgement_repeats_the_counter_in_a_new_attempt(
+    gateway: ScriptedGateway, client: buftree.Client
+) -> None:
+    gateway.put_errors = [("unknown", True)]
+    acknowledgements = client.submit_many("names", [_BATCH, _BATCH], max_in_flight=1)
+    assert [acknowledgement.sequence for acknowledgement in acknowledgements] == [10, 11]
+    assert [
+        (command["attempt"], command["counter"], command["forget_below"])
+        for command in gateway.put_commands
+    ] == [(1, 0, 0), (2, 0, 0), (2, 1, 1)]
+
+
+@pytest.mark.parametrize(
+    ("put_errors", "expected_class"),
+    [
+        ([("invalid", False)], buftree.InvalidInputError),
+        ([("refused", False)] * 2, buftree.RefusedError),
+        ([("unknown", False), ("failed", False)], buftree.RefusedError),
+        ([("unknown", True), ("refused", False)], buftree.UnknownOutcomeError),
+    ],
+)
+def test_error_class_states_the_outcome(
+    gateway: ScriptedGateway,
+    client: buftree.Client,
+    put_errors: list[tuple[str, bool]],
+    expected_class: type[Exception],
+) -> None:
+    gateway.put_errors = list(put_errors)
+    with pytest.raises(expected_class, match=r"scripted error$"):
+        client.submit("names", _BATCH)
+    assert len(gateway.put_commands) == len(put_errors)
+
+
+@pytest.mark.parametrize(
+    ("is_saved", "expected_class"),
+    [(False, buftree.RefusedError), (True, buftree.UnknownOutcomeError)],
+)
+def test_consumed_reader_is_not_sent_again(
+    gateway: ScriptedGateway,
+    client: buftree.Client,
+    is_saved: bool,
+    expected_class: type[Exception],
+) -> None:
+    gateway.put_errors = [("unknown", is_saved)]
+    with pytest.raises(expected_class, match="reader"):
+        client.submit("names", _BATCH.to_reader())
+    assert len(gateway.put_commands) == 1
+
+
+def test_iterator_error_is_raised_after_earlier_batches_are_saved(
+    gateway: ScriptedGateway, client: buftree.Client
+) -> None:
+    def generate_batches() -> Iterator[pa.Table]:
+        yield _BATCH
+        raise KeyError("second batch")
+
+    acknowledgements: list[buftree.Acknowledgement] = []
+    with pytest.raises(KeyError, match="second batch"):
+        client.submit_many("names", generate_batches(), on_acknowledgement=acknowledgements.append)
+    assert len(acknowledgements) == gateway.saved_count == 1
+
+
+def test_results_are_ordered_deduplicated_and_limited_across_streams(
+    gateway: ScriptedGateway, client: buftree.Client
+) -> None:
+    gateway.streams = [
+        [
+            _create_result_message((1, 4, 2, "c"), (2, 0, None, "x"), (1, 4, 2, "a")),
+            _create_result_message(),
+            _create_result_message((1, 4, 2, "a"), (1, 9, 1, "z"), (1, 0, None, "b")),
+            _create_result_message((1, 0, None, "a"), (1, 4, 2, "b"), complete=[1, 3]),
+        ],
+        [_create_result_message((1, 0, None, "q"), (2, 0, 5, "y"), complete=[2])],
+    ]
+    results = dict(client.read_results("names", [1, 2, 3]))
+    assert {sequence: convert_to_rows(result) for sequence, result in results.items()} == {
+        1: [(0, "a"), (0, "b"), (4, "a"), (4, "b"), (9, "z")],
+        2: [(0, "y")],
+        3: [],
+    }
+    assert [ticket["sequences"] for ticket in gateway.tickets] == [[1, 2, 3], [2]]
+
+
+def test_expired_result_is_an_error(gateway: ScriptedGateway, client: buftree.Client) -> None:
+    gateway.streams = [[_create_result_message((1, 0, None, "a"), expired=[1])]]
+    with pytest.raises(buftree.ResultExpiredError):
+        client.read_result("names", 1)
+
+
+def test_export_resumes_at_the_last_ticket(
+    gateway: ScriptedGateway, client: buftree.Client
+) -> None:
+    gateway.streams = [[_create_export_message(*names)] for names in ("ab", "bc", "cd")]
+    with client.open_export("names") as export:
+        assert export.open_reader().read_all()["name"].to_pylist() == ["a", "b", "c"]
+    assert [ticket["from"] for ticket in gateway.tickets] == ["a", "b", "c"]
+
+
+def test_failed_export_leaves_no_manifest(
+    gateway: ScriptedGateway, client: buftree.Client, tmp_path: Path
+) -> None:
+    record_batch, ticket = _create_export_message("a", "b")
+    gateway.streams = [[(record_batch, ticket)], *[[(record_batch[:0], ticket)]] * 3]
+    with client.open_export("names") as export, pytest.raises(buftree.BuftreeError):
+        export.write_parquet(tmp_path)
+    assert not (tmp_path / "_manifest.json").exists()
+
+
+def test_connect_refuses_what_is_not_a_cluster(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("BUFTREE_CLUSTER", raising=False)
+    for argument in (None, tmp_path, tmp_path / "absent"):
+        with pytest.raises(buftree.InvalidInputError, match="cluster"):
+            buftree.connect(argument)
