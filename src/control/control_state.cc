@@ -144,6 +144,13 @@ bool ControlState::IsSegmentLive(const wire::BatchRecord& batch,
   return segment.round() == 0 || segment.round() > cluster.durable_round();
 }
 
+bool ControlState::LacksHolders(const wire::BatchRecord& batch,
+                                const wire::SegmentRecord& segment) const {
+  return IsSegmentLive(batch, segment) &&
+         std::ranges::count_if(segment.holders(), [&](NodeId holder) { return !IsDown(holder); }) <
+             cluster.replication_factor();
+}
+
 bool ControlState::CanReadQueries(const wire::BatchRecord& batch) const {
   return std::ranges::none_of(batch.segments(), [&](const wire::SegmentRecord& segment) {
     return segment.holds_queries() &&

@@ -67,6 +67,8 @@ struct ControlState {
   // Returns whether the request, upload or stream with this id can never take effect again.
   bool IsFenced(uint64_t request_id) const;
   bool IsSegmentLive(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
+  // Returns whether `segment` is live and has fewer holders that are not down than it should.
+  bool LacksHolders(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
   // Returns whether every query segment of `batch` has a holder that is not down.
   bool CanReadQueries(const wire::BatchRecord& batch) const;
   // Returns the update bytes in the rounds up to `number`, or up to the durable round if later.

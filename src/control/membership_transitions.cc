@@ -102,7 +102,7 @@ void ReplaceHolder(ControlState& state, NodeId node) {
   uint64_t seed = 0;
   for (auto& [sequence, batch] : state.batches) {
     for (wire::SegmentRecord& segment : *batch.mutable_segments()) {
-      if (!state.IsSegmentLive(batch, segment) || !std::ranges::contains(segment.holders(), node)) {
+      if (!state.LacksHolders(batch, segment) || !std::ranges::contains(segment.holders(), node)) {
         continue;
       }
       std::vector<NodeId> live_holders(segment.holders().begin(), segment.holders().end());

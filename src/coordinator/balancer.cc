@@ -101,11 +101,7 @@ std::vector<wire::Command> Balancer::PlanCleanup() const {
   if (std::ranges::none_of(state_.nodes, is_lost)) return commands;
   for (const auto& [sequence, batch] : state_.batches) {
     for (const wire::SegmentRecord& segment : batch.segments()) {
-      const size_t live_count = state_.GetAddresses(segment.holders()).size();
-      if (live_count == 0 || live_count >= state_.cluster.replication_factor() ||
-          !state_.IsSegmentLive(batch, segment)) {
-        continue;
-      }
+      if (!state_.LacksHolders(batch, segment)) continue;
       for (const NodeId holder : segment.holders()) {
         if (IsLost(holder)) lost_holders.insert(holder);
       }

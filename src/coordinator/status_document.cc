@@ -80,6 +80,11 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   const bool is_ready = !cluster.is_halted() && std::ranges::all_of(state.nodes, is_up) &&
                         state.directory->GetUnreachableRanges().IsEmpty() &&
                         state.ChooseNodes({}, 0).size() == cluster.replication_factor();
+  size_t underreplicated_segment_count = 0;
+  for (const auto& [sequence, batch] : state.batches) {
+    underreplicated_segment_count += std::ranges::count_if(
+        batch.segments(), [&](const auto& segment) { return state.LacksHolders(batch, segment); });
+  }
   const Json document = {
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
@@ -100,6 +105,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"underreplicated_shard_count", count_shards(is_underreplicated)},
       {"unreachable_shard_count",
        count_shards([](const wire::Shard& shard) { return !shard.has_query_node(); })},
+      {"underreplicated_segment_count", underreplicated_segment_count},
       {"processes", DescribeProcesses(state, monitor, options, now)},
   };
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);
