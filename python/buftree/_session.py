@@ -113,7 +113,7 @@ class Session:
             try:
                 reply = self._attempt.uploads.popleft().result()
             except BuftreeError as error:
-                self._prepare_retry(error, retry_policy)
+                self._prepare_retry(error, queue.sources[0], retry_policy)
                 # An invalid successor ends the attempt, and could do so on every retry.
                 max_in_flight = 1
                 continue
@@ -121,18 +121,25 @@ class Session:
             self.next_counter += 1
             return Acknowledgement(reply["sequence"], reply["operations"], reply["has_queries"])
 
-    def _prepare_retry(self, error: BuftreeError, retry_policy: RetryPolicy) -> None:
+    def _prepare_retry(
+        self, error: BuftreeError, source: BatchSource, retry_policy: RetryPolicy
+    ) -> None:
         """Starts a new attempt, or raises the error that states the batch's outcome."""
         self._attempt.cancellation.set()
         if isinstance(error, InvalidInputError):
             raise error
+        message = f"batch {self.next_counter} of session {self.name!r}: {error}"
         try:
             self._attempt = self._open_attempt()
         except BuftreeError as open_error:
-            raise UnknownOutcomeError(
-                f"batch {self.next_counter} of session {self.name!r}: {error}"
-            ) from open_error
-        retry_policy.wait_or_raise(self._make_outcome_error(str(error)))
+            raise UnknownOutcomeError(message) from open_error
+        is_saved = self.next_counter < self._attempt.first_unsaved_counter
+        error_class = UnknownOutcomeError if is_saved else RefusedError
+        if source.is_consumed:
+            raise error_class(
+                f"{message}; to allow retries, pass a function that returns the reader"
+            )
+        retry_policy.wait_or_raise(error_class(message))
 
     def _open_attempt(self) -> _Attempt:
         reply = self._gateways.call_action("open_session", session=self.name)
@@ -150,11 +157,6 @@ class Session:
             # A reader is sent alone, so that the failure of another batch cannot waste it.
             if source is None or (index > 0 and not source.is_repeatable):
                 return
-            if source.is_consumed:
-                raise self._make_outcome_error(
-                    "a reader cannot be sent again; to allow retries, pass a function that "
-                    "returns the reader"
-                )
             command = {
                 "table": table,
                 "session": self.name,
@@ -165,12 +167,6 @@ class Session:
             attempt.uploads.append(self._start_upload(command, source))
             if not source.is_repeatable:
                 return
-
-    def _make_outcome_error(self, reason: str) -> BuftreeError:
-        """Returns the error for the next batch, which the current attempt has not sent."""
-        is_saved = self.next_counter < self._attempt.first_unsaved_counter
-        error_class = UnknownOutcomeError if is_saved else RefusedError
-        return error_class(f"batch {self.next_counter} of session {self.name!r}: {reason}")
 
     def _start_upload(self, command: JsonObject, source: BatchSource) -> Future[JsonObject]:
         """Runs the call in a daemon thread, because nothing waits for a cancelled attempt."""
