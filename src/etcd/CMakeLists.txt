@@ -1,4 +1,4 @@
-add_buftree_module(etcd buftree_os gRPC::grpc++ absl::crc32c)
+add_buftree_module(etcd buftree_os buftree_net gRPC::grpc++ absl::crc32c)
 
 set(service_stem ${PROJECT_BINARY_DIR}/generated/etcd/supervisor.grpc.pb)
 add_custom_command(

@@ -10,13 +10,17 @@
 namespace buftree {
 namespace {
 
-std::string GetClientUrl(const Address& coordinator_address) {
-  return "http://" + coordinator_address.AddToPort(kEtcdClientPortOffset).ToString();
+std::string GetClientUrl(const HostPort& coordinator_address) {
+  return "http://" + OffsetPort(coordinator_address, kEtcdClientPortOffset);
 }
 
 std::string GetMemberName(uint32_t id) { return std::format("coordinator{}", id); }
 
 }  // namespace
+
+std::string OffsetPort(const HostPort& address, int offset) {
+  return HostPort{address.host, static_cast<uint16_t>(address.port + offset)}.ToString();
+}
 
 Result<std::filesystem::path> FindEtcdExecutable() {
   ARROW_ASSIGN_OR_RAISE(const std::filesystem::path own_executable, GetOwnExecutable());
@@ -31,17 +35,17 @@ Result<std::filesystem::path> FindEtcdExecutable() {
                          " or on PATH");
 }
 
-std::vector<std::string> GetEtcdEndpoints(const std::vector<Address>& coordinator_addresses) {
+std::vector<std::string> GetEtcdEndpoints(const std::vector<HostPort>& coordinator_addresses) {
   std::vector<std::string> endpoints;
   endpoints.reserve(coordinator_addresses.size());
-  for (const Address& address : coordinator_addresses) {
-    endpoints.push_back(address.AddToPort(kEtcdClientPortOffset).ToString());
+  for (const HostPort& address : coordinator_addresses) {
+    endpoints.push_back(OffsetPort(address, kEtcdClientPortOffset));
   }
   return endpoints;
 }
 
-std::string GetPeerUrl(const Address& coordinator_address) {
-  return "http://" + coordinator_address.AddToPort(kEtcdPeerPortOffset).ToString();
+std::string GetPeerUrl(const HostPort& coordinator_address) {
+  return "http://" + OffsetPort(coordinator_address, kEtcdPeerPortOffset);
 }
 
 SpawnOptions MakeEtcdCommand(const MemberOptions& options, const std::filesystem::path& etcd_path,
@@ -52,7 +56,7 @@ SpawnOptions MakeEtcdCommand(const MemberOptions& options, const std::filesystem
     members += std::format("{}{}={}", members.empty() ? "" : ",", GetMemberName(id),
                            GetPeerUrl(options.coordinator_addresses[id]));
   }
-  const Address& advertised_address = options.coordinator_addresses[options.id];
+  const HostPort& advertised_address = options.coordinator_addresses[options.id];
   return {
       .executable = options.executable,
       .arguments =

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "os/address.h"
+#include "net/tcp_socket.h"
 #include "os/subprocess.h"
 
 namespace buftree {
@@ -20,20 +20,23 @@ constexpr int kCoordinatorPortCount = 4;
 struct MemberOptions {
   uint32_t id = 0;
   // The advertised addresses of all coordinators, in id order.
-  std::vector<Address> coordinator_addresses;
+  std::vector<HostPort> coordinator_addresses;
   // Where this coordinator listens. The host is numeric.
-  Address listen_address;
+  HostPort listen_address;
   std::filesystem::path data_directory;
   std::filesystem::path executable;
 };
+
+// Returns "host:port" with `offset` added to the port.
+std::string OffsetPort(const HostPort& address, int offset);
 
 // Returns the `etcd` next to the running binary, or else the first one on PATH.
 Result<std::filesystem::path> FindEtcdExecutable();
 
 // Returns the client addresses of the members, in id order.
-std::vector<std::string> GetEtcdEndpoints(const std::vector<Address>& coordinator_addresses);
+std::vector<std::string> GetEtcdEndpoints(const std::vector<HostPort>& coordinator_addresses);
 
-std::string GetPeerUrl(const Address& coordinator_address);
+std::string GetPeerUrl(const HostPort& coordinator_address);
 
 // Returns the command that runs the member on `etcd_path`. If that directory is empty, the member
 // founds a cluster of all coordinators, or, if `existing_member_ids` is not empty, joins those.

@@ -31,9 +31,9 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
  public:
   EtcdSupervisor(MemberOptions options, MemberDirectory directory, EtcdRecovery recovery)
       : options_(std::move(options)), directory_(std::move(directory)), recovery_(recovery) {
-    for (const Address& address : options_.coordinator_addresses) {
+    for (const HostPort& address : options_.coordinator_addresses) {
       supervisors_.push_back(std::make_unique<HedgedClient>(
-          std::vector{address.AddToPort(kSupervisorPortOffset).ToString()}, stop_.get_token()));
+          std::vector{OffsetPort(address, kSupervisorPortOffset)}, stop_.get_token()));
     }
     if (supervisors_.size() > 1) rejoin_client_.emplace(options_, stop_.get_token());
   }
@@ -45,7 +45,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
   }
 
   Status StartThreads() {
-    const std::string address = options_.listen_address.AddToPort(kSupervisorPortOffset).ToString();
+    const std::string address = OffsetPort(options_.listen_address, kSupervisorPortOffset);
     grpc::ServerBuilder builder;
     builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
     builder.AddListeningPort(address, grpc::InsecureServerCredentials());

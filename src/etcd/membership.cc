@@ -93,7 +93,7 @@ Status RejoinClient::PromoteLearner() {
   return CommitProbe().status();
 }
 
-Status CheckAllMembersVote(const std::vector<Address>& coordinator_addresses) {
+Status CheckAllMembersVote(const std::vector<HostPort>& coordinator_addresses) {
   etcd::KeyRange request;
   request.set_key(kProbeKey);
   // A learner rejects this read.

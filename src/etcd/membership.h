@@ -37,6 +37,6 @@ class RejoinClient {
 };
 
 // Succeeds if the bundled member of every coordinator is a voter and answers linearizable reads.
-Status CheckAllMembersVote(const std::vector<Address>& coordinator_addresses);
+Status CheckAllMembersVote(const std::vector<HostPort>& coordinator_addresses);
 
 }  // namespace buftree

@@ -1,0 +1,141 @@
+#include "cluster/cluster_launcher.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "client/client.h"
+#include "cluster/local_process.h"
+#include "etcd/membership.h"
+#include "os/files.h"
+#include "os/port_allocator.h"
+
+namespace buftree {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kPollInterval(25);
+// A process that was just killed releases its ports within this time.
+constexpr std::chrono::seconds kPortTimeout(10);
+
+struct TrackedProcess {
+  LocalProcess process;
+  std::optional<ProcessHandle> handle;
+  bool is_started_here = false;
+};
+
+// Why the cluster is not ready, and the process whose log is most likely to explain it.
+struct Obstacle {
+  std::string reason;
+  const LocalProcess* process;
+};
+
+class ClusterLauncher {
+ public:
+  ClusterLauncher(const ClusterConfig& config, const LocalClusterOptions& options, Client client)
+      : config_(config), options_(options), client_(std::move(client)) {}
+
+  Status Launch() {
+    const Clock::time_point deadline = Clock::now() + options_.start_timeout;
+    ARROW_RETURN_NOT_OK(FindProcesses());
+    while (true) {
+      ARROW_RETURN_NOT_OK(StartMissingProcesses());
+      const std::optional<Obstacle> obstacle = FindObstacle();
+      if (!obstacle) return Status::OK();
+      if (Clock::now() >= deadline) {
+        return Status::IOError("the cluster is not ready after ",
+                               std::chrono::duration<double>(options_.start_timeout).count(),
+                               " s: ", obstacle->reason,
+                               QuoteLog(options_.directory, *obstacle->process));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+ private:
+  Status FindProcesses() {
+    ARROW_ASSIGN_OR_RAISE(auto handles, FindRunningProcesses(options_.directory));
+    for (LocalProcess& process : ListLocalProcesses(options_.directory, config_)) {
+      const auto found = handles.find(process.GetName());
+      TrackedProcess& tracked = processes_.emplace_back(std::move(process));
+      if (found != handles.end()) tracked.handle = std::move(found->second);
+    }
+    return Status::OK();
+  }
+
+  // Also replaces a process that was found running but had already been killed.
+  Status StartMissingProcesses() {
+    for (TrackedProcess& tracked : processes_) {
+      if (tracked.handle && !tracked.handle->HasExited()) continue;
+      if (tracked.is_started_here) {
+        return Status::IOError(tracked.process.GetName(), " exited while starting",
+                               QuoteLog(options_.directory, tracked.process));
+      }
+      ARROW_ASSIGN_OR_RAISE(tracked.handle, StartProcess(tracked.process));
+      tracked.is_started_here = true;
+    }
+    return Status::OK();
+  }
+
+  Result<ProcessHandle> StartProcess(const LocalProcess& process) const {
+    const Clock::time_point deadline = Clock::now() + kPortTimeout;
+    for (int port = process.port; port < process.port + process.port_count; ++port) {
+      while (!IsLoopbackPortFree(port)) {
+        if (Clock::now() >= deadline) {
+          return Status::IOError("port ", port, " of ", process.GetName(),
+                                 " is in use by another process");
+        }
+        std::this_thread::sleep_for(kPollInterval);
+      }
+    }
+    const std::filesystem::path log_path = GetLogPath(options_.directory, process);
+    ARROW_RETURN_NOT_OK(CreateDirectory(log_path.parent_path()));
+    ARROW_RETURN_NOT_OK(CreateDirectory(options_.directory / process.GetName()));
+    return ProcessHandle::Spawn({.executable = options_.executable,
+                                 .arguments = process.arguments,
+                                 .log_path = log_path,
+                                 .dies_with_parent = options_.dies_with_parent});
+  }
+
+  std::optional<Obstacle> FindObstacle() const {
+    const LocalProcess* coordinator = &processes_.front().process;
+    const Status etcd_status = CheckAllMembersVote(GetCoordinatorAddresses(config_));
+    if (!etcd_status.ok()) return Obstacle{"etcd: " + etcd_status.message(), coordinator};
+    const Result<nlohmann::json> status = client_.GetStatus();
+    if (!status.ok()) return Obstacle{"status: " + status.status().message(), coordinator};
+
+    // The pid distinguishes a process from its predecessor, which may still be listed as up.
+    std::map<std::string, int> pids;
+    for (const nlohmann::json& entry : status->at("processes")) {
+      if (entry.at("state") == "down" || entry.at("state") == "joining") continue;
+      pids[LocalProcess{entry.at("role"), entry.at("id")}.GetName()] = entry.at("pid");
+    }
+    for (const TrackedProcess& tracked : processes_) {
+      const std::string name = tracked.process.GetName();
+      if (pids[name] != tracked.handle->pid() || tracked.handle->HasExited()) {
+        return Obstacle{name + " is not up", &tracked.process};
+      }
+    }
+    if (status->at("is_ready") == true) return std::nullopt;
+    nlohmann::json summary = *status;
+    summary.erase("processes");
+    return Obstacle{"status is " + summary.dump(), coordinator};
+  }
+
+  const ClusterConfig& config_;
+  const LocalClusterOptions& options_;
+  const Client client_;
+  std::vector<TrackedProcess> processes_;
+};
+
+}  // namespace
+
+Status LaunchCluster(const ClusterConfig& config, const LocalClusterOptions& options) {
+  constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+  ARROW_ASSIGN_OR_RAISE(Client client, Client::Connect(GetFlightAddresses(config),
+                                                       {.refusal_timeout = kRequestTimeout,
+                                                        .retry_timeout = kRequestTimeout}));
+  return ClusterLauncher(config, options, std::move(client)).Launch();
+}
+
+}  // namespace buftree

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/status.h"
+#include "cluster/cluster_config.h"
+#include "cluster/local_cluster.h"
+
+namespace buftree {
+
+// Starts the processes of `config` that are not running, and waits until the cluster is ready.
+// REQUIRES: options.directory is canonical and locked, and options.executable is set.
+Status LaunchCluster(const ClusterConfig& config, const LocalClusterOptions& options);
+
+}  // namespace buftree

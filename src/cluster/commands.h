@@ -1,0 +1,22 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace buftree {
+
+// Adds `cluster start` and `cluster stop`.
+void AddLocalClusterCommands(CLI::App& app);
+
+void AddNodeCommand(CLI::App& app);
+void AddGatewayCommand(CLI::App& app);
+void AddCoordinatorCommand(CLI::App& app);
+
+// Adds all of the above.
+inline void AddClusterCommands(CLI::App& app) {
+  AddLocalClusterCommands(app);
+  AddNodeCommand(app);
+  AddGatewayCommand(app);
+  AddCoordinatorCommand(app);
+}
+
+}  // namespace buftree

@@ -1,0 +1,156 @@
+#include <limits>
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include <asio/ip/tcp.hpp>
+
+#include "client/command.h"
+#include "cluster/commands.h"
+#include "cluster/server_process.h"
+#include "cluster/tuning_options.h"
+#include "coordinator/coordinator.h"
+#include "etcd/etcd_control_store.h"
+#include "etcd/member_supervisor.h"
+
+namespace buftree {
+namespace {
+
+struct CoordinatorArguments {
+  // The listen address is by default the advertised one.
+  ServerArguments server{.network = {.listen_address = ""}};
+  CoordinatorOptions coordinator;
+  // Without endpoints, the coordinator runs a bundled member.
+  EtcdStoreOptions store;
+  bool trusts_etcd_directory = false;
+  bool is_sole_survivor = false;
+};
+
+Result<HostPort> ParseCoordinatorAddress(const std::string& text) {
+  constexpr int kMaxPort = std::numeric_limits<uint16_t>::max() - kCoordinatorPortCount + 1;
+  ARROW_ASSIGN_OR_RAISE(HostPort address, HostPort::Parse(text));
+  if (address.port == 0 || address.port > kMaxPort) {
+    return Status::Invalid("the port of coordinator address ", text, " must be from 1 to ",
+                           kMaxPort);
+  }
+  return address;
+}
+
+// etcd listens only on numeric addresses.
+Result<HostPort> ResolveHost(asio::io_context& context, const HostPort& address) {
+  std::error_code error;
+  const auto endpoints = asio::ip::tcp::resolver(context).resolve(address.host, "", error);
+  if (error) return Status::IOError("cannot resolve host ", address.host, ": ", error.message());
+  return HostPort{endpoints.begin()->endpoint().address().to_string(), address.port};
+}
+
+Result<MemberOptions> MakeMemberOptions(ServerProcess& process, const std::string& listen_address) {
+  MemberOptions options{.id = process.options().id,
+                        .data_directory = process.options().data_directory};
+  if (options.data_directory.empty()) {
+    return Status::Invalid("--dir is required without --etcd-endpoints");
+  }
+  for (const std::string& text : process.options().coordinator_addresses) {
+    ARROW_ASSIGN_OR_RAISE(options.coordinator_addresses.emplace_back(),
+                          ParseCoordinatorAddress(text));
+  }
+  ARROW_ASSIGN_OR_RAISE(const HostPort address, ParseCoordinatorAddress(listen_address));
+  ARROW_ASSIGN_OR_RAISE(options.listen_address,
+                        ResolveHost(process.runtime().GetContext(), address));
+  ARROW_ASSIGN_OR_RAISE(options.executable, FindEtcdExecutable());
+  return options;
+}
+
+EtcdRecovery GetRecovery(const CoordinatorArguments& arguments) {
+  if (arguments.is_sole_survivor) return EtcdRecovery::kSoleSurvivor;
+  return arguments.trusts_etcd_directory ? EtcdRecovery::kTrustDirectory : EtcdRecovery::kNone;
+}
+
+Status RunCoordinator(CoordinatorArguments arguments) {
+  ARROW_RETURN_NOT_OK(ValidateReplication(arguments.coordinator.replication_factor,
+                                          arguments.coordinator.group_size));
+  const auto& addresses = arguments.server.process.coordinator_addresses;
+  const uint32_t id = arguments.server.process.id;
+  if (id >= addresses.size()) {
+    return Status::Invalid("--id is ", id, ", but --coordinators has only ", addresses.size(),
+                           " addresses");
+  }
+  TcpOptions& network = arguments.server.network;
+  network.advertised_address = addresses[id];
+  if (network.listen_address.empty()) network.listen_address = addresses[id];
+  ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("coordinator", arguments.server));
+
+  std::unique_ptr<MemberSupervisor> supervisor;
+  if (arguments.store.endpoints.empty()) {
+    ARROW_ASSIGN_OR_RAISE(const auto member, MakeMemberOptions(*process, network.listen_address));
+    ARROW_ASSIGN_OR_RAISE(supervisor, MemberSupervisor::Start(member, GetRecovery(arguments)));
+    arguments.store.endpoints = GetEtcdEndpoints(member.coordinator_addresses);
+    std::swap(arguments.store.endpoints.front(), arguments.store.endpoints[id]);
+  }
+  std::stop_source store_stop;
+  arguments.store.stop_token = store_stop.get_token();
+  const auto store = CreateEtcdControlStore(arguments.store);
+  arguments.coordinator.process = process->options();
+  const auto coordinator =
+      Coordinator::Start(process->runtime(), process->transport(), *store, arguments.coordinator);
+  process->RunUntilSignal([&] { store_stop.request_stop(); });
+  return Status::OK();
+}
+
+void AddEtcdOptions(CLI::App& command, CoordinatorArguments& arguments) {
+  CLI::Option* endpoints =
+      command
+          .add_option("--etcd-endpoints", arguments.store.endpoints,
+                      "The client addresses of an external etcd, separated by commas")
+          ->delimiter(',')
+          ->check(MakeAddressValidator())
+          ->type_name("HOST:PORT");
+  command.add_option("--etcd-prefix", arguments.store.key_prefix, "The prefix of all etcd keys")
+      ->capture_default_str();
+  CLI::Option* trust =
+      command
+          .add_flag("--etcd-trust-directory", arguments.trusts_etcd_directory,
+                    "Recovery: vote at once, although another coordinator is unreachable. Loses "
+                    "batches if --dir was restored from a copy")
+          ->excludes(endpoints);
+  command
+      .add_flag("--etcd-sole-survivor", arguments.is_sole_survivor,
+                "Recovery: rebuild etcd from --dir alone, after the other coordinators' "
+                "directories are lost. Can lose the latest batches")
+      ->excludes(endpoints)
+      ->excludes(trust);
+}
+
+}  // namespace
+
+void AddCoordinatorCommand(CLI::App& app) {
+  auto arguments = std::make_shared<CoordinatorArguments>();
+  CLI::App& command =
+      AddCommand(app, "coordinator", "Run one coordinator, with its etcd member, until SIGTERM",
+                 "buftree coordinator --id 0 --dir /var/lib/buftree/coordinator \\\n"
+                 "    --coordinators db0:7000,db1:7000,db2:7000",
+                 [arguments] { return RunCoordinator(*arguments); });
+  AddServerOptions(command, arguments->server);
+  command
+      .add_option("--dir", arguments->server.process.data_directory,
+                  "The data directory of the bundled etcd member")
+      ->type_name("DIR");
+  command
+      .add_option("--listen", arguments->server.network.listen_address,
+                  "Where to listen; by default this coordinator's entry in --coordinators. The "
+                  "bundled etcd member takes the next three ports")
+      ->check(MakeAddressValidator())
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--replication-factor", arguments->coordinator.replication_factor,
+                  "Copies of all data; fixed when the cluster is created")
+      ->capture_default_str();
+  command
+      .add_option("--group-size", arguments->coordinator.group_size,
+                  "Nodes per routing group, or 0 for none; fixed when the cluster is created")
+      ->capture_default_str();
+  AddCoordinatorTuningOptions(command, arguments->coordinator);
+  AddEtcdOptions(command, *arguments);
+}
+
+}  // namespace buftree

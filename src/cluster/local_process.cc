@@ -1,0 +1,108 @@
+#include "cluster/local_process.h"
+
+#include <algorithm>
+#include <deque>
+#include <format>
+#include <fstream>
+
+#include <fmt/ranges.h>
+
+#include "etcd/etcd_command.h"
+#include "os/process_list.h"
+
+namespace buftree {
+namespace {
+
+constexpr std::string_view kDirectoryOption = "--dir=";
+constexpr size_t kQuotedLineCount = 12;
+constexpr std::streamoff kQuotedBytes = 4096;
+
+void AppendOptions(const std::map<std::string, std::string>& options, LocalProcess& process) {
+  for (const auto& [name, value] : options) process.arguments.push_back(name + "=" + value);
+}
+
+// Returns the name of the process with these arguments, if it belongs to the cluster.
+std::optional<std::string> ParseProcessName(const std::filesystem::path& directory,
+                                            const std::vector<std::string>& arguments) {
+  if (arguments.size() < 2 || !arguments[1].starts_with(kDirectoryOption)) return std::nullopt;
+  const std::string& role = arguments[0];
+  if (role != "coordinator" && role != "node" && role != "gateway") return std::nullopt;
+  const std::filesystem::path data_directory = arguments[1].substr(kDirectoryOption.size());
+  std::string name = data_directory.filename();
+  if (data_directory.parent_path() != directory || !name.starts_with(role)) return std::nullopt;
+  return name;
+}
+
+}  // namespace
+
+std::vector<LocalProcess> ListLocalProcesses(const std::filesystem::path& directory,
+                                             const ClusterConfig& config) {
+  std::string coordinators;
+  for (const HostPort& address : GetCoordinatorAddresses(config)) {
+    coordinators += (coordinators.empty() ? "" : ",") + address.ToString();
+  }
+  std::vector<LocalProcess> processes;
+  const auto add_process = [&](const std::string& role, uint32_t id, const ProcessConfig& stored,
+                               int port_count) -> LocalProcess& {
+    LocalProcess& process = processes.emplace_back(role, id, stored.port, port_count);
+    process.arguments = {
+        role,
+        std::format("{}{}", kDirectoryOption, (directory / process.GetName()).string()),
+        std::format("--id={}", id),
+        std::format("--host=host{}", stored.host_index),
+        std::format("--memory={}", config.memory_bytes),
+        "--listen=" + GetLoopbackAddress(stored.port).ToString(),
+        "--coordinators=" + coordinators,
+    };
+    return process;
+  };
+
+  for (uint32_t id = 0; id < config.coordinators.size(); ++id) {
+    LocalProcess& process =
+        add_process("coordinator", id, config.coordinators[id], kCoordinatorPortCount);
+    process.arguments.push_back(std::format("--replication-factor={}", config.replication_factor));
+    process.arguments.push_back(std::format("--group-size={}", config.group_size));
+    AppendOptions(config.coordinator_options, process);
+  }
+  for (uint32_t id = 0; id < config.nodes.size(); ++id) {
+    AppendOptions(config.node_options, add_process("node", id, config.nodes[id], 1));
+  }
+  const std::vector<std::string> flight_addresses = GetFlightAddresses(config);
+  for (uint32_t id = 0; id < config.gateways.size(); ++id) {
+    add_process("gateway", id, config.gateways[id], kGatewayPortCount)
+        .arguments.push_back("--flight-listen=" + flight_addresses[id]);
+  }
+  return processes;
+}
+
+Result<std::multimap<std::string, ProcessHandle>> FindRunningProcesses(
+    const std::filesystem::path& directory) {
+  RaiseOpenFileLimit();
+  ARROW_ASSIGN_OR_RAISE(auto processes, FindProcesses([&](const auto& arguments) {
+                          return ParseProcessName(directory, arguments).has_value();
+                        }));
+  std::multimap<std::string, ProcessHandle> handles;
+  for (RunningProcess& process : processes) {
+    handles.emplace(*ParseProcessName(directory, process.arguments), std::move(process.handle));
+  }
+  return handles;
+}
+
+std::filesystem::path GetLogPath(const std::filesystem::path& directory,
+                                 const LocalProcess& process) {
+  return directory / "logs" / (process.GetName() + ".log");
+}
+
+std::string QuoteLog(const std::filesystem::path& directory, const LocalProcess& process) {
+  const std::filesystem::path path = GetLogPath(directory, process);
+  std::ifstream file(path, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - kQuotedBytes));
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back(line);
+    if (lines.size() > kQuotedLineCount) lines.pop_front();
+  }
+  return fmt::format("\n{} ends with:\n  {}", path.string(), fmt::join(lines, "\n  "));
+}
+
+}  // namespace buftree

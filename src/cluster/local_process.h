@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "cluster/cluster_config.h"
+#include "os/subprocess.h"
+
+// The processes of a local cluster. In every function, `directory` is the cluster's canonical path.
+
+namespace buftree {
+
+struct LocalProcess {
+  // For example "node3". It names the data directory and the log file.
+  std::string GetName() const { return role + std::to_string(id); }
+
+  std::string role;
+  uint32_t id = 0;
+  uint16_t port = 0;
+  int port_count = 1;
+  std::vector<std::string> arguments;
+};
+
+// Returns the coordinators, the nodes and the gateways, in that order.
+std::vector<LocalProcess> ListLocalProcesses(const std::filesystem::path& directory,
+                                             const ClusterConfig& config);
+
+// Returns the running processes by name. They are recognized by their role and --dir arguments, so
+// no pid file can be stale.
+Result<std::multimap<std::string, ProcessHandle>> FindRunningProcesses(
+    const std::filesystem::path& directory);
+
+std::filesystem::path GetLogPath(const std::filesystem::path& directory,
+                                 const LocalProcess& process);
+
+// Returns the path and the last lines of the process's log, for an error message.
+std::string QuoteLog(const std::filesystem::path& directory, const LocalProcess& process);
+
+}  // namespace buftree

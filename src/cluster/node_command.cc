@@ -1,0 +1,59 @@
+#include <algorithm>
+#include <memory>
+#include <thread>
+
+#include "client/command.h"
+#include "cluster/commands.h"
+#include "cluster/server_process.h"
+#include "cluster/tuning_options.h"
+#include "io/direct_file_system.h"
+#include "node/node.h"
+
+namespace buftree {
+namespace {
+
+constexpr size_t kMemoryBytesPerThread = 128 * kMiB;
+
+struct NodeArguments {
+  ServerArguments server;
+  // 0 threads selects the default.
+  TreeOptions tree{.thread_count = 0};
+};
+
+Status RunNode(const NodeArguments& arguments) {
+  ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("node", arguments.server));
+  NodeOptions options{.process = process->options(), .tree = arguments.tree};
+  if (options.tree.thread_count == 0) {
+    options.tree.thread_count =
+        std::clamp<size_t>(options.process.memory_bytes / kMemoryBytesPerThread, 1,
+                           std::max(1U, std::thread::hardware_concurrency()));
+  }
+  const IoLimits limits{.bytes_per_second = options.tree.disk_bytes_per_second,
+                        .requests_per_second = options.tree.disk_requests_per_second};
+  ARROW_ASSIGN_OR_RAISE(
+      const auto file_system,
+      OpenDirectFileSystem(options.process.data_directory, {.read = limits, .write = limits}));
+  ARROW_ASSIGN_OR_RAISE(const auto node, Node::Start(process->runtime(), process->transport(),
+                                                     *file_system, std::move(options)));
+  process->RunUntilSignal();
+  return Status::OK();
+}
+
+}  // namespace
+
+void AddNodeCommand(CLI::App& app) {
+  auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& command = AddCommand(
+      app, "node", "Run one storage node until SIGTERM",
+      "buftree node --id 0 --dir /var/lib/buftree/node --memory 64GiB --listen db0:7100 \\\n"
+      "    --coordinators db0:7000,db1:7000,db2:7000",
+      [arguments] { return RunNode(*arguments); });
+  AddServerOptions(command, arguments->server);
+  command.add_option("--dir", arguments->server.process.data_directory, "The data directory")
+      ->type_name("DIR")
+      ->required();
+  AddListenOptions(command, arguments->server.network);
+  AddNodeTuningOptions(command, arguments->tree);
+}
+
+}  // namespace buftree

@@ -1,0 +1,94 @@
+#include "cluster/server_process.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <asio/ip/host_name.hpp>
+
+#include "client/command.h"
+#include "cluster/tuning_options.h"
+#include "io/resource_usage.h"
+
+namespace buftree {
+
+void AddServerOptions(CLI::App& command, ServerArguments& arguments) {
+  ProcessOptions& process = arguments.process;
+  command.add_option("--id", process.id, "This process's number within its role, from 0")
+      ->required();
+  command
+      .add_option("--coordinators", process.coordinator_addresses,
+                  "The addresses of all coordinators in id order, separated by commas")
+      ->delimiter(',')
+      ->check(MakeAddressValidator())
+      ->type_name("HOST:PORT")
+      ->required();
+  command.add_option("--host", process.host,
+                     "The failure domain, which copies never share; by default the host name");
+  AddSizeOption(command, "--memory", process.memory_bytes, "The memory budget of this process")
+      ->default_str(FormatByteSize(process.memory_bytes));
+  command.add_option("--log-level", arguments.log_level, "What to log to standard error")
+      ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
+      ->capture_default_str();
+}
+
+void AddListenOptions(CLI::App& command, TcpOptions& network) {
+  command
+      .add_option("--listen", network.listen_address,
+                  "Where to listen for the cluster's processes; port 0 selects a free port")
+      ->check(MakeAddressValidator())
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command
+      .add_option("--advertise", network.advertised_address,
+                  "Where they reach this process, if that differs from --listen")
+      ->check(MakeAddressValidator())
+      ->type_name("HOST:PORT");
+}
+
+CLI::Validator MakeAddressValidator() {
+  return {[](const std::string& text) { return HostPort::Parse(text).status().message(); }, ""};
+}
+
+ServerProcess::ServerProcess(ProcessOptions options)
+    : options_(std::move(options)),
+      heap_limiter_(options_.memory_bytes),
+      signals_(runtime_.GetContext(), SIGTERM, SIGINT) {
+  options_.pid = getpid();
+  options_.measure_usage = MeasureResourceUsage;
+  if (options_.host.empty()) options_.host = asio::ip::host_name();
+  if (!options_.data_directory.empty()) {
+    options_.data_directory = std::filesystem::absolute(options_.data_directory);
+  }
+}
+
+Result<std::unique_ptr<ServerProcess>> ServerProcess::Open(const std::string& role,
+                                                           const ServerArguments& arguments) {
+  ARROW_RETURN_NOT_OK(ValidateMemory(arguments.process.memory_bytes));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(role));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(arguments.log_level));
+  std::signal(SIGPIPE, SIG_IGN);
+
+  std::unique_ptr<ServerProcess> process(new ServerProcess(arguments.process));
+  ARROW_ASSIGN_OR_RAISE(process->transport_,
+                        OpenTcpTransport(process->runtime_, arguments.network));
+  spdlog::info("{} {} of host {} is starting at {} with pid {}", role, process->options_.id,
+               process->options_.host, process->transport_->GetAddress(), process->options_.pid);
+  return process;
+}
+
+void ServerProcess::RunUntilSignal(const std::function<void()>& on_stop) {
+  signals_.async_wait([&](std::error_code error, int signal_number) {
+    if (error) return;
+    spdlog::info("stopping on signal {}", signal_number);
+    on_stop();
+    runtime_.Stop();
+  });
+  runtime_.Run();
+}
+
+}  // namespace buftree

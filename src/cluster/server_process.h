@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include <CLI/CLI.hpp>
+#include <asio/signal_set.hpp>
+
+#include "base/status.h"
+#include "cluster/heap_limiter.h"
+#include "control/process.h"
+#include "io/asio_runtime.h"
+#include "net/tcp_transport.h"
+
+namespace buftree {
+
+// The command line that the three roles share.
+struct ServerArguments {
+  ProcessOptions process;
+  TcpOptions network;
+  std::string log_level = "info";
+};
+
+// Adds --id, --coordinators, --host, --memory and --log-level.
+void AddServerOptions(CLI::App& command, ServerArguments& arguments);
+
+// Adds --listen and --advertise.
+void AddListenOptions(CLI::App& command, TcpOptions& network);
+
+// Returns a validator for "host:port" options.
+CLI::Validator MakeAddressValidator();
+
+// The log, allocator settings, signal handlers, event loop and transport of a server process.
+// Destroy it after everything that uses it.
+class ServerProcess {
+ public:
+  // Listens at once. `role` is for the log.
+  static Result<std::unique_ptr<ServerProcess>> Open(const std::string& role,
+                                                     const ServerArguments& arguments);
+
+  AsioRuntime& runtime() { return runtime_; }
+  Transport& transport() { return *transport_; }
+
+  // The command line's options, completed with the pid and the usage probe.
+  const ProcessOptions& options() const { return options_; }
+
+  // Runs the event loop until SIGTERM or SIGINT. `on_stop` runs on the loop just before it ends.
+  void RunUntilSignal(const std::function<void()>& on_stop = [] {});
+
+ private:
+  explicit ServerProcess(ProcessOptions options);
+
+  ProcessOptions options_;
+  HeapLimiter heap_limiter_;
+  AsioRuntime runtime_;
+  asio::signal_set signals_;
+  std::unique_ptr<Transport> transport_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "os/subprocess.h"
+
+namespace buftree {
+
+struct RunningProcess {
+  ProcessHandle handle;
+  // Without the program name.
+  std::vector<std::string> arguments;
+};
+
+// Returns the processes whose arguments satisfy `is_selected`. Zombies have no arguments.
+Result<std::vector<RunningProcess>> FindProcesses(
+    const std::function<bool(const std::vector<std::string>&)>& is_selected);
+
+// Raises the soft limit on open files to the hard limit. Each ProcessHandle holds one.
+void RaiseOpenFileLimit();
+
+}  // namespace buftree
