@@ -1,0 +1,128 @@
+#include "bench/batch_builder.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include <arrow/api.h>
+#include <arrow/util/bit_util.h>
+#include <arrow/util/iterator.h>
+
+namespace buftree::bench {
+namespace {
+
+constexpr uint64_t kChunkRowCount = 8000;
+
+// The indexes of the `op` column's dictionary.
+enum OperationCode : int8_t { kInsertCode, kDeleteCode, kLookupCode, kRangeCode };
+
+Result<std::shared_ptr<arrow::Array>> MakeOperationColumn(std::vector<int8_t> codes) {
+  arrow::StringBuilder names;
+  ARROW_RETURN_NOT_OK(names.AppendValues({"insert", "delete", "lookup", "range"}));
+  ARROW_ASSIGN_OR_RAISE(auto dictionary, names.Finish());
+  const auto row_count = static_cast<int64_t>(codes.size());
+  return arrow::DictionaryArray::FromArrays(
+      std::make_shared<arrow::Int8Array>(row_count, arrow::Buffer::FromVector(std::move(codes))),
+      dictionary);
+}
+
+template <typename Predicate>
+std::shared_ptr<arrow::Buffer> MakeBitmap(const std::vector<int8_t>& codes, Predicate is_set) {
+  std::vector<uint8_t> bitmap(arrow::bit_util::BytesForBits(codes.size()));
+  for (size_t row = 0; row < codes.size(); ++row) {
+    bitmap[row / 8] |= static_cast<uint8_t>(is_set(codes[row])) << (row % 8);
+  }
+  return arrow::Buffer::FromVector(std::move(bitmap));
+}
+
+using Chunk = std::shared_ptr<arrow::RecordBatch>;
+
+Result<Chunk> BuildFloodChunk(const BatchPlan& plan, Interval rows) {
+  std::vector<Record> records(rows.size());
+  std::vector<int8_t> codes(rows.size());
+  std::vector<int64_t> end_timestamps(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const auto [stream, step] = plan.LocateRow(rows.begin + index);
+    switch (stream->GetKind(step)) {
+      case OperationKind::kInsert:
+      case OperationKind::kRecentOverwrite:
+      case OperationKind::kUniformOverwrite:
+        codes[index] = kInsertCode;
+        records[index] = stream->MakeWrittenRecord(step);
+        break;
+      case OperationKind::kDelete:
+        codes[index] = kDeleteCode;
+        records[index].key = stream->MakeDeletedKey(step);
+        break;
+      case OperationKind::kLookup:
+        codes[index] = kLookupCode;
+        records[index].key = stream->MakeLookupKey(step);
+        break;
+      case OperationKind::kRange: {
+        const RangeQuery range = stream->MakeRangeQuery(step);
+        codes[index] = kRangeCode;
+        records[index].key = {range.merchant_id, range.begin_timestamp, 0};
+        end_timestamps[index] = range.end_timestamp;
+        break;
+      }
+    }
+  }
+
+  ARROW_ASSIGN_OR_RAISE(
+      arrow::ArrayVector columns,
+      ConvertRecordsToColumns(records,
+                              MakeBitmap(codes, [](int8_t code) { return code != kRangeCode; }),
+                              MakeBitmap(codes, [](int8_t code) { return code == kInsertCode; })));
+  arrow::FieldVector fields = GetTableFields();
+  const auto row_count = static_cast<int64_t>(rows.size());
+  columns.push_back(std::make_shared<arrow::TimestampArray>(
+      fields[1]->type(), row_count, arrow::Buffer::FromVector(std::move(end_timestamps)),
+      MakeBitmap(codes, [](int8_t code) { return code == kRangeCode; })));
+  fields.push_back(fields[1]->WithName("end_" + fields[1]->name()));
+  ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), MakeOperationColumn(std::move(codes)));
+  fields.push_back(arrow::field("op", columns.back()->type()));
+  return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), row_count, std::move(columns));
+}
+
+Result<Chunk> BuildLoadChunk(const RecordStream& stream, Interval indexes) {
+  std::vector<Record> records(indexes.size());
+  for (size_t offset = 0; offset < records.size(); ++offset) {
+    records[offset] = RecordStream::MakeRecord(stream.MakeKey(indexes.begin + offset),
+                                               RecordStream::kFirstVersion);
+  }
+  ARROW_ASSIGN_OR_RAISE(auto columns, ConvertRecordsToColumns(records, nullptr, nullptr));
+  return arrow::RecordBatch::Make(arrow::schema(GetTableFields()), records.size(),
+                                  std::move(columns));
+}
+
+// `build_chunk` takes a part of `rows`, which may be empty.
+template <typename BuildChunk>
+BatchSource MakeChunkedSource(Interval rows, BuildChunk build_chunk) {
+  return [rows, build_chunk]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
+    ARROW_ASSIGN_OR_RAISE(const Chunk empty_chunk, build_chunk(Interval{}));
+    auto get_next_chunk = [remaining = rows, build_chunk]() mutable -> Result<Chunk> {
+      if (remaining.size() == 0) return nullptr;
+      const uint64_t begin = remaining.begin;
+      remaining.begin = std::min(begin + kChunkRowCount, remaining.end);
+      return build_chunk(Interval{begin, remaining.begin});
+    };
+    return arrow::RecordBatchReader::MakeFromIterator(
+        arrow::MakeFunctionIterator(std::move(get_next_chunk)), empty_chunk->schema());
+  };
+}
+
+}  // namespace
+
+BatchSource MakeFloodSource(const BatchPlan& plan) {
+  return MakeChunkedSource({0, plan.row_count},
+                           [plan](Interval rows) { return BuildFloodChunk(plan, rows); });
+}
+
+BatchSource MakeLoadSource(const LoadPlan& plan) {
+  return MakeChunkedSource(plan.indexes, [stream = plan.stream](Interval indexes) {
+    return BuildLoadChunk(*stream, indexes);
+  });
+}
+
+}  // namespace buftree::bench

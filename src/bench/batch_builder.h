@@ -1,0 +1,12 @@
+#pragma once
+
+#include "bench/workload.h"
+#include "client/batch.h"
+
+namespace buftree::bench {
+
+// These return sources that generate a batch's rows while they are read, about 1 MiB at a time.
+BatchSource MakeFloodSource(const BatchPlan& plan);
+BatchSource MakeLoadSource(const LoadPlan& plan);
+
+}  // namespace buftree::bench

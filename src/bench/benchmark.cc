@@ -1,0 +1,126 @@
+#include "bench/benchmark.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <chrono>
+#include <cstdlib>
+#include <format>
+#include <fstream>
+#include <random>
+#include <system_error>
+#include <vector>
+
+#include "bench/cleanup_guard.h"
+#include "bench/flood_runner.h"
+#include "client/client.h"
+
+namespace buftree::bench {
+namespace {
+
+// Long enough to continue across restarts of any process.
+constexpr Duration kRetryTimeout = std::chrono::minutes(2);
+constexpr size_t kMinResultStreamCount = 4;
+constexpr size_t kMaxResultStreamCount = 64;
+
+Status MakeDirectoryError(const std::filesystem::path& path, const std::error_code& error) {
+  return error ? Status::IOError("directory ", path.string(), ": ", error.message()) : Status::OK();
+}
+
+Result<std::filesystem::path> CreateTemporaryDirectory(std::filesystem::path parent,
+                                                       CleanupGuard& guard) {
+  std::error_code error;
+  if (parent.empty()) parent = std::filesystem::temp_directory_path(error);
+  if (!error) std::filesystem::create_directories(parent, error);
+  ARROW_RETURN_NOT_OK(MakeDirectoryError(parent, error));
+  const auto directory = std::make_shared<std::filesystem::path>();
+  const auto create = [&] {
+    std::string name = std::filesystem::absolute(parent / "buftree-bench-XXXXXX");
+    if (mkdtemp(name.data()) == nullptr) {
+      return MakeDirectoryError(parent, {errno, std::generic_category()});
+    }
+    *directory = name;
+    return Status::OK();
+  };
+  ARROW_RETURN_NOT_OK(guard.Acquire(create, [directory] {
+    std::error_code removal_error;
+    if (!directory->empty()) std::filesystem::remove_all(*directory, removal_error);
+    return MakeDirectoryError(*directory, removal_error);
+  }));
+  return *directory;
+}
+
+Result<std::vector<std::string>> StartTemporaryCluster(LocalClusterOptions options,
+                                                       const std::filesystem::path& directory,
+                                                       CleanupGuard& guard) {
+  options.directory = directory;
+  options.dies_with_parent = true;
+  std::vector<std::string> addresses;
+  ARROW_RETURN_NOT_OK(guard.Acquire([&] { return StartLocalCluster(options).Value(&addresses); },
+                                    [directory] {
+                                      return std::filesystem::exists(directory)
+                                                 ? StopLocalCluster(directory)
+                                                 : Status::OK();
+                                    }));
+  return addresses;
+}
+
+}  // namespace
+
+Result<Report> RunBenchmark(BenchmarkOptions options) {
+  std::ofstream timeline;
+  if (!options.timeline_path.empty()) {
+    timeline.open(options.timeline_path);
+    if (!timeline) return Status::Invalid("cannot create ", options.timeline_path.string());
+  }
+
+  CleanupGuard guard;
+  ARROW_ASSIGN_OR_RAISE(const std::filesystem::path directory,
+                        CreateTemporaryDirectory(options.parent_directory, guard));
+  ARROW_ASSIGN_OR_RAISE(
+      const std::vector<std::string> addresses,
+      options.cluster.empty()
+          ? StartTemporaryCluster(options.local_cluster, directory / "cluster", guard)
+          : ResolveGatewayAddresses(options.cluster));
+
+  FloodOptions& flood = options.flood;
+  flood.table = std::format("flood_{:08x}", std::random_device()());
+  flood.result_stream_count =
+      std::clamp(2 * addresses.size(), kMinResultStreamCount, kMaxResultStreamCount);
+  if (options.checks_export) flood.export_directory = directory / "export";
+  // With the default timeouts, so that an unreachable cluster is reported soon.
+  ARROW_ASSIGN_OR_RAISE(const Client table_client, Client::Connect(addresses));
+  ARROW_RETURN_NOT_OK(table_client.GetStatus());
+  ARROW_RETURN_NOT_OK(
+      guard.Acquire([&] { return table_client.CreateTable(flood.table, MakeTableSchemaJson()); },
+                    [table_client, table = flood.table, is_temporary = options.cluster.empty()] {
+                      return is_temporary ? Status::OK() : table_client.DropTable(table);
+                    }));
+
+  ARROW_ASSIGN_OR_RAISE(const Client client,
+                        Client::Connect(addresses, {.refusal_timeout = kRetryTimeout,
+                                                    .retry_timeout = kRetryTimeout}));
+  FloodRun run;
+  Status status = RunFlood(client, flood, run);
+  if (timeline.is_open()) {
+    WriteTimeline(run, timeline);
+    timeline.close();
+    if (!timeline) status &= Status::IOError("cannot write ", options.timeline_path.string());
+  }
+  if (!status.ok() && run.tally.CountMismatches() > 0) {
+    return Status::IOError(status.message(), "; before that, ", run.tally.examples.front());
+  }
+  ARROW_RETURN_NOT_OK(status);
+  return MakeReport(run);
+}
+
+Status CheckNoMismatch(const Report& report) {
+  if (report["mismatch_count"] == 0) return Status::OK();
+  std::string message =
+      std::format("{} rows differ from a sequential run:", report["mismatch_count"].dump());
+  for (const Report& example : report["mismatch_examples"]) {
+    message += "\n  " + example.get<std::string>();
+  }
+  return Status::ExecutionError(message);
+}
+
+}  // namespace buftree::bench

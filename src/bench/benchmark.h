@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/status.h"
+#include "bench/flood_report.h"
+#include "bench/flood_run.h"
+#include "cluster/local_cluster.h"
+
+namespace buftree::bench {
+
+struct BenchmarkOptions {
+  // RunBenchmark() sets its table, result_stream_count and export_directory.
+  FloodOptions flood;
+  // A `--cluster` value. If it is empty, a temporary cluster is started with `local_cluster`.
+  std::string cluster;
+  LocalClusterOptions local_cluster;
+  // Gets a temporary subdirectory for the cluster and the export. If it is empty, the system's
+  // temporary directory does.
+  std::filesystem::path parent_directory;
+  bool checks_export = false;
+  // If not empty, receives the timeline, also after an error.
+  std::filesystem::path timeline_path;
+};
+
+// Runs a flood on a new table. Removes the table, the temporary cluster and the temporary directory
+// before it returns, and also if a signal interrupts it.
+Result<Report> RunBenchmark(BenchmarkOptions options);
+
+// Returns an error that describes the mismatches of `report`, if it has any.
+Status CheckNoMismatch(const Report& report);
+
+}  // namespace buftree::bench

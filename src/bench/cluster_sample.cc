@@ -1,0 +1,85 @@
+#include "bench/cluster_sample.h"
+
+#include <algorithm>
+#include <array>
+
+#include <nlohmann/json.hpp>
+
+namespace buftree::bench {
+namespace {
+
+constexpr std::array<std::pair<const char*, double Usage::*>, 8> kUsageFields = {{
+    {"cpu_microseconds", &Usage::cpu_microseconds},
+    {"sent_bytes", &Usage::sent_bytes},
+    {"read_bytes", &Usage::read_bytes},
+    {"written_bytes", &Usage::written_bytes},
+    {"read_count", &Usage::read_count},
+    {"write_count", &Usage::write_count},
+    {"read_busy_microseconds", &Usage::read_busy_microseconds},
+    {"write_busy_microseconds", &Usage::write_busy_microseconds},
+}};
+
+}  // namespace
+
+void Usage::Add(const Usage& other, double factor) {
+  for (const auto& [name, field] : kUsageFields) this->*field += factor * other.*field;
+}
+
+void StatusAccumulator::AddProcess(const nlohmann::json& process) {
+  const std::pair<std::string, uint32_t> key = {process.at("role").get<std::string>(),
+                                                process.at("id").get<uint32_t>()};
+  if (key.first == "node") ++snapshot_.node_count;
+  const nlohmann::json& counters = process.at("counters");
+  if (counters.empty()) return;
+
+  ClusterSample& sample = snapshot_.sample;
+  ProcessTotals& totals = snapshot_.processes[key];
+  totals.peak_memory_bytes =
+      std::max(totals.peak_memory_bytes, counters.value("peak_memory_bytes", 0.0));
+  totals.tree_disk_bytes = counters.value("tree_disk_bytes", 0.0);
+  sample.tree_disk_bytes += totals.tree_disk_bytes;
+  sample.buffered_bytes += counters.value("buffered_bytes", 0.0);
+  sample.log_disk_bytes += counters.value("log_disk_bytes", 0.0);
+  sample.waiting_query_count += counters.value("waiting_query_count", 0.0);
+  sample.merge_debt_percent =
+      std::max(sample.merge_debt_percent, counters.value("merge_debt_percent", 0.0));
+
+  Usage usage;
+  for (const auto& [name, field] : kUsageFields) usage.*field = counters.value(name, 0.0);
+  const int64_t pid = process.at("pid");
+  LastReport& last =
+      last_reports_.try_emplace(key, pid, has_sample_ ? Usage() : usage).first->second;
+  if (usage.cpu_microseconds < last.usage.cpu_microseconds) {
+    // The pid may change before the counters do, and a slightly older report may arrive late.
+    const bool has_restarted =
+        pid != last.pid || usage.cpu_microseconds < last.usage.cpu_microseconds / 2;
+    if (!has_restarted) return;
+    last = {pid, {}};
+    ++snapshot_.restart_count;
+  }
+  Usage increase = usage;
+  increase.Add(last.usage, -1);
+  totals.usage.Add(increase);
+  sample.usage.Add(increase);
+  last.usage = usage;
+}
+
+Status StatusAccumulator::AddStatus(const nlohmann::json& status, double time) {
+  try {
+    snapshot_.sample = {.time = time,
+                        .is_ready = status.at("is_ready"),
+                        .backlog_bytes = status.at("backlog_bytes"),
+                        .backlog_limit_bytes = status.at("backlog_limit_bytes"),
+                        .backfilling_shard_count = status.at("backfilling_shard_count"),
+                        .usage = snapshot_.sample.usage};
+    snapshot_.replication_factor = status.at("replication_factor");
+    snapshot_.node_count = 0;
+    for (const nlohmann::json& process : status.at("processes")) AddProcess(process);
+  } catch (const nlohmann::json::exception& error) {
+    return Status::IOError("malformed status document: ", error.what());
+  }
+  has_sample_ = true;
+  return Status::OK();
+}
+
+}  // namespace buftree::bench

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/status.h"
+
+namespace buftree::bench {
+
+// The cumulative counters of the `status` action.
+struct Usage {
+  double cpu_microseconds = 0;
+  double sent_bytes = 0;
+  double read_bytes = 0;
+  double written_bytes = 0;
+  double read_count = 0;
+  double write_count = 0;
+  double read_busy_microseconds = 0;
+  double write_busy_microseconds = 0;
+
+  // Adds `factor` times `other`.
+  void Add(const Usage& other, double factor = 1);
+};
+
+// The whole cluster at one time.
+struct ClusterSample {
+  double time = 0;
+  bool is_ready = false;
+  double backlog_bytes = 0;
+  double backlog_limit_bytes = 0;
+  double backfilling_shard_count = 0;
+  // The maximum over the nodes.
+  double merge_debt_percent = 0;
+  // Sums over the nodes.
+  double buffered_bytes = 0;
+  double tree_disk_bytes = 0;
+  double log_disk_bytes = 0;
+  double waiting_query_count = 0;
+  // The sum over all processes since the first sample.
+  Usage usage;
+};
+
+struct ProcessTotals {
+  // Since the first sample, across restarts.
+  Usage usage;
+  double peak_memory_bytes = 0;
+  double tree_disk_bytes = 0;
+};
+
+struct ClusterSnapshot {
+  ClusterSample sample;
+  uint32_t node_count = 0;
+  uint32_t replication_factor = 0;
+  uint32_t restart_count = 0;
+  // By (role, id).
+  std::map<std::pair<std::string, uint32_t>, ProcessTotals> processes;
+};
+
+// Turns successive `status` documents into totals that survive restarts of processes.
+class StatusAccumulator {
+ public:
+  Status AddStatus(const nlohmann::json& status, double time);
+
+  const ClusterSnapshot& snapshot() const { return snapshot_; }
+
+ private:
+  struct LastReport {
+    int64_t pid;
+    Usage usage;
+  };
+
+  void AddProcess(const nlohmann::json& process);
+
+  ClusterSnapshot snapshot_;
+  bool has_sample_ = false;
+  std::map<std::pair<std::string, uint32_t>, LastReport> last_reports_;
+};
+
+}  // namespace buftree::bench

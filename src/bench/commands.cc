@@ -1,0 +1,218 @@
+#include "bench/commands.h"
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+#include <memory>
+#include <optional>
+#include <print>
+#include <random>
+#include <string>
+
+#include "base/bytes.h"
+#include "bench/benchmark.h"
+#include "client/command.h"
+
+namespace buftree {
+namespace bench {
+namespace {
+
+struct Profile {
+  // Per node and direction; 0 means no cap.
+  uint64_t disk_bytes_per_second;
+  uint64_t disk_requests_per_second;
+  std::chrono::seconds result_delay_bound;
+};
+
+const std::map<std::string, Profile> kProfiles = {
+    {"hdd", {32 * kMiB, 200, std::chrono::seconds(200)}},
+    {"ssd", {64 * kMiB, 4000, std::chrono::seconds(100)}},
+    {"none", {0, 0, std::chrono::seconds(30)}}};
+const std::map<std::string, Mix> kMixes = {{"steady", Mix::kSteady}, {"growth", Mix::kGrowth}};
+const std::map<std::string, HotMode> kHotModes = {{"none", HotMode::kNone},
+                                                  {"append", HotMode::kAppend},
+                                                  {"fixed", HotMode::kFixed},
+                                                  {"moving", HotMode::kMoving}};
+
+// Sweeps aim at this fraction of the result delay bound.
+constexpr double kResultDeadlineFraction = 0.8;
+
+struct FloodArguments {
+  BenchmarkOptions benchmark{.local_cluster = {.node_count = 8, .memory_bytes = 256 * kMiB}};
+  std::string profile = "hdd";
+  std::string mix = "steady";
+  std::string hot_mode = "none";
+  std::optional<uint64_t> seed;
+  std::optional<Duration> result_delay_bound;
+  std::optional<double> measured_seconds;
+  std::optional<double> warmup_seconds;
+  std::optional<double> search_seconds;
+  bool prints_json = false;
+};
+
+Result<BenchmarkOptions> ResolveArguments(const FloodArguments& arguments) {
+  BenchmarkOptions options = arguments.benchmark;
+  const Profile& profile = kProfiles.at(arguments.profile);
+  const Seconds bound = arguments.result_delay_bound.value_or(profile.result_delay_bound);
+  if (bound < Seconds(1)) return Status::Invalid("--result-delay-bound is below 1s");
+
+  FloodOptions& flood = options.flood;
+  flood.workload.seed = arguments.seed.value_or(std::random_device()());
+  flood.workload.mix = kMixes.at(arguments.mix);
+  flood.workload.hot_mode = kHotModes.at(arguments.hot_mode);
+  flood.result_delay_bound_seconds = bound.count();
+  flood.measured_seconds = arguments.measured_seconds.value_or(3 * bound.count());
+  const double unit_seconds = std::min(bound.count(), flood.measured_seconds / 3);
+  flood.warmup_seconds = arguments.warmup_seconds.value_or(unit_seconds);
+  flood.search_seconds = arguments.search_seconds.value_or(std::max(2 * unit_seconds, 15.0));
+  flood.max_drain_seconds = std::max(3 * bound.count(), 60.0);
+
+  LocalClusterOptions& cluster = options.local_cluster;
+  cluster.disk_bytes_per_second = profile.disk_bytes_per_second;
+  cluster.disk_requests_per_second = profile.disk_requests_per_second;
+  cluster.result_deadline = std::chrono::round<Duration>(kResultDeadlineFraction * bound);
+  return options;
+}
+
+Status RunFloodCommand(const FloodArguments& arguments) {
+  ARROW_ASSIGN_OR_RAISE(const BenchmarkOptions options, ResolveArguments(arguments));
+  ARROW_ASSIGN_OR_RAISE(const Report figures, RunBenchmark(options));
+  Report report = {
+      {"profile", arguments.profile}, {"mix", arguments.mix}, {"hot", arguments.hot_mode}};
+  report.update(figures);
+  std::print("{}", arguments.prints_json ? report.dump() + "\n" : FormatReport(report));
+  return CheckNoMismatch(report);
+}
+
+Status RunDemoCommand(const std::filesystem::path& parent_directory) {
+  constexpr uint32_t kNodeCount = 4;
+  constexpr uint64_t kMemoryBytes = 64 * kMiB;
+  constexpr uint64_t kMemoryMultiple = 3;
+  FloodArguments arguments{
+      .benchmark = {.flood = {.records_per_node = kMemoryMultiple * kMemoryBytes / sizeof(Record),
+                              .batch_size = 20'000},
+                    .local_cluster = {.node_count = kNodeCount, .memory_bytes = kMemoryBytes},
+                    .parent_directory = parent_directory,
+                    .checks_export = true},
+      .profile = "none",
+      .result_delay_bound = std::chrono::seconds(10),
+      .measured_seconds = 10,
+      .warmup_seconds = 0,
+      .search_seconds = 12};
+  ARROW_ASSIGN_OR_RAISE(const BenchmarkOptions options, ResolveArguments(arguments));
+  std::println(
+      "Starting {} nodes with {} of memory each and loading {} card transactions, {} times\n"
+      "their memory. Then flooding them with inserts, deletes, overwrites, lookups and ranges,\n"
+      "exporting the table to Parquet, and checking every result and every exported row.\n",
+      kNodeCount, FormatByteSize(kMemoryBytes), kNodeCount * options.flood.records_per_node,
+      kMemoryMultiple);
+  std::fflush(stdout);
+  ARROW_ASSIGN_OR_RAISE(const Report report, RunBenchmark(options));
+  std::println("{}\nThe cluster is stopped and its files are removed.", FormatReport(report));
+  return CheckNoMismatch(report);
+}
+
+void AddDirectoryOption(CLI::App& command, std::filesystem::path& parent_directory) {
+  command
+      .add_option("--dir", parent_directory,
+                  "Create the temporary files in a new subdirectory of this one (default: $TMPDIR)")
+      ->type_name("DIR");
+}
+
+void AddClusterOptions(CLI::App& command, BenchmarkOptions& options) {
+  // BUFTREE_CLUSTER is ignored, so that no cluster is flooded by accident.
+  CLI::Option* cluster = command.add_option(
+      "--cluster", options.cluster,
+      "Flood a new table of this cluster instead of a temporary cluster; the cluster keeps its "
+      "own node count and disk caps");
+  LocalClusterOptions& local = options.local_cluster;
+  for (CLI::Option* option : {
+           command.add_option("--hosts", local.host_count, "Failure domains (default: 4)"),
+           command.add_option("--gateways", local.gateway_count,
+                              "Gateways (default: one per 4 nodes, at least 2)"),
+           command.add_option("--group-size", local.group_size,
+                              "Nodes per routing group; 0 omits the routing level"),
+           AddSizeOption(command, "--memory", local.memory_bytes,
+                         "Memory per process (default: 256MiB)"),
+           command.add_option("--node-argument", local.node_arguments,
+                              "A further option of every node, as --name=value"),
+           command.add_option("--coordinator-argument", local.coordinator_arguments,
+                              "A further option of every coordinator, as --name=value"),
+       }) {
+    option->excludes(cluster);
+  }
+  command.add_option("--nodes", local.node_count, "Nodes of the temporary cluster (default: 8)");
+  AddDirectoryOption(command, options.parent_directory);
+}
+
+void AddWorkloadOptions(CLI::App& command, FloodArguments& arguments) {
+  FloodOptions& flood = arguments.benchmark.flood;
+  command.option_defaults()->always_capture_default();
+  command.add_option("--profile", arguments.profile, "Disk caps and result delay bound")
+      ->check(CLI::IsMember(kProfiles));
+  command.add_option("--mix", arguments.mix, "Shares of the operations")
+      ->check(CLI::IsMember(kMixes));
+  command.add_option("--hot", arguments.hot_mode, "Send 30% of each batch to one merchant")
+      ->check(CLI::IsMember(kHotModes));
+  command.add_option("--records-per-node", flood.records_per_node, "Records to load per node")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{100'000'000'000}));
+  command.add_option("--batch-size", flood.batch_size, "Operations per batch")
+      ->check(CLI::Range(1, 100'000'000));
+  command.add_option("--clients", flood.workload.client_count, "Independent sessions");
+  command.option_defaults()->always_capture_default(false);
+  command.add_option("--seed", arguments.seed, "Seed of the workload (default: random)");
+}
+
+void AddMeasurementOptions(CLI::App& command, FloodArguments& arguments) {
+  BenchmarkOptions& benchmark = arguments.benchmark;
+  CLI::Option* rate =
+      command
+          .add_option("--rate", benchmark.flood.rate,
+                      "Operations per second over all nodes (default: the highest sustainable)")
+          ->check(CLI::Range(1.0, 1e10));
+  command
+      .add_option("--seconds", arguments.measured_seconds,
+                  "Length of the measurement (default: 3 result delay bounds)")
+      ->check(CLI::Range(1.0, 1e7));
+  command
+      .add_option("--warmup-seconds", arguments.warmup_seconds,
+                  "Length of the warm-up (default: a third of --seconds, at most one bound)")
+      ->check(CLI::Range(0.0, 1e7));
+  command
+      .add_option("--search-seconds", arguments.search_seconds,
+                  "Length of the rate search (default: twice the default warm-up, at least 15)")
+      ->check(CLI::Range(5.0, 1e7))
+      ->excludes(rate);
+  AddDurationOption(command, "--result-delay-bound", arguments.result_delay_bound,
+                    "Bound on the result delay's p99 (default: hdd 200s, ssd 100s, none 30s)");
+  command.add_flag("--check-export", benchmark.checks_export,
+                   "Afterwards export the table to Parquet and check every row");
+  command.add_option("--timeline", benchmark.timeline_path, "Write one JSON line per second")
+      ->type_name("FILE");
+  command.add_flag("--json", arguments.prints_json, "Print all figures as one JSON object");
+}
+
+}  // namespace
+}  // namespace bench
+
+void AddBenchCommands(CLI::App& app) {
+  auto arguments = std::make_shared<bench::FloodArguments>();
+  CLI::App& flood =
+      AddCommand(AddCommandGroup(app, "bench", "Run a benchmark"), "flood",
+                 "Measure sustained mixed operations per second, and check every result",
+                 "buftree bench flood --nodes 8 --profile hdd --mix steady --json\n"
+                 "buftree bench flood --nodes 4 --profile none --records-per-node 1000000 "
+                 "--seconds 30 --rate 100000",
+                 [arguments] { return bench::RunFloodCommand(*arguments); });
+  bench::AddWorkloadOptions(flood, *arguments);
+  bench::AddMeasurementOptions(flood, *arguments);
+  bench::AddClusterOptions(flood, arguments->benchmark);
+
+  auto parent_directory = std::make_shared<std::filesystem::path>();
+  CLI::App& demo = AddCommand(
+      app, "demo", "Load, flood, export and verify a table on a temporary local cluster",
+      "buftree demo", [parent_directory] { return bench::RunDemoCommand(*parent_directory); });
+  bench::AddDirectoryOption(demo, *parent_directory);
+}
+
+}  // namespace buftree

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <ostream>
+#include <string>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/flood_run.h"
+
+namespace buftree::bench {
+
+using Report = nlohmann::ordered_json;
+
+// Returns the figures that docs/benchmarks.md defines. REQUIRES: `run` ended without an error.
+Report MakeReport(const FloodRun& run);
+
+// Returns the main figures of a report as lines of text.
+std::string FormatReport(const Report& report);
+
+// Writes one JSON object per line for each second of `run`, which may have ended with an error.
+void WriteTimeline(const FloodRun& run, std::ostream& output);
+
+}  // namespace buftree::bench

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/batch_log.h"
+#include "bench/check_tally.h"
+#include "bench/cluster_sample.h"
+#include "bench/workload.h"
+
+namespace buftree::bench {
+
+inline constexpr double kAcknowledgementBoundSeconds = 1;
+
+struct FloodOptions {
+  std::string table;
+  // RunFlood() sets its record_count from records_per_node.
+  WorkloadOptions workload;
+  uint64_t records_per_node = 32'000'000;
+  uint64_t batch_size = 100'000;
+  size_t result_stream_count = 4;
+  double result_delay_bound_seconds = 200;
+  // Operations per second over the whole cluster. If unset, a search finds it.
+  std::optional<double> rate;
+  double max_drain_seconds = 0;
+  double search_seconds = 0;
+  double warmup_seconds = 0;
+  double measured_seconds = 0;
+  // If set, the table is exported to this directory after the flood, and checked.
+  std::optional<std::filesystem::path> export_directory;
+};
+
+// Everything that one run observed.
+struct FloodRun {
+  FloodOptions options;
+  // GetTime() plus this is Unix time.
+  double unix_time_offset = 0;
+
+  // Until the last acknowledgement, and from then until the disks were idle.
+  TimeWindow load;
+  TimeWindow drain;
+  bool is_drained = false;
+  // Includes every warm-up that ended with a lower rate.
+  TimeWindow search;
+  TimeWindow warmup;
+  TimeWindow measurement;
+  double offered_rate = 0;
+  // If batches of the measurement were never submitted, how late the first of them was at the end.
+  double unsubmitted_lateness_seconds = 0;
+  TimeWindow table_export;
+
+  std::vector<BatchTiming> batches;
+  std::vector<ClusterSample> samples;
+  ClusterSnapshot before_measurement;
+  ClusterSnapshot after_measurement;
+  ClusterSnapshot after_run;
+  CheckTally tally;
+};
+
+}  // namespace buftree::bench

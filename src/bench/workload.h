@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "bench/record_stream.h"
+
+namespace buftree::bench {
+
+// Where 30% of each batch goes, if anywhere: to one merchant's newest timestamps, to a fixed
+// interval of its timestamps, or to such an interval of a merchant that changes over time.
+enum class HotMode { kNone, kAppend, kFixed, kMoving };
+
+struct WorkloadOptions {
+  uint64_t seed = 0;
+  Mix mix = Mix::kSteady;
+  HotMode hot_mode = HotMode::kNone;
+  // The records in the table after the load.
+  uint64_t record_count = 0;
+  // Batches of different clients commit in an unknown order, so each client has its own keys.
+  uint32_t client_count = 1;
+};
+
+// One operation of a stream.
+struct StreamStep {
+  const RecordStream* stream = nullptr;
+  uint64_t step = 0;
+};
+
+// A batch of the flood: consecutive steps of a base stream, interleaved with those of a hot one.
+struct BatchPlan {
+  uint64_t row_count = 0;
+  StreamStep base;
+  // Its stream is null if there is no hot range.
+  StreamStep hot;
+
+  [[nodiscard]] uint64_t CountHotRowsBefore(uint64_t row) const {
+    return hot.stream != nullptr ? row * 3 / 10 : 0;
+  }
+
+  [[nodiscard]] StreamStep LocateRow(uint64_t row) const {
+    const uint64_t hot_count = CountHotRowsBefore(row);
+    if (CountHotRowsBefore(row + 1) > hot_count) return {hot.stream, hot.step + hot_count};
+    return {base.stream, base.step + row - hot_count};
+  }
+
+  [[nodiscard]] uint64_t CountOperations(OperationKind kind) const;
+};
+
+// A batch of the load: the first versions of some records.
+struct LoadPlan {
+  const RecordStream* stream;
+  Interval indexes;
+};
+
+// The streams of one table, and how far each has been planned. Not thread-safe; the streams and
+// plans that it returns are, and stay valid as long as it exists.
+class Workload {
+ public:
+  // Returns Status::Invalid if there are too few records or too many clients.
+  static Result<Workload> Create(const WorkloadOptions& options);
+
+  [[nodiscard]] const WorkloadOptions& options() const { return options_; }
+
+  // Returns batches that together load the table, in any order.
+  [[nodiscard]] std::vector<LoadPlan> PlanLoad(uint64_t max_row_count) const;
+
+  // Returns the next batch of `client_index`, whose batches must commit in the order of these
+  // calls. A moving hot range changes its merchant with `hot_phase`.
+  BatchPlan PlanBatch(uint32_t client_index, uint64_t row_count, uint64_t hot_phase);
+
+  // Returns, by stream id, the first step that is not planned yet.
+  [[nodiscard]] const std::vector<StreamStep>& GetNextSteps() const { return next_steps_; }
+
+  // Returns the number of records after all planned batches.
+  [[nodiscard]] uint64_t CountRecords() const;
+
+ private:
+  explicit Workload(const WorkloadOptions& options) : options_(options) {}
+
+  void AddStream(uint32_t client_index, uint64_t load_count, std::unique_ptr<KeyLayout> layout);
+
+  WorkloadOptions options_;
+  // Per client: its base stream, then its hot streams.
+  std::vector<std::unique_ptr<RecordStream>> streams_;
+  std::vector<StreamStep> next_steps_;
+};
+
+}  // namespace buftree::bench

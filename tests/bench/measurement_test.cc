@@ -1,0 +1,149 @@
+#include <algorithm>
+#include <functional>
+#include <sstream>
+
+#include <gtest/gtest.h>
+
+#include "bench/flood_report.h"
+#include "bench/rate_search.h"
+
+namespace buftree::bench {
+namespace {
+
+// Simulates a cluster that accepts `burst_rate` until its queue is full, and drains `capacity`.
+double SearchQueue(double capacity, double queue_seconds, int search_seconds) {
+  const double burst_rate = 4 * capacity;
+  const double queue_limit = queue_seconds * capacity;
+  RateSearch search(16'000);
+  double queue = 0;
+  for (int second = 0; second < search_seconds; ++second) {
+    const double accepted = std::min({search.rate(), burst_rate, queue_limit - queue + capacity});
+    queue = std::max(0.0, queue + accepted - capacity);
+    search.AddSecond(accepted, accepted < search.rate() || queue > 0.3 * queue_limit);
+  }
+  return search.EstimateSustainableRate();
+}
+
+TEST(RateSearchTest, EndsJustBelowTheCapacityWhateverTheQueueLength) {
+  for (const double capacity : {1e5, 4e5, 3e6}) {
+    for (const double queue_seconds : {1.0, 10.0, 100.0}) {
+      const double fraction = SearchQueue(capacity, queue_seconds, 400) / capacity;
+      EXPECT_GT(fraction, 0.8) << capacity << " " << queue_seconds;
+      EXPECT_LT(fraction, 1.0) << capacity << " " << queue_seconds;
+    }
+  }
+}
+
+nlohmann::json MakeStatus(int pid, const nlohmann::json& counters) {
+  return {{"is_ready", true},
+          {"replication_factor", 2},
+          {"backlog_bytes", 0},
+          {"backlog_limit_bytes", 100},
+          {"backfilling_shard_count", 0},
+          {"processes", {{{"role", "node"}, {"id", 0}, {"pid", pid}, {"counters", counters}}}}};
+}
+
+TEST(StatusAccumulatorTest, AccumulatesAcrossRestartsAndStaleReports) {
+  StatusAccumulator accumulator;
+  const auto add_report = [&](int pid, int value) {
+    const nlohmann::json counters = {
+        {"cpu_microseconds", value}, {"written_bytes", 10 * value}, {"peak_memory_bytes", value}};
+    EXPECT_TRUE(accumulator.AddStatus(MakeStatus(pid, counters), 0).ok());
+    return accumulator.snapshot().sample.usage.written_bytes;
+  };
+  EXPECT_EQ(add_report(1, 100), 0);
+  EXPECT_EQ(add_report(1, 150), 500);
+  EXPECT_EQ(add_report(1, 140), 500);
+  EXPECT_TRUE(accumulator.AddStatus(MakeStatus(1, nlohmann::json::object()), 0).ok());
+  EXPECT_EQ(add_report(2, 150), 500);
+  EXPECT_EQ(add_report(2, 90), 1400);
+  EXPECT_EQ(add_report(2, 100), 1500);
+  EXPECT_EQ(accumulator.snapshot().restart_count, 1);
+  EXPECT_EQ(accumulator.snapshot().processes.begin()->second.peak_memory_bytes, 150);
+  EXPECT_FALSE(accumulator.AddStatus({{"is_ready", true}}, 0).ok());
+}
+
+// Returns 2 nodes that get a batch of 1,000 operations every second, measured from 100 s to 400 s.
+FloodRun MakeRun(const std::function<double(double)>& get_completed_time) {
+  FloodRun run{.options = {.workload = {.record_count = 1000},
+                           .result_delay_bound_seconds = 100,
+                           .measured_seconds = 300},
+               .measurement = {100, 400},
+               .offered_rate = 1000,
+               .after_run = {.node_count = 2, .replication_factor = 2}};
+  for (int second = 1; second < 500; ++second) {
+    const double time = second;
+    run.batches.push_back({time, time + 0.25, get_completed_time(time), 1000, 10, 50'000, 0});
+    run.samples.push_back(
+        {.time = time,
+         .backlog_limit_bytes = 1000,
+         .buffered_bytes = 20'000,
+         .tree_disk_bytes = 140'000,
+         .usage = {.cpu_microseconds = time * 1e4, .written_bytes = time * 15e4}});
+  }
+  run.before_measurement = run.after_measurement = run.after_run;
+  run.before_measurement.sample = run.samples[99];
+  run.after_measurement.sample = run.samples[399];
+  return run;
+}
+
+FloodRun MakeLevelRun() {
+  return MakeRun([](double time) { return (std::floor(time / 80) + 1) * 80; });
+}
+
+TEST(FloodReportTest, ReportsTheOfferedRateIfResultsArriveInLevelBursts) {
+  const Report report = MakeReport(MakeLevelRun());
+  EXPECT_EQ(report["ops_per_second_per_node"], 500);
+  EXPECT_EQ(report["ack_p99_seconds"], 0.25);
+  EXPECT_EQ(report["result_delay_max_seconds"], 80);
+  EXPECT_EQ(report["longest_ack_gap_seconds"], 1);
+  EXPECT_EQ(report["bytes_written_per_operation"], 150);
+  EXPECT_EQ(report["bytes_written_per_logical_byte_per_copy"], 1.5);
+  EXPECT_EQ(report["operations_per_cpu_second"], 100'000);
+  EXPECT_EQ(report["is_sustained"], true);
+  EXPECT_EQ(report["is_within_bounds"], true);
+  EXPECT_NE(FormatReport(report).find("500 operations/s per node"), std::string::npos);
+}
+
+TEST(FloodReportTest, CountsOnlyDeliveredBatchesIfResultsFallBehind) {
+  const Report report = MakeReport(MakeRun([](double time) { return 2 * time; }));
+  EXPECT_EQ(report["ops_per_second"], 500);
+  EXPECT_EQ(report["is_sustained"], false);
+  EXPECT_EQ(report["is_within_bounds"], false);
+}
+
+TEST(FloodReportTest, BatchesThatWereNeverSubmittedCountAsLate) {
+  FloodRun run = MakeLevelRun();
+  run.unsubmitted_lateness_seconds = 130;
+  const Report report = MakeReport(run);
+  EXPECT_EQ(report["ack_p99_seconds"], 130);
+  EXPECT_EQ(report["is_within_bounds"], false);
+}
+
+TEST(FloodReportTest, GrowingBuffersAreNotSustained) {
+  FloodRun run = MakeLevelRun();
+  for (ClusterSample& sample : run.samples) sample.buffered_bytes = 100 * sample.time;
+  const Report report = MakeReport(run);
+  EXPECT_EQ(report["trends"]["buffered_bytes_per_record"]["is_rising"], true);
+  EXPECT_EQ(report["is_sustained"], false);
+  EXPECT_EQ(report["is_within_bounds"], true);
+}
+
+TEST(FloodReportTest, TimelineHoldsEveryOperationOnce) {
+  FloodRun run = MakeLevelRun();
+  run.batches.back().completed_time = BatchTiming::kNever;
+  std::stringstream timeline;
+  WriteTimeline(run, timeline);
+  uint64_t acknowledged_count = 0;
+  uint64_t completed_count = 0;
+  for (std::string line; std::getline(timeline, line);) {
+    const auto second = nlohmann::json::parse(line);
+    acknowledged_count += second.at("acknowledged_operation_count").get<uint64_t>();
+    completed_count += second.at("completed_operation_count").get<uint64_t>();
+  }
+  EXPECT_EQ(acknowledged_count, 499'000);
+  EXPECT_EQ(completed_count, 498'000);
+}
+
+}  // namespace
+}  // namespace buftree::bench
