@@ -42,7 +42,9 @@ Task<> Notifier::Wait(Duration timeout) {
     void await_suspend(std::coroutine_handle<> caller) const { *handle = caller; }
     std::coroutine_handle<>* handle;
   };
-  std::erase_if(waiters_, [](const Waiter& waiter) { return !*waiter; });
+  if (waiters_.size() == waiters_.capacity()) {
+    std::erase_if(waiters_, [](const Waiter& waiter) { return !*waiter; });
+  }
   const Waiter waiter = waiters_.emplace_back(std::make_shared<std::coroutine_handle<>>());
   if (timeout != kNoTimeout) runtime_.Schedule(timeout, [waiter] { ResumeOnce(*waiter); });
   co_await Awaiter{{}, waiter.get()};
@@ -52,7 +54,8 @@ Task<> AwaitAll(Runtime& runtime, std::vector<Task<>> tasks) {
   size_t remaining_count = tasks.size();
   Notifier finished(runtime);
   TaskScope scope(runtime);
-  for (Task<>& task : tasks) scope.Spawn(RunAndCountDown(std::move(task), remaining_count, finished));
+  for (Task<>& task : tasks)
+    scope.Spawn(RunAndCountDown(std::move(task), remaining_count, finished));
   co_await finished.WaitUntil([&] { return remaining_count == 0; });
   // The scope's release callbacks are already posted, and must run before it is destroyed.
   co_await AwaitCallback<bool>([&](auto resume) { runtime.Post([resume] { resume(true); }); });

@@ -61,9 +61,12 @@ class [[nodiscard]] Task {
   }
 
   bool await_ready() const { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
+  // A task that finishes without suspending returns here instead of resuming its caller. Otherwise
+  // a loop over such tasks would overflow the stack in builds without tail calls.
+  bool await_suspend(std::coroutine_handle<> caller) {
+    handle_.resume();
     handle_.promise().caller = caller;
-    return handle_;
+    return !handle_.done();
   }
   T await_resume() { return handle_.promise().TakeValue(); }
 
@@ -182,11 +185,11 @@ T RunOnEventLoop(Runtime& runtime, TaskScope& scope, Task<T> task) {
 }  // namespace buftree
 
 // ARROW_RETURN_NOT_OK and ARROW_ASSIGN_OR_RAISE for coroutines.
-#define BUFTREE_CO_RETURN_NOT_OK(expression)                              \
-  do {                                                                    \
-    if (::arrow::Status co_status = (expression); !co_status.ok()) {      \
-      co_return co_status;                                                \
-    }                                                                     \
+#define BUFTREE_CO_RETURN_NOT_OK(expression)                         \
+  do {                                                               \
+    if (::arrow::Status co_status = (expression); !co_status.ok()) { \
+      co_return co_status;                                           \
+    }                                                                \
   } while (false)
 
 #define BUFTREE_CO_ASSIGN_IMPL(result, target, expression) \
