@@ -69,6 +69,15 @@ std::optional<RecordHeader> ParseHeader(std::string_view bytes, uint64_t salt, u
   return header;
 }
 
+// Returns the next offset after `offset` at which a header may start.
+Result<uint64_t> FindNextHeaderOffset(ReadWindow& window, const ReadWindow::Source& source,
+                                      uint64_t offset) {
+  static constexpr char kZeros[kIoAlignment] = {};
+  const size_t size = kIoAlignment - offset % kIoAlignment;
+  ARROW_ASSIGN_OR_RAISE(const auto rest_of_page, window.Read(source, offset, size));
+  return offset + (rest_of_page == std::string_view(kZeros, size) ? size : kRecordAlignment);
+}
+
 // Writes a known number of consecutive bytes in requests of the largest size.
 class GroupWriter {
  public:
@@ -179,7 +188,7 @@ Result<std::vector<LogFile::Record>> LogFile::ScanRecords(ReadWindow& window) co
     const std::optional<RecordHeader> header = ParseHeader(bytes, salt_, offset);
     // Padding, unused space and damage are all crossed by searching for the next valid header.
     if (!header || offset + CountRecordBytes(header->size) > source.size) {
-      offset += kRecordAlignment;
+      ARROW_ASSIGN_OR_RAISE(offset, FindNextHeaderOffset(window, source, offset));
       continue;
     }
     candidates.push_back({{header->upload_id, header->index}, offset, header->size});

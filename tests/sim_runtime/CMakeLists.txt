@@ -2,3 +2,5 @@ add_library(buftree_sim_runtime STATIC file_image.cc simulated_file_system.cc si
                                        simulator.cc)
 target_include_directories(buftree_sim_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(buftree_sim_runtime PUBLIC buftree_io)
+
+add_buftree_test(sim_runtime buftree_sim_runtime)

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <string>
 
 #include "base/runtime.h"
@@ -38,7 +40,10 @@ class SeededRandom {
 
   std::string GenerateString(size_t size) {
     std::string result(size, '\0');
-    for (char& byte : result) byte = static_cast<char>(Generate());
+    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+      const uint64_t value = Generate();
+      std::memcpy(&result[offset], &value, std::min(sizeof(value), size - offset));
+    }
     return result;
   }
 

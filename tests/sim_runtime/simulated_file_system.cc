@@ -281,6 +281,7 @@ void SimulatedFileSystem::EndProcess() {
   ++process_generation_;
   operations_until_interrupt_.reset();
   is_interrupted_ = false;
+  fails_next_sync_ = false;
 }
 
 void SimulatedFileSystem::DropUnsyncedPages() {

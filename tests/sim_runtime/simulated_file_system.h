@@ -33,7 +33,7 @@ class SimulatedFileSystem final : public FileSystem {
   IoCounters GetCounters() const override;
 
   // Each of these four calls ends one life of the process: files opened before it fail from then
-  // on, and a pending or past interruption is cleared.
+  // on, and an interruption or a pending sync failure is cleared.
 
   // Keeps unsynced changes, which a later power loss may still drop.
   void CrashProcess();

@@ -1,0 +1,1 @@
+add_buftree_test(base buftree_sim_runtime)

@@ -1,0 +1,1 @@
+add_buftree_test(io buftree_io buftree_sim_runtime)

@@ -1,0 +1,4 @@
+add_buftree_test(log buftree_log buftree_sim_runtime)
+
+add_executable(log_benchmark log_benchmark.cc)
+target_link_libraries(log_benchmark PRIVATE buftree_log)

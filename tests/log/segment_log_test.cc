@@ -1,0 +1,290 @@
+#include "log/segment_log.h"
+
+#include <set>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim_runtime/simulated_file_system.h"
+#include "sim_runtime/simulator.h"
+
+namespace buftree {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr size_t kHeaderBytes = 40;
+
+// The contents are a function of the id, whose index is their size.
+SegmentId MakeId(uint64_t number, size_t size) { return {number, static_cast<uint32_t>(size)}; }
+std::string MakeContents(SegmentId id) {
+  return SeededRandom(id.upload_id).GenerateString(id.index);
+}
+
+// A process that holds a log, on a disk that outlives it.
+class LogHarness {
+ public:
+  explicit LogHarness(uint64_t seed = 1) : simulator(seed), disk(seed) { Restart(); }
+  ~LogHarness() { Kill(); }
+
+  void Restart() {
+    Kill();
+    disk.CrashProcess();
+    runtime.emplace(simulator, SimulatedRuntimeOptions{.on_crash = [](const Status&) {}});
+    log = SegmentLog::Open(*runtime, disk).ValueOrDie();
+    scope_.emplace(*runtime);
+  }
+
+  void RestartAfterPowerLoss() {
+    disk.LosePower();
+    Restart();
+  }
+
+  void StartAppend(SegmentId id, bool holds_queries = false) {
+    scope_->Spawn(AppendAndRecord(id, holds_queries));
+  }
+
+  Status Append(SegmentId id, const std::string& contents, bool holds_queries = false) {
+    return simulator.RunTask(*scope_, log->AppendSegment(id, holds_queries, MakeBytes(contents)));
+  }
+  Status Append(SegmentId id) { return Append(id, MakeContents(id)); }
+
+  void StartRead(SegmentId id) { scope_->Spawn(ReadAndRecord(id)); }
+
+  Status Verify(SegmentId id) { return simulator.RunTask(*scope_, ReadAndCompare(id)); }
+
+  Simulator simulator;
+  SimulatedFileSystem disk;
+  std::optional<SimulatedRuntime> runtime;
+  std::unique_ptr<SegmentLog> log;
+  std::set<SegmentId> acknowledged_ids;
+  size_t acknowledgement_count = 0;
+  size_t verified_count = 0;
+
+ private:
+  void Kill() {
+    if (runtime) runtime->Kill();
+    scope_.reset();
+    log.reset();
+  }
+
+  Task<> AppendAndRecord(SegmentId id, bool holds_queries) {
+    const Status status =
+        co_await log->AppendSegment(id, holds_queries, MakeBytes(MakeContents(id)));
+    EXPECT_TRUE(status.ok() || IsDiskFull(status));
+    if (!status.ok()) co_return;
+    acknowledged_ids.insert(id);
+    ++acknowledgement_count;
+  }
+
+  Task<Status> ReadAndCompare(SegmentId id) {
+    BUFTREE_CO_ASSIGN(const Bytes contents, co_await log->ReadSegment(id, IoPriority::kForeground));
+    EXPECT_TRUE(ViewBytes(contents) == MakeContents(id));
+    co_return Status::OK();
+  }
+
+  Task<> ReadAndRecord(SegmentId id) {
+    if ((co_await ReadAndCompare(id)).ok()) ++verified_count;
+  }
+
+  std::optional<TaskScope> scope_;
+};
+
+class SegmentLogTest : public testing::Test, public LogHarness {};
+
+TEST_F(SegmentLogTest, StoresEverySizeAcrossPowerLoss) {
+  std::vector<SegmentId> ids;
+  for (const size_t size : {size_t{0}, size_t{1}, kIoAlignment - kHeaderBytes, kMiB - kHeaderBytes,
+                            kMiB - kHeaderBytes - 3, kMiB, 9 * kMiB, 9 * kMiB, size_t{100}}) {
+    ids.push_back(MakeId(ids.size(), size));
+    ASSERT_TRUE(Append(ids.back()).ok());
+    EXPECT_TRUE(Verify(ids.back()).ok());
+  }
+  RestartAfterPowerLoss();
+  EXPECT_EQ(log->ListSegments(), ids);
+  for (const SegmentId id : ids) EXPECT_TRUE(Verify(id).ok());
+  EXPECT_TRUE(Verify(MakeId(99, 1)).IsKeyError());
+  EXPECT_EQ(log->GetDiskBytes(), disk.GetUsedBytes());
+}
+
+TEST_F(SegmentLogTest, TinySegmentsShareWritesAndReads) {
+  constexpr size_t kSegmentCount = 5000;
+  for (size_t number = 0; number < kSegmentCount; ++number) StartAppend(MakeId(number, 100));
+  EXPECT_EQ(log->GetQueuedBytes(), kSegmentCount * 100);
+  EXPECT_FALSE(log->HasSegment(MakeId(0, 100)));
+  simulator.RunFor(1s);
+  EXPECT_EQ(acknowledgement_count, kSegmentCount);
+  EXPECT_EQ(log->GetQueuedBytes(), 0);
+  EXPECT_EQ(disk.GetCounters().write_count, 1);
+  EXPECT_EQ(disk.GetSyncCount(), 1);
+
+  for (size_t number = kSegmentCount; number > 0; --number) StartRead(MakeId(number - 1, 100));
+  simulator.RunFor(1s);
+  EXPECT_EQ(verified_count, kSegmentCount);
+  EXPECT_LE(disk.GetCounters().read_count, 5);
+}
+
+TEST_F(SegmentLogTest, RepeatedAppendIsWrittenOnce) {
+  const SegmentId id = MakeId(1, 3000);
+  StartAppend(id);
+  StartAppend(id);
+  simulator.RunFor(1s);
+  StartAppend(id);
+  EXPECT_EQ(acknowledgement_count, 3);
+  EXPECT_EQ(disk.GetCounters().written_bytes, kIoAlignment);
+}
+
+TEST_F(SegmentLogTest, RecoveryReadsLittleOfALogOfLargeSegments) {
+  for (int number = 0; number < 12; ++number) ASSERT_TRUE(Append(MakeId(number, 3 * kMiB)).ok());
+  Restart();
+  EXPECT_EQ(log->ListSegments().size(), 12);
+  EXPECT_LT(disk.GetCounters().read_bytes, disk.GetUsedBytes() / 5);
+}
+
+TEST_F(SegmentLogTest, SpaceReturnsIndependentlyForUpdatesAndQueries) {
+  const SegmentId query_id = MakeId(100, 10);
+  ASSERT_TRUE(Append(query_id, MakeContents(query_id), /*holds_queries=*/true).ok());
+  const uint64_t query_bytes = disk.GetUsedBytes();
+  for (int number = 0; number < 8; ++number) ASSERT_TRUE(Append(MakeId(number, 3 * kMiB)).ok());
+  for (int number = 0; number < 8; ++number) log->RemoveSegment(MakeId(number, 3 * kMiB));
+  simulator.RunFor(2s);
+  EXPECT_EQ(disk.GetUsedBytes(), query_bytes);
+  log->RemoveSegment(query_id);
+  simulator.RunFor(2s);
+  EXPECT_EQ(disk.GetUsedBytes(), 0);
+  EXPECT_EQ(log->GetDiskBytes(), 0);
+  RestartAfterPowerLoss();
+  EXPECT_TRUE(log->ListSegments().empty());
+}
+
+TEST_F(SegmentLogTest, ReadSurvivesRemovalOfItsFile) {
+  const SegmentId id = MakeId(1, kMiB);
+  ASSERT_TRUE(Append(id).ok());
+  Restart();
+  StartRead(id);
+  log->RemoveSegment(id);
+  simulator.RunFor(1s);
+  EXPECT_EQ(verified_count, 1);
+  EXPECT_EQ(disk.GetUsedBytes(), 0);
+}
+
+TEST_F(SegmentLogTest, FullDiskFailsAppendsUntilSpaceReturns) {
+  disk.SetCapacity(3 * kMiB);
+  ASSERT_TRUE(Append(MakeId(1, 2 * kMiB)).ok());
+  EXPECT_TRUE(IsDiskFull(Append(MakeId(2, 2 * kMiB))));
+  EXPECT_TRUE(IsDiskFull(Append(MakeId(2, 2 * kMiB))));
+  EXPECT_THAT(log->ListSegments(), ElementsAre(MakeId(1, 2 * kMiB)));
+  log->RemoveSegment(MakeId(1, 2 * kMiB));
+  simulator.RunFor(1s);
+  EXPECT_TRUE(Append(MakeId(2, 2 * kMiB)).ok());
+  EXPECT_EQ(disk.ListFiles()->size(), 1);
+}
+
+TEST_F(SegmentLogTest, FailedSyncEndsTheProcessWithoutAcknowledging) {
+  disk.FailNextSync();
+  StartAppend(MakeId(1, 100));
+  simulator.RunFor(1s);
+  EXPECT_FALSE(runtime->IsAlive());
+  EXPECT_EQ(acknowledgement_count, 0);
+}
+
+TEST(SegmentLogCorruptionTest, FlippedBitLosesOnlyItsOwnSegment) {
+  constexpr size_t kContentsBytes = 24;
+  constexpr size_t kRecordBytes = kHeaderBytes + kContentsBytes;
+  for (size_t group = 0; group < 3; ++group) {
+    for (size_t byte = 0; byte < 2 * kRecordBytes; byte += 3) {
+      LogHarness harness;
+      for (int number = 0; number < 6; ++number) {
+        harness.StartAppend(MakeId(number, kContentsBytes));
+        if (number % 2 == 1) harness.simulator.RunFor(1s);
+      }
+      harness.disk.FlipBit(harness.disk.ListFiles()->front(), group * kIoAlignment + byte,
+                           byte % 8);
+      harness.Restart();
+      for (size_t number = 0; number < 6; ++number) {
+        const bool is_intact = number != 2 * group + byte / kRecordBytes;
+        EXPECT_EQ(harness.Verify(MakeId(number, kContentsBytes)).ok(), is_intact);
+        EXPECT_EQ(harness.log->HasSegment(MakeId(number, kContentsBytes)), is_intact);
+      }
+    }
+  }
+}
+
+TEST_F(SegmentLogTest, RecordsInsideADamagedSegmentAreNotRecovered) {
+  // The embedded record was written at the same offset of another file.
+  LogHarness other(2);
+  ASSERT_TRUE(other.Append(MakeId(1, 100)).ok() && other.Append(MakeId(2, 100)).ok());
+  const AlignedBuffer pages(2 * kIoAlignment);
+  const auto other_file = *other.disk.OpenFile(other.disk.ListFiles()->front());
+  ASSERT_TRUE(other_file->Read(0, pages.span(), IoPriority::kLog).ok());
+
+  ASSERT_TRUE(Append({3, 0}, {pages.data() + kHeaderBytes, pages.size() - kHeaderBytes}).ok());
+  ASSERT_TRUE(Append(MakeId(4, 100)).ok());
+  disk.FlipBit(disk.ListFiles()->front(), 0);
+  Restart();
+  EXPECT_THAT(log->ListSegments(), ElementsAre(MakeId(4, 100)));
+}
+
+TEST(SegmentLogCorruptionTest, RecoveryPrefersTheIntactCopy) {
+  for (int seed = 0; seed < 10; ++seed) {
+    LogHarness harness(seed);
+    const SegmentId id = MakeId(1, 100);
+    ASSERT_TRUE(harness.Append(id).ok() && harness.Append(MakeId(2, 100)).ok());
+    harness.disk.FlipBit(harness.disk.ListFiles()->front(), kHeaderBytes);
+    harness.Restart();
+    ASSERT_TRUE(IsCorruption(harness.Verify(id)));
+    ASSERT_TRUE(harness.Append(id).ok());
+    harness.Restart();
+    EXPECT_TRUE(harness.Verify(id).ok());
+  }
+}
+
+TEST_F(SegmentLogTest, RefusesAnUnknownFormatVersion) {
+  ASSERT_TRUE(disk.CreateFile("log-v2-updates-0123456789abcdef").ok());
+  EXPECT_TRUE(SegmentLog::Open(*runtime, disk).status().IsNotImplemented());
+  EXPECT_EQ(disk.ListFiles()->size(), 1);
+}
+
+void RunRandomOperations(LogHarness& harness) {
+  SeededRandom& random = harness.simulator.GetRandom();
+  for (int step = 0; step < 30 && harness.runtime->IsAlive(); ++step) {
+    const uint64_t number = random.GenerateBelow(60);
+    const SegmentId id = MakeId(number, number % 20 == 0 ? 300 * kKiB : number * number * 5);
+    if (random.GenerateBool(0.6)) {
+      harness.StartAppend(id, number % 3 == 0);
+    } else if (harness.acknowledged_ids.erase(id) == 1) {
+      // Lets a repeated append of `id` report its result before the removal.
+      harness.simulator.RunFor({});
+      harness.acknowledged_ids.erase(id);
+      harness.log->RemoveSegment(id);
+    }
+    harness.simulator.RunFor(random.GenerateBool(0.05) ? 2s : random.GenerateDuration({}, 2ms));
+  }
+}
+
+TEST(SegmentLogFaultTest, AcknowledgedSegmentsSurviveCrashesAtAnyStep) {
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    LogHarness harness(seed);
+    SeededRandom& random = harness.simulator.GetRandom();
+    for (int life = 0; life < 6; ++life) {
+      harness.disk.SetCapacity(random.GenerateBool(0.2) ? harness.disk.GetUsedBytes() + kMiB
+                                                        : kGiB);
+      harness.disk.InterruptAfter(random.GenerateBelow(30));
+      if (random.GenerateBool(0.1)) harness.disk.FailNextSync();
+      RunRandomOperations(harness);
+      if (random.GenerateBool(0.5)) harness.disk.LosePower();
+      harness.Restart();
+      for (const SegmentId id : harness.acknowledged_ids) ASSERT_TRUE(harness.log->HasSegment(id));
+      // Whatever recovery reports must be intact, and durable from now on.
+      for (const SegmentId id : harness.log->ListSegments()) {
+        ASSERT_TRUE(harness.Verify(id).ok());
+        harness.acknowledged_ids.insert(id);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace buftree

@@ -1,0 +1,4 @@
+add_buftree_test(net buftree_net buftree_sim_runtime)
+
+add_executable(transport_benchmark transport_benchmark.cc)
+target_link_libraries(transport_benchmark PRIVATE buftree_net)
