@@ -142,7 +142,8 @@ class Gateway {
                                              BatchSummary summary) = 0;
 
   // Ends the batch's attempt, so that its pipelined successors are refused. Returns an unknown
-  // outcome if the counter may have been committed by another upload.
+  // outcome if the counter may have been committed by another upload. `upload_id` is 0 if
+  // BeginUpload failed.
   virtual Task<Status> AbortUpload(uint64_t upload_id, BatchId batch_id) = 0;
 
   // Returns the table of a batch whose results are still available.

@@ -256,9 +256,11 @@ Status ValidateLayout(const arrow::RecordBatch& rows) {
                          " rows: ", status.message());
 }
 
-BatchEncoder::BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table)
+BatchEncoder::BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table,
+                           size_t step_bytes)
     : table_prefix_(GetTableRange(table_id).lower),
       table_(std::move(table)),
+      step_bytes_(std::min(step_bytes, kMaxStepBytes)),
       fixed_row_bytes_(sizeof(EntryHeader) + 2 * table_prefix_.size() + sizeof(uint64_t)) {
   // Covers a length or a terminator, and the text of a converted integer.
   constexpr size_t kVariableColumnBytes = 32;
@@ -291,8 +293,8 @@ std::shared_ptr<arrow::RecordBatch> BatchEncoder::SliceStep(const arrow::RecordB
       max_bytes += CountStringBytes(*rows.column(index), begin_row, begin_row + row_count) *
                    (is_key ? kKeyExpansion : 1);
     }
-    if (max_bytes <= kMaxStepBytes) break;
-    row_count = std::max<int64_t>(1, row_count * (kMaxStepBytes * 7 / 8) / max_bytes);
+    if (max_bytes <= step_bytes_) break;
+    row_count = std::max<int64_t>(1, row_count * (step_bytes_ * 7 / 8) / max_bytes);
   }
   return rows.Slice(begin_row, row_count);
 }

@@ -33,7 +33,9 @@ class BatchEncoder {
   static constexpr size_t kMaxStepBytes =
       sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxEncodedValueBytes;
 
-  BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table);
+  // A step of more than one row also appends at most `step_bytes`.
+  BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table,
+               size_t step_bytes = kMaxStepBytes);
 
   // Appends the entries of some rows of `rows`, starting at `begin_row`, and returns the index of
   // the row to continue with. A range that can return nothing has no entry. An Invalid error names
@@ -62,6 +64,7 @@ class BatchEncoder {
 
   std::string table_prefix_;
   std::shared_ptr<const TableSchema> table_;
+  size_t step_bytes_;
   // An upper bound on the size of an entry, apart from its variable-length input.
   size_t fixed_row_bytes_;
   uint64_t operation_count_ = 0;

@@ -1,0 +1,120 @@
+#include "flight/actions.h"
+
+#include <map>
+#include <ranges>
+#include <string_view>
+
+#include "flight/json_request.h"
+#include "record/schema.h"
+
+namespace buftree {
+namespace {
+
+using Reply = Task<Result<Json>>;
+
+Result<Json> MakeEmptyReply(const Status& status) {
+  ARROW_RETURN_NOT_OK(status);
+  return Json::object();
+}
+
+Json DescribeTableInfo(const TableInfo& table) {
+  return {{"table", table.name},
+          {"schema", Json::parse(table.schema, nullptr, /*allow_exceptions=*/false)}};
+}
+
+Reply CreateTable(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const std::string schema_json, request.GetObject("schema"));
+  BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(schema_json));
+  co_return MakeEmptyReply(
+      (co_await context.CallGateway(&Gateway::CreateTable, name, schema.Serialize())).status());
+}
+
+Reply DescribeTable(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await context.CallGateway(&Gateway::GetTable, name));
+  co_return DescribeTableInfo(table);
+}
+
+Reply ListTables(ServerContext& context, const JsonRequest&) {
+  BUFTREE_CO_ASSIGN(const auto tables, co_await context.CallGateway(&Gateway::ListTables));
+  Json descriptions = Json::array();
+  for (const TableInfo& table : tables) descriptions.push_back(DescribeTableInfo(table));
+  co_return Json{{"tables", std::move(descriptions)}};
+}
+
+Reply DropTable(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
+  co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::DropTable, name));
+}
+
+Reply OpenSession(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("session"));
+  BUFTREE_CO_ASSIGN(const SessionInfo session,
+                    co_await context.CallGateway(&Gateway::OpenSession, name));
+  co_return Json{{"attempt", session.attempt}, {"next_counter", session.next_counter}};
+}
+
+Reply CloseSession(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("session"));
+  co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::CloseSession, name));
+}
+
+Reply SubscribeToResults(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id, request.GetId("stream"));
+  BUFTREE_CO_ASSIGN(const auto sequences, request.GetIntegers("sequences"));
+  co_return MakeEmptyReply(
+      co_await context.CallGateway(&Gateway::SubscribeToResults, stream_id, sequences));
+}
+
+Reply ConfirmResults(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const auto sequences, request.GetIntegers("sequences"));
+  co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::ConfirmResults, sequences));
+}
+
+Reply EndExport(ServerContext& context, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const uint64_t export_id, request.GetId("export"));
+  co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::EndExport, export_id));
+}
+
+Reply GetStatus(ServerContext& context, const JsonRequest&) {
+  BUFTREE_CO_ASSIGN(const std::string status, co_await context.CallGateway(&Gateway::GetStatus));
+  co_return Json::parse(status, nullptr, /*allow_exceptions=*/false);
+}
+
+struct Action {
+  Reply (*run)(ServerContext&, const JsonRequest&);
+  std::vector<std::string_view> fields;
+};
+
+const std::map<std::string, Action>& GetActions() {
+  static const std::map<std::string, Action> kActions = {
+      {"create_table", {CreateTable, {"table", "schema"}}},
+      {"describe_table", {DescribeTable, {"table"}}},
+      {"list_tables", {ListTables, {}}},
+      {"drop_table", {DropTable, {"table"}}},
+      {"open_session", {OpenSession, {"session"}}},
+      {"close_session", {CloseSession, {"session"}}},
+      {"subscribe", {SubscribeToResults, {"stream", "sequences"}}},
+      {"confirm", {ConfirmResults, {"sequences"}}},
+      {"end_export", {EndExport, {"export"}}},
+      {"status", {GetStatus, {}}}};
+  return kActions;
+}
+
+}  // namespace
+
+std::vector<std::string> ListActionNames() {
+  return std::ranges::to<std::vector>(std::views::keys(GetActions()));
+}
+
+Task<Result<std::string>> RunAction(ServerContext& context, std::string name, std::string body) {
+  const auto action = GetActions().find(name);
+  if (action == GetActions().end()) co_return Status::Invalid("unknown action '", name, "'");
+  BUFTREE_CO_ASSIGN(const JsonRequest request, JsonRequest::Parse(body));
+  BUFTREE_CO_RETURN_NOT_OK(request.CheckFields(action->second.fields));
+  BUFTREE_CO_ASSIGN(const Json reply, co_await action->second.run(context, request));
+  co_return FormatJson(reply);
+}
+
+}  // namespace buftree

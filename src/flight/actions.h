@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "flight/server_context.h"
+
+namespace buftree {
+
+std::vector<std::string> ListActionNames();
+
+// Runs one action of docs/protocol.md and returns its JSON result.
+Task<Result<std::string>> RunAction(ServerContext& context, std::string name, std::string body);
+
+}  // namespace buftree

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include <arrow/flight/types.h>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "flight/grpc_call.h"
+#include "flight/json_request.h"
+#include "flight/server_context.h"
+
+namespace buftree {
+
+// Pins a sequence number, and returns the serialized FlightInfo of its export.
+Task<Result<std::string>> BeginExport(ServerContext& context,
+                                      arrow::flight::FlightDescriptor descriptor);
+
+// Serves a DoGet call whose ticket has the type "export".
+Task<Status> ServeExport(ServerContext& context, GrpcCall& call, const JsonRequest& ticket);
+
+}  // namespace buftree

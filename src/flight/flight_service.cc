@@ -1,0 +1,93 @@
+#include "flight/flight_service.h"
+
+#include <string_view>
+#include <utility>
+
+#include <arrow/flight/types.h>
+
+#include "flight/actions.h"
+#include "flight/export_stream.h"
+#include "flight/flight_data.h"
+#include "flight/result_stream.h"
+#include "flight/upload.h"
+
+namespace buftree {
+namespace {
+
+constexpr std::string_view kServicePrefix = "/arrow.flight.protocol.FlightService/";
+constexpr size_t kMaxRequestBytes = 512 * kKiB;
+
+Task<Status> WaitForRequest(Runtime& runtime, GrpcCall& call, const Budget::Reservation& memory) {
+  const Time start_time = runtime.GetTime();
+  while (!co_await call.WaitForInput(GrpcCall::kPollInterval)) {
+    BUFTREE_CO_RETURN_NOT_OK(call.CheckTransferTime(start_time, memory));
+  }
+  co_return Status::OK();
+}
+
+// Reads the only message of a call.
+template <typename Request>
+Task<Result<Request>> ReadRequest(ServerContext& context, GrpcCall& call) {
+  Budget::Reservation memory;
+  BUFTREE_CO_RETURN_NOT_OK(co_await WaitForRequest(context.runtime, call, memory));
+  BUFTREE_CO_ASSIGN(const std::optional<size_t> size, call.GetMessageSize());
+  if (!size) co_return Status::Invalid("the call has no request");
+  if (*size > kMaxRequestBytes) {
+    co_return Status::Invalid("the request has ", *size, " bytes; the limit is ", kMaxRequestBytes);
+  }
+  if (*size > GrpcCall::kWindowBytes) memory = co_await context.incoming.Reserve(*size);
+  BUFTREE_CO_RETURN_NOT_OK(call.BeginMessage());
+  BUFTREE_CO_RETURN_NOT_OK(co_await WaitForRequest(context.runtime, call, memory));
+  BUFTREE_CO_ASSIGN(const Bytes message, call.TakeMessage());
+  Result<Request> request = Request::Deserialize(ViewBytes(message));
+  if (!request.ok()) co_return Status::Invalid("malformed request: ", request.status().message());
+  co_return request;
+}
+
+Task<Status> ServeDoAction(ServerContext& context, GrpcCall& call) {
+  BUFTREE_CO_ASSIGN(const auto action, co_await ReadRequest<arrow::flight::Action>(context, call));
+  const std::string body = action.body != nullptr ? action.body->ToString() : "";
+  BUFTREE_CO_ASSIGN(const std::string reply, co_await RunAction(context, action.type, body));
+  co_return co_await call.WriteMessage(SerializeReply(reply));
+}
+
+Status ServeListActions(GrpcCall& call) {
+  for (const std::string& name : ListActionNames()) {
+    ARROW_ASSIGN_OR_RAISE(std::string message,
+                          arrow::flight::ActionType(name, "").SerializeToString());
+    call.QueueMessage({MakeBytes(std::move(message))});
+  }
+  return Status::OK();
+}
+
+Task<Status> ServeGetFlightInfo(ServerContext& context, GrpcCall& call) {
+  BUFTREE_CO_ASSIGN(auto descriptor,
+                    co_await ReadRequest<arrow::flight::FlightDescriptor>(context, call));
+  BUFTREE_CO_ASSIGN(std::string info, co_await BeginExport(context, std::move(descriptor)));
+  std::vector<Bytes> message = {MakeBytes(std::move(info))};
+  co_return co_await call.WriteMessage(std::move(message));
+}
+
+Task<Status> ServeDoGet(ServerContext& context, GrpcCall& call) {
+  BUFTREE_CO_ASSIGN(const auto request, co_await ReadRequest<arrow::flight::Ticket>(context, call));
+  BUFTREE_CO_ASSIGN(const JsonRequest ticket, JsonRequest::Parse(request.ticket));
+  BUFTREE_CO_ASSIGN(const std::string type, ticket.GetString("type"));
+  if (type == "results") co_return co_await ServeResults(context, call, ticket);
+  if (type == "export") co_return co_await ServeExport(context, call, ticket);
+  co_return Status::Invalid("unknown ticket type '", type, "'; expected results or export");
+}
+
+}  // namespace
+
+Task<Status> ServeFlightCall(ServerContext& context, std::shared_ptr<GrpcCall> call) {
+  std::string_view method = call->GetMethod();
+  if (method.starts_with(kServicePrefix)) method.remove_prefix(kServicePrefix.size());
+  if (method == "DoPut") co_return co_await ServeUpload(context, call);
+  if (method == "DoGet") co_return co_await ServeDoGet(context, *call);
+  if (method == "DoAction") co_return co_await ServeDoAction(context, *call);
+  if (method == "GetFlightInfo") co_return co_await ServeGetFlightInfo(context, *call);
+  if (method == "ListActions") co_return ServeListActions(*call);
+  co_return Status::NotImplemented("method ", method, " is not supported");
+}
+
+}  // namespace buftree

@@ -1,0 +1,286 @@
+#include "flight/grpc_connection.h"
+
+#include <array>
+#include <format>
+#include <limits>
+#include <string_view>
+#include <utility>
+
+#include <nghttp2/nghttp2.h>
+#include <asio/write.hpp>
+
+#include "base/check.h"
+
+namespace buftree {
+namespace {
+
+// Stream windows bound the memory, so the connection's window only has to cover the network.
+constexpr int32_t kConnectionWindowBytes = 64 * kMiB;
+constexpr uint32_t kMaxFrameBytes = 256 * kKiB;
+constexpr size_t kWriteBytes = 64 * kKiB;
+constexpr size_t kMaxPathBytes = 256;
+// Clients reject trailers above 8 KiB.
+constexpr size_t kMaxStatusMessageBytes = 4 * kKiB;
+
+struct ErrorClass {
+  std::string_view prefix;
+  std::string_view grpc_status;
+};
+
+ErrorClass ClassifyError(const Status& status) {
+  if (status.IsInvalid()) return {"invalid: ", "3"};          // INVALID_ARGUMENT
+  if (IsRefusal(status)) return {"refused: ", "14"};          // UNAVAILABLE
+  if (IsUnknownOutcome(status)) return {"unknown: ", "2"};    // UNKNOWN
+  if (status.IsNotImplemented()) return {"invalid: ", "12"};  // UNIMPLEMENTED
+  return {"failed: ", "13"};                                  // INTERNAL
+}
+
+// Percent-encodes a prefix of `message` that ends at a UTF-8 character boundary.
+std::string EncodeStatusMessage(std::string_view message) {
+  std::string encoded;
+  for (const unsigned char byte : message) {
+    const size_t continuation_bytes = (byte & 0xC0) == 0x80 ? 12 : 0;
+    if (encoded.size() >= kMaxStatusMessageBytes + continuation_bytes) break;
+    if (byte >= ' ' && byte <= '~' && byte != '%') {
+      encoded += static_cast<char>(byte);
+    } else {
+      encoded += std::format("%{:02X}", byte);
+    }
+  }
+  // An HTTP/2 field value must not end with a space.
+  return encoded.erase(encoded.find_last_not_of(' ') + 1);
+}
+
+// nghttp2 copies `name` and `value`, and does not modify them.
+nghttp2_nv MakeHeader(std::string_view name, std::string_view value) {
+  const auto get_bytes = [](std::string_view text) {
+    return reinterpret_cast<uint8_t*>(const_cast<char*>(text.data()));
+  };
+  return {get_bytes(name), get_bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
+}
+
+int SubmitTrailers(nghttp2_session* session, int32_t stream_id, const Status& status) {
+  const ErrorClass error = ClassifyError(status);
+  const std::string message = EncodeStatusMessage(std::string(error.prefix) + status.message());
+  const std::array trailers = {MakeHeader("grpc-status", status.ok() ? "0" : error.grpc_status),
+                               MakeHeader("grpc-message", message)};
+  return nghttp2_submit_trailer(session, stream_id, trailers.data(), status.ok() ? 1 : 2);
+}
+
+}  // namespace
+
+// nghttp2's submit functions fail only for a stream that is gone, or when memory is exhausted.
+class GrpcConnection::Stream final : public Http2Stream {
+ public:
+  Stream(GrpcConnection& connection, int32_t id)
+      : connection_(connection),
+        id_(id),
+        call_(std::make_shared<GrpcCall>(connection.context_.runtime,
+                                         std::exchange(connection.request_path_, {}), *this)) {}
+  ~Stream() { call_->DetachStream(); }
+
+  const std::shared_ptr<GrpcCall>& GetCall() const { return call_; }
+
+  void GrantWindow(size_t byte_count) override {
+    nghttp2_submit_window_update(connection_.session_, NGHTTP2_FLAG_NONE, id_,
+                                 static_cast<int32_t>(byte_count));
+    connection_.ScheduleFlush();
+  }
+
+  void ResumeOutput() override {
+    nghttp2_session_resume_data(connection_.session_, id_);
+    connection_.ScheduleFlush();
+  }
+
+  void Reset() override {
+    nghttp2_submit_rst_stream(connection_.session_, NGHTTP2_FLAG_NONE, id_,
+                              NGHTTP2_ENHANCE_YOUR_CALM);
+    connection_.ScheduleFlush();
+  }
+
+ private:
+  GrpcConnection& connection_;
+  const int32_t id_;
+  const std::shared_ptr<GrpcCall> call_;
+};
+
+struct GrpcConnection::Callbacks {
+  static GrpcConnection& GetConnection(void* user_data) {
+    return *static_cast<GrpcConnection*>(user_data);
+  }
+
+  static GrpcCall* FindCall(void* user_data, int32_t stream_id) {
+    const auto& streams = GetConnection(user_data).streams_;
+    const auto stream = streams.find(stream_id);
+    return stream == streams.end() ? nullptr : stream->second->GetCall().get();
+  }
+
+  static int ReceiveHeader(nghttp2_session*, const nghttp2_frame*, const uint8_t* name,
+                           size_t name_size, const uint8_t* value, size_t value_size, uint8_t,
+                           void* user_data) {
+    if (std::string_view(reinterpret_cast<const char*>(name), name_size) == ":path") {
+      GetConnection(user_data).request_path_.assign(reinterpret_cast<const char*>(value),
+                                                    std::min(value_size, kMaxPathBytes));
+    }
+    return 0;
+  }
+
+  static void OpenStream(GrpcConnection& connection, int32_t stream_id) {
+    const auto& stream = connection.streams_[stream_id] =
+        std::make_unique<Stream>(connection, stream_id);
+    const std::array headers = {MakeHeader(":status", "200"),
+                                MakeHeader("content-type", "application/grpc")};
+    const nghttp2_data_provider2 provider{.source = {}, .read_callback = ProvideData};
+    nghttp2_submit_response2(connection.session_, stream_id, headers.data(), headers.size(),
+                             &provider);
+    connection.context_.start_call(stream->GetCall());
+  }
+
+  static int ReceiveFrame(nghttp2_session*, const nghttp2_frame* frame, void* user_data) {
+    const nghttp2_frame_hd& header = frame->hd;
+    if (header.type != NGHTTP2_HEADERS && header.type != NGHTTP2_DATA) return 0;
+    if (header.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
+      OpenStream(GetConnection(user_data), header.stream_id);
+    }
+    GrpcCall* call = FindCall(user_data, header.stream_id);
+    if (call != nullptr && (header.flags & NGHTTP2_FLAG_END_STREAM) != 0) call->EndInput();
+    return 0;
+  }
+
+  static int ReceiveData(nghttp2_session* session, uint8_t, int32_t stream_id, const uint8_t* data,
+                         size_t size, void* user_data) {
+    if (GrpcCall* call = FindCall(user_data, stream_id)) {
+      call->AppendInput({reinterpret_cast<const char*>(data), size});
+    }
+    return nghttp2_session_consume_connection(session, size);
+  }
+
+  static nghttp2_ssize ProvideData(nghttp2_session* session, int32_t stream_id, uint8_t* buffer,
+                                   size_t capacity, uint32_t* flags, nghttp2_data_source*,
+                                   void* user_data) {
+    GrpcCall* call = FindCall(user_data, stream_id);
+    if (call == nullptr || call->IsClosed()) return NGHTTP2_ERR_DEFERRED;
+    const size_t size = call->TakeOutput({buffer, capacity});
+    if (call->GetFinalStatus() && !call->HasQueuedOutput()) {
+      *flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
+      if (SubmitTrailers(session, stream_id, *call->GetFinalStatus()) != 0) {
+        return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
+      }
+    } else if (size == 0) {
+      return NGHTTP2_ERR_DEFERRED;
+    }
+    return static_cast<nghttp2_ssize>(size);
+  }
+
+  // After the trailers, tells a client that is still writing to stop.
+  static int FinishSendingFrame(nghttp2_session* session, const nghttp2_frame* frame, void*) {
+    const nghttp2_frame_hd& header = frame->hd;
+    if (header.type == NGHTTP2_HEADERS && (header.flags & NGHTTP2_FLAG_END_STREAM) != 0 &&
+        nghttp2_session_get_stream_remote_close(session, header.stream_id) == 0) {
+      nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, header.stream_id, NGHTTP2_NO_ERROR);
+    }
+    return 0;
+  }
+
+  static int CloseStream(nghttp2_session*, int32_t stream_id, uint32_t, void* user_data) {
+    GetConnection(user_data).streams_.erase(stream_id);
+    return 0;
+  }
+
+  static nghttp2_session* CreateSession(GrpcConnection& connection) {
+    nghttp2_session_callbacks* callbacks = nullptr;
+    nghttp2_option* options = nullptr;
+    BUFTREE_CHECK(nghttp2_session_callbacks_new(&callbacks) == 0);
+    BUFTREE_CHECK(nghttp2_option_new(&options) == 0);
+    nghttp2_session_callbacks_set_on_header_callback(callbacks, ReceiveHeader);
+    nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, ReceiveFrame);
+    nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, ReceiveData);
+    nghttp2_session_callbacks_set_on_frame_send_callback(callbacks, FinishSendingFrame);
+    nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, CloseStream);
+    nghttp2_option_set_no_auto_window_update(options, 1);
+    // One refusal makes a client cancel all its pipelined batches, with their frames in flight.
+    const uint64_t burst = 16 * uint64_t{connection.context_.max_stream_count};
+    nghttp2_option_set_stream_reset_rate_limit(options, burst, burst);
+    nghttp2_option_set_glitch_rate_limit(options, burst, burst);
+    nghttp2_session* session = nullptr;
+    BUFTREE_CHECK(nghttp2_session_server_new2(&session, callbacks, &connection, options) == 0);
+    nghttp2_option_del(options);
+    nghttp2_session_callbacks_del(callbacks);
+    return session;
+  }
+};
+
+GrpcConnection::GrpcConnection(Context& context, asio::ip::tcp::socket socket)
+    : context_(context), socket_(std::move(socket)), session_(Callbacks::CreateSession(*this)) {}
+
+GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
+
+void GrpcConnection::Start() {
+  const std::array<nghttp2_settings_entry, 3> settings = {
+      {{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, GrpcCall::kWindowBytes},
+       {NGHTTP2_SETTINGS_MAX_FRAME_SIZE, kMaxFrameBytes},
+       {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, context_.max_stream_count}}};
+  BUFTREE_CHECK(
+      nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size()) == 0);
+  BUFTREE_CHECK(nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0,
+                                                      kConnectionWindowBytes) == 0);
+  asio::error_code error;
+  if (socket_.non_blocking(true, error)) return Close();
+  ScheduleFlush();
+  AwaitInput();
+}
+
+void GrpcConnection::Close() {
+  if (!socket_.is_open()) return;
+  asio::error_code ignored_error;
+  std::ignore = socket_.close(ignored_error);
+  streams_.clear();
+  context_.remove_connection(shared_from_this());
+}
+
+void GrpcConnection::AwaitInput() {
+  socket_.async_wait(asio::socket_base::wait_read,
+                     [self = shared_from_this()](const asio::error_code& error) {
+                       error ? self->Close() : self->ReadInput();
+                     });
+}
+
+void GrpcConnection::ReadInput() {
+  asio::error_code error;
+  const size_t size = socket_.read_some(asio::buffer(context_.read_buffer), error);
+  if ((error && error != asio::error::would_block) ||
+      nghttp2_session_mem_recv2(session_, context_.read_buffer.data(), size) < 0) {
+    return Close();
+  }
+  ScheduleFlush();
+  AwaitInput();
+}
+
+void GrpcConnection::ScheduleFlush() {
+  if (std::exchange(is_flushing_, true)) return;
+  context_.runtime.Post([self = shared_from_this()] { self->FlushOutput(); });
+}
+
+void GrpcConnection::FlushOutput() {
+  if (!socket_.is_open()) return;
+  output_.clear();
+  while (output_.size() < kWriteBytes) {
+    const uint8_t* data = nullptr;
+    const nghttp2_ssize size = nghttp2_session_mem_send2(session_, &data);
+    if (size < 0) return Close();
+    if (size == 0) break;
+    output_.append(reinterpret_cast<const char*>(data), size);
+  }
+  if (output_.empty()) {
+    output_.shrink_to_fit();
+    is_flushing_ = false;
+    if (nghttp2_session_want_read(session_) == 0) Close();
+    return;
+  }
+  asio::async_write(socket_, asio::buffer(output_),
+                    [self = shared_from_this()](const asio::error_code& error, size_t) {
+                      error ? self->Close() : self->FlushOutput();
+                    });
+}
+
+}  // namespace buftree

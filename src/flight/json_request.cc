@@ -1,0 +1,106 @@
+#include "flight/json_request.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace buftree {
+namespace {
+
+constexpr uint64_t kProtocolVersion = 1;
+// Serializing JSON recurses, so the depth is limited.
+constexpr int kMaxDepth = 8;
+
+Status MakeFieldError(const char* name, std::string_view expected) {
+  return Status::Invalid("the request needs a field \"", name, "\" that is ", expected);
+}
+
+}  // namespace
+
+std::string FormatJson(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+Result<JsonRequest> JsonRequest::Parse(std::string_view text) {
+  bool is_too_deep = false;
+  const auto check_depth = [&](int depth, Json::parse_event_t, const Json&) {
+    is_too_deep = is_too_deep || depth > kMaxDepth;
+    return !is_too_deep;
+  };
+  JsonRequest request(Json::object());
+  try {
+    if (!text.empty()) request.object_ = Json::parse(text, check_depth);
+  } catch (const Json::exception& error) {
+    return Status::Invalid("the request is not valid JSON: ", error.what());
+  }
+  if (is_too_deep || !request.object_.is_object()) {
+    return Status::Invalid("the request must be a JSON object of depth at most ", kMaxDepth);
+  }
+  ARROW_ASSIGN_OR_RAISE(const uint64_t version, request.GetInteger("version", kProtocolVersion));
+  if (version != kProtocolVersion) {
+    return Status::Invalid("protocol version ", version, " is not supported; use version ",
+                           kProtocolVersion);
+  }
+  return request;
+}
+
+Status JsonRequest::CheckFields(const std::vector<std::string_view>& names) const {
+  for (const auto& field : object_.items()) {
+    if (field.key() != "version" && !std::ranges::contains(names, std::string_view(field.key()))) {
+      return Status::Invalid("the request has an unknown field \"", field.key(), "\"");
+    }
+  }
+  return Status::OK();
+}
+
+const Json& JsonRequest::GetField(const char* name) const {
+  static const Json kNull;
+  const auto field = object_.find(name);
+  return field == object_.end() ? kNull : *field;
+}
+
+bool JsonRequest::Has(const char* name) const { return !GetField(name).is_null(); }
+
+Result<std::string> JsonRequest::GetString(const char* name,
+                                           std::optional<std::string> default_value) const {
+  if (!Has(name) && default_value) return std::move(*default_value);
+  if (!GetField(name).is_string()) return MakeFieldError(name, "a string");
+  return GetField(name).get<std::string>();
+}
+
+Result<uint64_t> JsonRequest::GetInteger(const char* name,
+                                         std::optional<uint64_t> default_value) const {
+  if (!Has(name) && default_value) return *default_value;
+  if (!GetField(name).is_number_unsigned()) return MakeFieldError(name, "a non-negative integer");
+  return GetField(name).get<uint64_t>();
+}
+
+Result<bool> JsonRequest::GetBool(const char* name, bool default_value) const {
+  if (!Has(name)) return default_value;
+  if (!GetField(name).is_boolean()) return MakeFieldError(name, "true or false");
+  return GetField(name).get<bool>();
+}
+
+Result<std::vector<uint64_t>> JsonRequest::GetIntegers(const char* name) const {
+  const Json& field = GetField(name);
+  if (!field.is_array() || !std::ranges::all_of(field, &Json::is_number_unsigned)) {
+    return MakeFieldError(name, "an array of non-negative integers");
+  }
+  return field.get<std::vector<uint64_t>>();
+}
+
+Result<uint64_t> JsonRequest::GetId(const char* name) const {
+  ARROW_ASSIGN_OR_RAISE(const std::string text, GetString(name));
+  uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    return MakeFieldError(name, "an id from a gateway");
+  }
+  return id;
+}
+
+Result<std::string> JsonRequest::GetObject(const char* name) const {
+  if (!GetField(name).is_object()) return MakeFieldError(name, "an object");
+  return FormatJson(GetField(name));
+}
+
+}  // namespace buftree

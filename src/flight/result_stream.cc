@@ -1,0 +1,161 @@
+#include "flight/result_stream.h"
+
+#include <chrono>
+#include <utility>
+
+#include <arrow/record_batch.h>
+
+#include "flight/flight_data.h"
+#include "flight/result_encoder.h"
+
+namespace buftree {
+namespace {
+
+constexpr size_t kMessagePackedBytes = kMiB;
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
+constexpr Duration kCoalescingDelay = std::chrono::milliseconds(5);
+
+size_t CountBytes(const std::vector<Bytes>& buffers) {
+  size_t byte_count = 0;
+  for (const Bytes& buffer : buffers) byte_count += buffer->size();
+  return byte_count;
+}
+
+bool EndsBatches(const ResultEvents& events) {
+  return !events.completed_sequences.empty() || !events.expired_sequences.empty();
+}
+
+class ResultStream {
+ public:
+  ResultStream(ServerContext& context, GrpcCall& call, uint64_t stream_id, TableSchema table)
+      : context_(context), call_(call), stream_id_(stream_id), encoder_(std::move(table)) {}
+
+  Task<Status> Serve(std::vector<uint64_t> sequences, bool is_following) {
+    if (!sequences.empty()) {
+      BUFTREE_CO_RETURN_NOT_OK(
+          co_await context_.CallGateway(&Gateway::SubscribeToResults, stream_id_, sequences));
+    }
+    BUFTREE_CO_ASSIGN(auto schema_message, SerializeSchema(*encoder_.GetSchema()));
+    BUFTREE_CO_RETURN_NOT_OK(co_await call_.WriteMessage(std::move(schema_message)));
+    Json first_metadata = {{"stream", std::to_string(stream_id_)}};
+    BUFTREE_CO_RETURN_NOT_OK(co_await SendEmptyMessage(first_metadata));
+
+    for (bool has_subscribed = false;
+         is_following || !has_subscribed || encoder_.HasOpenBatches();) {
+      BUFTREE_CO_ASSIGN(ResultEvents events, co_await ReadEvents(kHeartbeatInterval));
+      has_subscribed = has_subscribed || !events.subscribed.empty();
+      BUFTREE_CO_RETURN_NOT_OK(co_await SendEvents(std::move(events)));
+    }
+    co_return Status::OK();
+  }
+
+ private:
+  Task<Result<ResultEvents>> ReadEvents(Duration timeout) {
+    BUFTREE_CO_ASSIGN(ResultEvents events,
+                      co_await context_.CallGateway(&Gateway::ReadResults, stream_id_, timeout));
+    for (const BatchStamps& batch : events.subscribed) encoder_.OpenBatch(batch);
+    co_return events;
+  }
+
+  // Adds later events to `events` until they fill a message.
+  Task<Status> CoalesceEvents(ResultEvents& events) {
+    const Time deadline = context_.runtime.GetTime() + kCoalescingDelay;
+    for (size_t byte_count = CountBytes(events.rows);
+         byte_count < kMessagePackedBytes && !EndsBatches(events);) {
+      const Duration timeout = deadline - context_.runtime.GetTime();
+      if (timeout <= Duration::zero() || context_.outgoing.HasWaiters()) break;
+      BUFTREE_CO_ASSIGN(ResultEvents later_events, co_await ReadEvents(timeout));
+      byte_count += CountBytes(later_events.rows);
+      later_events.rows.insert_range(later_events.rows.begin(), events.rows);
+      events = std::move(later_events);
+    }
+    co_return Status::OK();
+  }
+
+  Task<Status> SendEvents(ResultEvents events) {
+    if (!events.rows.empty()) BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(events));
+    const bool needs_message = events.rows.empty() || EndsBatches(events);
+    Json metadata;
+    if (!events.completed_sequences.empty()) metadata["complete"] = events.completed_sequences;
+    if (!events.expired_sequences.empty()) metadata["expired"] = events.expired_sequences;
+    encoder_.CloseBatches(std::move(events.completed_sequences));
+    encoder_.CloseBatches(std::move(events.expired_sequences));
+    events = {};
+    if (needs_message) co_return co_await SendEmptyMessage(metadata);
+    co_return Status::OK();
+  }
+
+  // Encodes all rows before it waits for the client, and leaves null elements in events.rows.
+  Task<Status> SendRows(ResultEvents& events) {
+    // Covers the packed rows and their record batches.
+    Budget::Reservation memory = co_await context_.outgoing.Reserve(
+        2 * std::max(CountBytes(events.rows), kMessagePackedBytes));
+    BUFTREE_CO_RETURN_NOT_OK(co_await CoalesceEvents(events));
+    BUFTREE_CO_ASSIGN(auto messages,
+                      co_await context_.RunOnWorker([&] { return EncodeMessages(events.rows); }));
+    std::ranges::fill(events.rows, nullptr);
+    size_t byte_count = 0;
+    for (std::vector<Bytes>& message : messages)
+      byte_count += call_.QueueMessage(std::move(message));
+    memory.Shrink(byte_count);
+    co_return co_await call_.FlushOutput(std::move(memory));
+  }
+
+  Result<std::vector<std::vector<Bytes>>> EncodeMessages(const std::vector<Bytes>& rows) const {
+    std::vector<std::string_view> chunks;
+    chunks.reserve(rows.size());
+    for (const Bytes& packed : rows) chunks.push_back(ViewBytes(packed));
+    const size_t total_bytes = CountBytes(rows);
+    const size_t message_bytes =
+        total_bytes / std::max<size_t>(1, total_bytes / kMessagePackedBytes) + 1;
+    std::vector<std::vector<Bytes>> messages;
+    for (std::span remaining(chunks); !remaining.empty();) {
+      ARROW_ASSIGN_OR_RAISE(const auto batch, encoder_.TakeRows(remaining, message_bytes));
+      ARROW_ASSIGN_OR_RAISE(messages.emplace_back(), SerializeRows(*batch, {}));
+    }
+    return messages;
+  }
+
+  Task<Status> SendEmptyMessage(const Json& metadata) {
+    BUFTREE_CO_ASSIGN(const auto rows, arrow::RecordBatch::MakeEmpty(encoder_.GetSchema()));
+    BUFTREE_CO_ASSIGN(auto message,
+                      SerializeRows(*rows, metadata.is_null() ? "" : FormatJson(metadata)));
+    co_return co_await call_.WriteMessage(std::move(message));
+  }
+
+  ServerContext& context_;
+  GrpcCall& call_;
+  const uint64_t stream_id_;
+  ResultEncoder encoder_;
+};
+
+Task<Result<TableInfo>> FindTable(ServerContext& context, const JsonRequest& ticket,
+                                  const std::vector<uint64_t>& sequences) {
+  if (!ticket.Has("table") && !sequences.empty()) {
+    co_return co_await context.CallGateway(&Gateway::GetResultTable, sequences.front());
+  }
+  BUFTREE_CO_ASSIGN(const std::string name, ticket.GetString("table"));
+  co_return co_await context.CallGateway(&Gateway::GetTable, name);
+}
+
+}  // namespace
+
+Task<Status> ServeResults(ServerContext& context, GrpcCall& call, const JsonRequest& ticket) {
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "sequences", "table", "follow"}));
+  BUFTREE_CO_ASSIGN(const bool is_following, ticket.GetBool("follow", false));
+  std::vector<uint64_t> sequences;
+  if (!is_following || ticket.Has("sequences")) {
+    BUFTREE_CO_ASSIGN(sequences, ticket.GetIntegers("sequences"));
+  }
+  if (!is_following && sequences.empty()) co_return Status::Invalid("\"sequences\" is empty");
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await FindTable(context, ticket, sequences));
+  BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(table.schema));
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id,
+                    co_await context.CallGateway(&Gateway::OpenResultStream, table.id));
+  ResultStream stream(context, call, stream_id, std::move(schema));
+  const Status status = co_await stream.Serve(std::move(sequences), is_following);
+  co_await context.CallGateway(&Gateway::CloseResultStream, stream_id);
+  co_return status;
+}
+
+}  // namespace buftree

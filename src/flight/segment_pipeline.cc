@@ -1,0 +1,108 @@
+#include "flight/segment_pipeline.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include <arrow/record_batch.h>
+
+namespace buftree {
+namespace {
+
+constexpr size_t kMaxSegmentBytes = 4 * kMiB;
+static_assert(kMaxSegmentBytes + BatchEncoder::kMaxStepBytes <= kMaxSegmentPackedBytes);
+
+// Growing a large string by doubling would copy it and leave the heap fragmented.
+constexpr size_t kMinPreallocatedBytes = 64 * kKiB;
+
+}  // namespace
+
+SegmentPipeline::SegmentPipeline(ServerContext& context, UploadInfo upload,
+                                 std::shared_ptr<const TableSchema> table)
+    : context_(context),
+      upload_(std::move(upload)),
+      segment_bytes_(std::clamp<size_t>(upload_.segment_bytes, 1, kMaxSegmentBytes)),
+      encoder_(upload_.table.id, std::move(table), /*step_bytes=*/segment_bytes_ / 4),
+      store_finished_(context.runtime) {}
+
+Task<> SegmentPipeline::AcquireEncoder() {
+  if (HasEncoder()) co_return;
+  encoder_permit_ = co_await context_.encoders.Reserve(1);
+  has_cut_segment_ = false;
+}
+
+Result<int64_t> SegmentPipeline::EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row) {
+  while (begin_row < rows.num_rows() &&
+         std::max(buffered_.updates.size(), buffered_.queries.size()) < segment_bytes_) {
+    for (std::string* packed : {&buffered_.updates, &buffered_.queries}) {
+      if (packed->size() >= kMinPreallocatedBytes) {
+        packed->reserve(segment_bytes_ + BatchEncoder::kMaxStepBytes);
+      }
+    }
+    ARROW_ASSIGN_OR_RAISE(begin_row, encoder_.EncodeRows(rows, begin_row, buffered_));
+  }
+  return begin_row;
+}
+
+Task<Status> SegmentPipeline::AddRows(const arrow::RecordBatch& rows) {
+  for (int64_t row = 0; row < rows.num_rows() && store_status_.ok();) {
+    BUFTREE_CO_ASSIGN(row, co_await context_.RunOnWorker([&] { return EncodeRows(rows, row); }));
+    if (encoder_.GetOperationCount() > kMaxBatchOperations) {
+      co_return Status::Invalid("the batch has more than ", kMaxBatchOperations,
+                                " operations; submit it as several batches");
+    }
+    co_await CutSegments(segment_bytes_);
+  }
+  co_return store_status_;
+}
+
+Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
+  for (std::string* packed : {&buffered_.updates, &buffered_.queries}) {
+    if (packed->size() < min_bytes) continue;
+    Segment segment = co_await context_.RunOnWorker([&] {
+      touches_unreachable_ranges_ |= TouchesRanges(*packed, upload_.unreachable_ranges);
+      return BuildSegment(*packed, upload_.sample_count);
+    });
+    packed->clear();
+    has_cut_segment_ = true;
+    Budget::Reservation memory = co_await context_.stores.Reserve(segment.contents->size());
+    ++running_store_count_;
+    context_.Spawn(StoreSegment(std::move(segment), std::move(memory)));
+  }
+}
+
+Task<> SegmentPipeline::StoreSegment(Segment segment, Budget::Reservation memory) {
+  const Status status =
+      co_await context_.CallGateway(&Gateway::StoreSegment, upload_.id, std::move(segment));
+  memory.Shrink(0);
+  store_status_ &= status;
+  --running_store_count_;
+  store_finished_.NotifyAll();
+}
+
+bool SegmentPipeline::ShouldYieldEncoder() const {
+  return has_cut_segment_ && context_.encoders.HasWaiters();
+}
+
+Task<> SegmentPipeline::ReleaseEncoder() {
+  co_await CutSegments(1);
+  std::ignore = std::exchange(buffered_, {});
+  encoder_permit_ = {};
+}
+
+Task<Status> SegmentPipeline::WaitForStores() {
+  buffered_.updates.clear();
+  buffered_.queries.clear();
+  co_await ReleaseEncoder();
+  co_await store_finished_.WaitUntil([this] { return running_store_count_ == 0; });
+  co_return store_status_;
+}
+
+BatchSummary SegmentPipeline::GetSummary() const {
+  return {.operation_count = encoder_.GetOperationCount(),
+          .digest = encoder_.ComputeDigest(),
+          .has_queries = encoder_.HasQueries(),
+          .touches_unreachable_ranges = touches_unreachable_ranges_};
+}
+
+}  // namespace buftree

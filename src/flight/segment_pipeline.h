@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include <arrow/type_fwd.h>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "flight/budget.h"
+#include "flight/server_context.h"
+#include "gateway/gateway.h"
+#include "record/batch_encoder.h"
+
+namespace buftree {
+
+// Turns the rows of one upload into stored segments. Encoding overlaps with storing. Rows are
+// buffered only while the pipeline holds one of ServerContext::encoders.
+// WaitForStores must return before the pipeline is destroyed.
+class SegmentPipeline {
+ public:
+  SegmentPipeline(ServerContext& context, UploadInfo upload,
+                  std::shared_ptr<const TableSchema> table);
+
+  bool HasEncoder() const { return encoder_permit_.IsHeld(); }
+  Task<> AcquireEncoder();
+
+  // Also reports a failure of an earlier store.
+  // REQUIRES: HasEncoder(), and BatchEncoder::EncodeRows accepts `rows`.
+  Task<Status> AddRows(const arrow::RecordBatch& rows);
+
+  // Whether other uploads wait for the encoder, which has produced a whole segment.
+  bool ShouldYieldEncoder() const;
+
+  // Starts to store the buffered rows, and releases the encoder.
+  Task<> ReleaseEncoder();
+
+  // Drops the buffered rows, releases the encoder, and returns the first error of any store.
+  Task<Status> WaitForStores();
+
+  BatchSummary GetSummary() const;
+
+ private:
+  // Encodes rows from `begin_row` until a segment is full, and returns the next row.
+  Result<int64_t> EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row);
+  Task<> CutSegments(size_t min_bytes);
+  Task<> StoreSegment(Segment segment, Budget::Reservation memory);
+
+  ServerContext& context_;
+  const UploadInfo upload_;
+  const size_t segment_bytes_;
+  BatchEncoder encoder_;
+  Budget::Reservation encoder_permit_;
+  PackedOperations buffered_;
+  bool has_cut_segment_ = false;  // Since AcquireEncoder.
+  bool touches_unreachable_ranges_ = false;
+  size_t running_store_count_ = 0;
+  Status store_status_;
+  Notifier store_finished_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,34 @@
+#include "flight/server_context.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace buftree {
+namespace {
+
+// An encoder needs up to 10 MiB, and a worker up to 8 MiB while it builds a segment.
+constexpr size_t kMemoryPerEncoder = 64 * kMiB;
+
+size_t GetEncoderCount(size_t memory_bytes) {
+  return std::max<size_t>(1, memory_bytes / kMemoryPerEncoder);
+}
+
+}  // namespace
+
+ServerContext::ServerContext(Runtime& server_runtime, Runtime& gateway_runtime, Gateway& gateway,
+                             size_t memory_bytes)
+    : runtime(server_runtime),
+      incoming(runtime, memory_bytes / 16),
+      encoder_input(runtime, memory_bytes / 32),
+      dictionaries(runtime, memory_bytes / 32),
+      encoders(runtime, GetEncoderCount(memory_bytes)),
+      stores(runtime, memory_bytes / 16),
+      outgoing(runtime, memory_bytes / 8),
+      gateway_runtime_(gateway_runtime),
+      gateway_(gateway),
+      workers_(runtime, std::min<size_t>(GetEncoderCount(memory_bytes),
+                                         std::thread::hardware_concurrency() + 1)),
+      gateway_scope_(gateway_runtime),
+      scope_(std::make_unique<TaskScope>(runtime)) {}
+
+}  // namespace buftree

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <type_traits>
+#include <utility>
+#include <variant>
+
+#include "base/runtime.h"
+#include "base/task.h"
+#include "flight/budget.h"
+#include "gateway/gateway.h"
+
+namespace buftree {
+
+// What the calls of one Flight server share. Used on the server's own event loop, so that client
+// traffic does not delay the gateway's. docs/protocol.md states the resulting limits.
+class ServerContext {
+ public:
+  ServerContext(Runtime& server_runtime, Runtime& gateway_runtime, Gateway& gateway,
+                size_t memory_bytes);
+
+  // Runs a Gateway method on the gateway's event loop. Methods start in the order of these tasks.
+  template <typename T, typename... Parameters>
+  Task<T> CallGateway(Task<T> (Gateway::*method)(Parameters...),
+                      std::type_identity_t<Parameters>... arguments) {
+    using Value = std::conditional_t<std::is_void_v<T>, std::monostate, T>;
+    auto start = [=, this, ... moved = std::move(arguments)]() mutable {
+      return (gateway_.*method)(std::move(moved)...);
+    };
+    [[maybe_unused]] Value value = co_await AwaitCallback<Value>([&](auto resume) {
+      gateway_runtime_.Post([this, start = std::move(start), resume]() mutable {
+        gateway_scope_.Spawn(ForwardResult(start(), resume));
+      });
+    });
+    if constexpr (!std::is_void_v<T>) co_return value;
+  }
+
+  // Runs CPU-bound `work` on one of a few threads.
+  template <typename Work>
+  Task<std::invoke_result_t<Work>> RunOnWorker(Work work) {
+    const Budget::Reservation worker = co_await workers_.Reserve(1);
+    co_return co_await Offload(runtime, std::move(work));
+  }
+
+  // Runs `task` until it finishes or DestroyTasks is called.
+  void Spawn(Task<> task) { scope_->Spawn(std::move(task)); }
+
+  // REQUIRES: `runtime` has stopped.
+  void DestroyTasks() { scope_.reset(); }
+
+  Runtime& runtime;
+
+  // Only `incoming` and `outgoing` are held while waiting for a client; a holder that delays others
+  // is ended by GrpcCall::CheckTransferTime.
+  Budget incoming;       // Bytes of requests, and of messages of uploads without an encoder.
+  Budget encoder_input;  // Bytes of messages of uploads with an encoder. Never waited for.
+  Budget dictionaries;   // Bytes that uploads keep between messages. Never waited for.
+  Budget encoders;       // Uploads that may hold incomplete segments.
+  Budget stores;         // Bytes of segments that are not yet durable.
+  Budget outgoing;       // Bytes of results and exports.
+
+ private:
+  template <typename T, typename Resume>
+  Task<> ForwardResult(Task<T> task, Resume resume) {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+      runtime.Post([resume] { resume({}); });
+    } else {
+      T result = co_await task;
+      runtime.Post([resume, result = std::move(result)]() mutable { resume(std::move(result)); });
+    }
+  }
+
+  Runtime& gateway_runtime_;
+  Gateway& gateway_;
+  Budget workers_;
+  TaskScope gateway_scope_;  // Used on the gateway's event loop only.
+  std::unique_ptr<TaskScope> scope_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,233 @@
+#include "flight/upload.h"
+
+#include <chrono>
+#include <optional>
+#include <utility>
+
+#include <arrow/flight/types.h>
+#include <arrow/record_batch.h>
+
+#include "flight/flight_data.h"
+#include "flight/json_request.h"
+#include "flight/segment_pipeline.h"
+#include "record/operation_rows.h"
+
+namespace buftree {
+namespace {
+
+// 4 MiB of data, and room for the IPC header.
+constexpr size_t kMaxMessageBytes = 4 * kMiB + 128 * kKiB;
+constexpr Duration kIdleTimeout = std::chrono::minutes(10);
+// An upload gives its encoder to a waiting one if its client keeps it idle for this long.
+constexpr Duration kEncoderIdleTimeout = std::chrono::milliseconds(20);
+constexpr Duration kPendingInterval = std::chrono::milliseconds(250);
+// Dictionaries up to this size, such as that of `op`, need no reservation.
+constexpr size_t kUnreservedDictionaryBytes = 4 * kKiB;
+constexpr size_t kMaxDictionaryBytes = 8 * kMiB;
+
+struct Message {
+  Budget::Reservation memory;
+  FlightData data;
+};
+
+Task<> SendPendingMessages(Runtime& runtime, std::shared_ptr<GrpcCall> call,
+                           std::weak_ptr<void> pending_token) {
+  while (true) {
+    co_await Sleep(runtime, kPendingInterval);
+    if (pending_token.expired()) co_return;
+    if (!call->HasQueuedOutput()) call->QueueMessage(SerializeReply(R"({"pending":true})"));
+  }
+}
+
+class Upload {
+ public:
+  Upload(ServerContext& context, std::shared_ptr<GrpcCall> call)
+      : context_(context), call_(std::move(call)) {}
+
+  Task<Status> Serve() {
+    BUFTREE_CO_ASSIGN(std::optional<Message> first, co_await ReadMessage());
+    if (!first) co_return Status::Invalid("the DoPut call has no descriptor");
+    BUFTREE_CO_RETURN_NOT_OK(ParseDescriptor(first->data.descriptor));
+    const auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_);
+    if (upload.status().IsInvalid()) co_return co_await Abort(/*upload_id=*/0, upload.status());
+    BUFTREE_CO_RETURN_NOT_OK(upload.status());
+
+    Status status = co_await ReceiveBatch(*upload, std::exchange(first, std::nullopt));
+    if (pipeline_) status &= co_await pipeline_->WaitForStores();
+    dictionary_memory_ = {};
+    if (status.ok()) co_return co_await Commit(upload->id);
+    co_return co_await Abort(upload->id, status);
+  }
+
+ private:
+  Status ParseDescriptor(std::string_view serialized) {
+    const auto descriptor = arrow::flight::FlightDescriptor::Deserialize(serialized);
+    if (!descriptor.ok() || descriptor->type != arrow::flight::FlightDescriptor::CMD) {
+      return Status::Invalid(R"(the descriptor must be a command such as {"table": "payments"})");
+    }
+    ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(descriptor->cmd));
+    ARROW_RETURN_NOT_OK(
+        request.CheckFields({"table", "session", "attempt", "counter", "forget_below"}));
+    ARROW_ASSIGN_OR_RAISE(table_name_, request.GetString("table"));
+    ARROW_ASSIGN_OR_RAISE(batch_id_.session, request.GetString("session", ""));
+    // A default counter would turn a session's second batch into a retry of its first.
+    const auto default_value = batch_id_.session.empty() ? std::optional(0UL) : std::nullopt;
+    ARROW_ASSIGN_OR_RAISE(batch_id_.attempt, request.GetInteger("attempt", default_value));
+    ARROW_ASSIGN_OR_RAISE(batch_id_.counter, request.GetInteger("counter", default_value));
+    ARROW_ASSIGN_OR_RAISE(batch_id_.forget_below, request.GetInteger("forget_below", 0));
+    return Status::OK();
+  }
+
+  bool HasEncoder() const { return pipeline_ && pipeline_->HasEncoder(); }
+
+  // Waits for the client without keeping an encoder from other uploads. `memory` covers the message
+  // in transfer, and is null between messages.
+  Task<Status> WaitForClient(const Budget::Reservation* memory) {
+    const Time start_time = context_.runtime.GetTime();
+    while (!co_await call_->WaitForInput(HasEncoder() ? kEncoderIdleTimeout
+                                                      : GrpcCall::kPollInterval)) {
+      if (memory != nullptr) {
+        BUFTREE_CO_RETURN_NOT_OK(call_->CheckTransferTime(start_time, *memory));
+      } else if (context_.runtime.GetTime() - start_time > kIdleTimeout) {
+        co_return MakeRefusal(
+            "the client sent nothing for 10 minutes; a batch ends with the "
+            "commit marker and by closing the writing side");
+      }
+      if (HasEncoder() && context_.encoders.HasWaiters()) co_await pipeline_->ReleaseEncoder();
+    }
+    co_return Status::OK();
+  }
+
+  // Messages wait for encoders, so an encoder's holder must not wait for message memory.
+  Task<Budget::Reservation> ReserveMessage(size_t size) {
+    if (size <= GrpcCall::kWindowBytes) co_return Budget::Reservation();
+    if (HasEncoder()) {
+      if (auto memory = context_.encoder_input.TryReserve(size)) co_return std::move(*memory);
+      if (auto memory = context_.incoming.TryReserve(size)) co_return std::move(*memory);
+      co_await pipeline_->ReleaseEncoder();
+    }
+    co_return co_await context_.incoming.Reserve(size);
+  }
+
+  // Returns nothing once the client has closed its writing side.
+  Task<Result<std::optional<Message>>> ReadMessage() {
+    BUFTREE_CO_RETURN_NOT_OK(co_await WaitForClient(nullptr));
+    BUFTREE_CO_ASSIGN(const std::optional<size_t> size, call_->GetMessageSize());
+    if (!size) co_return std::nullopt;
+    if (*size > kMaxMessageBytes) {
+      co_return Status::Invalid(
+          "a record batch or dictionary has ", *size,
+          " bytes; the limit is 4 MiB. Write the same "
+          "rows as record batches of about 1 MiB in one DoPut call; in pyarrow, use "
+          "writer.write_table(table, max_chunksize=ROW_COUNT)");
+    }
+    Message message;
+    message.memory = co_await ReserveMessage(*size);
+    BUFTREE_CO_RETURN_NOT_OK(call_->BeginMessage());
+    BUFTREE_CO_RETURN_NOT_OK(co_await WaitForClient(&message.memory));
+    BUFTREE_CO_ASSIGN(const Bytes contents, call_->TakeMessage());
+    BUFTREE_CO_ASSIGN(message.data, ParseFlightData(contents));
+    co_return std::optional(std::move(message));
+  }
+
+  Status ReserveDictionaries(size_t size) {
+    dictionary_memory_ = {};
+    if (size <= kUnreservedDictionaryBytes) return Status::OK();
+    if (size > kMaxDictionaryBytes) {
+      return Status::Invalid("the batch's dictionaries have ", size,
+                             " bytes; the limit is 8 MiB. Send the columns as plain values");
+    }
+    std::optional<Budget::Reservation> memory = context_.dictionaries.TryReserve(size);
+    if (!memory) {
+      return MakeRefusal("the gateway has no memory for dictionaries of ", size,
+                         " bytes; retry, or send the columns as plain values");
+    }
+    dictionary_memory_ = std::move(*memory);
+    return Status::OK();
+  }
+
+  Task<Status> AddIpcMessage(IpcParser& parser, const TableSchema& table, const FlightData& data) {
+    const bool is_schema = parser.GetSchema() == nullptr;
+    if (!is_schema) co_await pipeline_->AcquireEncoder();
+    BUFTREE_CO_ASSIGN(const auto rows, parser.ParseMessage(data));
+    if (is_schema) co_return ValidateBatchSchema(table, *parser.GetSchema());
+    BUFTREE_CO_RETURN_NOT_OK(ReserveDictionaries(parser.GetDictionaryBytes()));
+    if (rows != nullptr) BUFTREE_CO_RETURN_NOT_OK(co_await pipeline_->AddRows(*rows));
+    if (pipeline_->ShouldYieldEncoder()) co_await pipeline_->ReleaseEncoder();
+    co_return Status::OK();
+  }
+
+  Status HandleMetadata(std::string_view metadata) {
+    ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(metadata));
+    ARROW_RETURN_NOT_OK(request.CheckFields({"commit"}));
+    ARROW_ASSIGN_OR_RAISE(const bool is_marker, request.GetBool("commit", false));
+    if (is_marker) {
+      pending_token_ = std::make_shared<bool>();
+      context_.Spawn(SendPendingMessages(context_.runtime, call_, pending_token_));
+    }
+    return Status::OK();
+  }
+
+  // Starts to store every row, and succeeds if the stream ends with the commit marker.
+  Task<Status> ReceiveBatch(const UploadInfo& upload, std::optional<Message> message) {
+    BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(upload.table.schema));
+    const auto table = std::make_shared<const TableSchema>(std::move(schema));
+    pipeline_.emplace(context_, upload, table);
+    IpcParser parser;
+    while (message) {
+      if (pending_token_) co_return Status::Invalid("a message follows the commit marker");
+      if (!message->data.ipc_header.empty()) {
+        BUFTREE_CO_RETURN_NOT_OK(co_await AddIpcMessage(parser, *table, message->data));
+      }
+      BUFTREE_CO_RETURN_NOT_OK(HandleMetadata(message->data.app_metadata));
+      message.reset();
+      BUFTREE_CO_ASSIGN(message, co_await ReadMessage());
+    }
+    if (!pending_token_) {
+      co_return Status::Invalid(
+          R"(the batch was discarded, because it did not end with the metadata {"commit": true})");
+    }
+    co_await pipeline_->ReleaseEncoder();
+    co_return Status::OK();
+  }
+
+  Task<Status> Commit(uint64_t upload_id) {
+    BatchSummary summary = pipeline_->GetSummary();
+    summary.is_cancelled = call_->MakeClosedPredicate();
+    pipeline_.reset();
+    BUFTREE_CO_ASSIGN(
+        const uint64_t sequence,
+        co_await context_.CallGateway(&Gateway::CommitBatch, upload_id, batch_id_, summary));
+    call_->QueueMessage(SerializeReply(FormatJson({{"sequence", sequence},
+                                                   {"operations", summary.operation_count},
+                                                   {"has_queries", summary.has_queries}})));
+    co_return Status::OK();
+  }
+
+  // Ends the session's attempt, and returns the status for the client.
+  Task<Status> Abort(uint64_t upload_id, Status cause) {
+    const Status status =
+        co_await context_.CallGateway(&Gateway::AbortUpload, upload_id, batch_id_);
+    if (!IsUnknownOutcome(status)) co_return cause;
+    co_return status.WithMessage(status.message(), "; this upload failed because ",
+                                 cause.message());
+  }
+
+  ServerContext& context_;
+  const std::shared_ptr<GrpcCall> call_;
+  std::string table_name_;
+  BatchId batch_id_;
+  std::optional<SegmentPipeline> pipeline_;
+  Budget::Reservation dictionary_memory_;
+  // Exists from the commit marker on. Pending messages stop when it is destroyed.
+  std::shared_ptr<void> pending_token_;
+};
+
+}  // namespace
+
+Task<Status> ServeUpload(ServerContext& context, std::shared_ptr<GrpcCall> call) {
+  Upload upload(context, std::move(call));
+  co_return co_await upload.Serve();
+}
+
+}  // namespace buftree
