@@ -15,11 +15,13 @@ dependencies:
   - libarrow-compute=23.0.1
   - libparquet=23.0.1
   - libgrpc=1.78
+  - libnghttp2>=1.67
   - libprotobuf=6.33.5
   - pyarrow=23.0.1
   - python=3.11
   - numpy
   - pytest
+  - pytest-xdist
   - python-duckdb
   - etcd=3.4.16
   - asio=1.36

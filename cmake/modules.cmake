@@ -1,3 +1,13 @@
+# Runs every code generator, which is all that clang-tidy needs from a build.
+add_custom_target(generated_sources)
+
+# Compiles the remaining arguments, which are outputs of custom commands, into `library`.
+function(add_generated_files library target_name)
+  add_custom_target(${target_name} DEPENDS ${ARGN})
+  add_dependencies(generated_sources ${target_name})
+  target_sources(${library} PRIVATE ${ARGN})
+endfunction()
+
 # Defines the static library buftree_<name> from the .cc and .proto files of the current
 # directory, except main.cc. The remaining arguments are its link dependencies.
 function(add_buftree_module name)
@@ -23,8 +33,9 @@ function(add_buftree_module name)
         COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_directory}
                 ${schema}
         DEPENDS ${schemas})
-      target_sources(buftree_${name} PRIVATE ${outputs})
+      list(APPEND generated_files ${outputs})
     endforeach()
+    add_generated_files(buftree_${name} ${name}_messages ${generated_files})
   endif()
 endfunction()
 

@@ -7,7 +7,7 @@ add_custom_command(
           --plugin=protoc-gen-grpc=$<TARGET_FILE:gRPC::grpc_cpp_plugin>
           ${CMAKE_CURRENT_SOURCE_DIR}/supervisor.proto
   DEPENDS supervisor.proto)
-target_sources(buftree_etcd PRIVATE ${service_stem}.cc ${service_stem}.h)
+add_generated_files(buftree_etcd etcd_services ${service_stem}.cc ${service_stem}.h)
 
 # Coordinators look for etcd next to their binary.
 find_program(ETCD_EXECUTABLE etcd REQUIRED)
