@@ -1,1 +1,1 @@
-add_buftree_module(node buftree_round)
+add_buftree_module(node buftree_round buftree_tree)
