@@ -1,0 +1,221 @@
+#include "client/session.h"
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <format>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <utility>
+
+#include "base/check.h"
+#include "client/gateway_pool.h"
+#include "client/upload.h"
+
+namespace buftree {
+namespace {
+
+// The reply to open_session.
+struct Attempt {
+  uint64_t number = 0;
+  // Exactly the batches with lower counters were saved when the attempt started.
+  uint64_t next_counter = 0;
+};
+
+Result<Attempt> StartAttempt(GatewayPool& gateways, const std::string& session_name) {
+  ARROW_ASSIGN_OR_RAISE(const auto reply,
+                        gateways.CallAction("open_session", {{"session", session_name}}));
+  Attempt attempt;
+  ARROW_ASSIGN_OR_RAISE(attempt.number, GetReplyField<uint64_t>(reply, "attempt"));
+  ARROW_ASSIGN_OR_RAISE(attempt.next_counter, GetReplyField<uint64_t>(reply, "next_counter"));
+  return attempt;
+}
+
+std::string MakeRandomName() {
+  std::random_device device;
+  return std::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
+// Each pending batch has a thread that uploads it. The oldest pending batch is the "head". Only the
+// head starts a new attempt or makes an error final, because the errors of the others may be mere
+// consequences of its own.
+class PipelinedSession final : public Session {
+ public:
+  PipelinedSession(Client client, SessionOptions options, bool has_random_name, Attempt attempt)
+      : client_(std::move(client)),
+        options_(std::move(options)),
+        has_random_name_(has_random_name),
+        repeated_batch_count_(attempt.next_counter),
+        attempt_number_(attempt.number),
+        saved_batch_count_(attempt.next_counter) {}
+
+  ~PipelinedSession() override { ARROW_UNUSED(Finish()); }
+
+  Status SubmitBatch(std::string table, BatchSource source,
+                     AcknowledgementHandler handle_outcome) override {
+    std::unique_lock lock(mutex_);
+    BUFTREE_CHECK(!is_finished_);
+    state_changed_.wait(lock, [&] {
+      return !error_.ok() || next_counter_ - head_counter_ < options_.max_pending_batch_count;
+    });
+    ARROW_RETURN_NOT_OK(error_);
+    // The threads of batches before the head no longer use mutex_.
+    while (threads_.size() > next_counter_ - head_counter_) threads_.pop_front();
+    threads_.emplace_back(
+        [this](Batch batch, const AcknowledgementHandler& handler) { RunBatch(batch, handler); },
+        Batch{next_counter_++, std::move(table), std::move(source),
+              client_.gateways().MakeRetryPolicy()},
+        std::move(handle_outcome));
+    return Status::OK();
+  }
+
+  Status Finish() override {
+    std::unique_lock lock(mutex_);
+    state_changed_.wait(lock, [&] { return head_counter_ == next_counter_; });
+    if (std::exchange(is_finished_, true)) return error_;
+    threads_.clear();
+    if (has_random_name_ && !IsUnknownOutcome(error_)) {
+      client_.gateways().CallCleanupAction("close_session", {{"session", options_.name}});
+    }
+    return error_;
+  }
+
+  const std::string& name() const override { return options_.name; }
+
+ private:
+  struct Batch {
+    uint64_t counter = 0;
+    std::string table;
+    BatchSource source;
+    RetryPolicy retry_policy;
+    // Whether any upload so far may have saved it.
+    bool may_be_saved = false;
+  };
+
+  using Lock = std::unique_lock<std::mutex>;
+
+  void RunBatch(Batch& batch, const AcknowledgementHandler& handle_outcome) {
+    Lock lock(mutex_);
+    const Result<Acknowledgement> outcome = SaveBatch(batch, lock);
+    state_changed_.wait(lock, [&] { return head_counter_ == batch.counter; });
+    if (error_.ok()) error_ = outcome.status();
+    resume_attempt_number_ = attempt_number_;
+    lock.unlock();
+    batch.source = nullptr;
+    handle_outcome(outcome);
+    lock.lock();
+    ++head_counter_;
+    state_changed_.notify_all();
+  }
+
+  Result<Acknowledgement> SaveBatch(Batch& batch, Lock& lock) {
+    // A repeated batch that differs from the saved one is invalid, but does not end the attempt.
+    // New batches wait for the repeated ones, or they could commit after it.
+    state_changed_.wait(lock, [&] {
+      return batch.counter < repeated_batch_count_ || head_counter_ >= repeated_batch_count_;
+    });
+    while (error_.ok()) {
+      const uint64_t attempt_number = attempt_number_;
+      const UploadOutcome outcome = Upload(batch, attempt_number, lock);
+      if (outcome.acknowledgement.ok()) return outcome.acknowledgement;
+      batch.may_be_saved |= outcome.may_be_saved;
+      // Sending an invalid batch again would end the attempt under its predecessors.
+      state_changed_.wait(lock, [&] {
+        return head_counter_ == batch.counter ||
+               (!outcome.is_permanent_error && resume_attempt_number_ > attempt_number);
+      });
+      if (!error_.ok()) break;
+      if (!outcome.is_permanent_error && attempt_number != attempt_number_) continue;
+      ARROW_RETURN_NOT_OK(PrepareRetry(batch, outcome, lock));
+    }
+    if (batch.counter < saved_batch_count_ || (batch.may_be_saved && IsUnknownOutcome(error_))) {
+      return MakeUnknownOutcome("an earlier batch failed, and this one may be saved");
+    }
+    return MakeRefusal("not applied, because an earlier batch failed");
+  }
+
+  UploadOutcome Upload(const Batch& batch, uint64_t attempt_number, Lock& lock) {
+    const nlohmann::json command = {
+        {"table", batch.table},
+        {"session", options_.name},
+        {"attempt", attempt_number},
+        {"counter", batch.counter},
+        {"forget_below", options_.forgets_acknowledged_batches ? head_counter_ : 0}};
+    const auto is_obsolete = [&] {
+      const Lock state_lock(mutex_);
+      return attempt_number_ != attempt_number || !error_.ok();
+    };
+    lock.unlock();
+    UploadOutcome outcome =
+        UploadBatch(client_.gateways(), batch.retry_policy, command, batch.source, is_obsolete);
+    lock.lock();
+    return outcome;
+  }
+
+  // Starts a new attempt after the head has failed. That also happens if the error is final: it
+  // ends the pending successors and settles whether the head is saved. Returns the final error.
+  Status PrepareRetry(Batch& head, const UploadOutcome& outcome, Lock& lock) {
+    const Status& error = outcome.acknowledgement.status();
+    lock.unlock();
+    const bool should_retry = !outcome.is_permanent_error && head.retry_policy.WaitForRetry(error);
+    const Result<Attempt> attempt = StartAttempt(client_.gateways(), options_.name);
+    lock.lock();
+    if (attempt.ok()) {
+      saved_batch_count_ = attempt->next_counter;
+      head.may_be_saved &= head.counter < saved_batch_count_;
+    }
+    if (!should_retry || !attempt.ok()) {
+      return ClassifyFinalError(head, should_retry ? attempt.status() : error);
+    }
+    attempt_number_ = attempt->number;
+    // If the head fails repeatedly, a successor may be what ends its attempts. The successors then
+    // wait until the head is saved.
+    if (head.retry_policy.failure_count() == 1) resume_attempt_number_ = attempt_number_;
+    state_changed_.notify_all();
+    return Status::OK();
+  }
+
+  Status ClassifyFinalError(const Batch& head, const Status& error) const {
+    const bool may_be_applied =
+        head.may_be_saved || (head.counter < saved_batch_count_ && !error.IsInvalid());
+    return may_be_applied ? MakeUnknownOutcome(error.message()) : MarkAsNotApplied(error);
+  }
+
+  const Client client_;
+  const SessionOptions options_;
+  const bool has_random_name_;
+  // The batches that were saved under this name before the session was opened.
+  const uint64_t repeated_batch_count_;
+
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  uint64_t attempt_number_;
+  // Batches that failed in an earlier attempt than this one are sent again.
+  uint64_t resume_attempt_number_ = 0;
+  // As of the start of the latest attempt.
+  uint64_t saved_batch_count_;
+  uint64_t head_counter_ = 0;
+  uint64_t next_counter_ = 0;
+  Status error_;
+  bool is_finished_ = false;
+  std::deque<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Session>> Session::Open(const Client& client, SessionOptions options) {
+  BUFTREE_CHECK(options.max_pending_batch_count > 0);
+  const bool has_random_name = options.name.empty();
+  if (has_random_name) options.name = MakeRandomName();
+  const Result<Attempt> attempt = StartAttempt(client.gateways(), options.name);
+  if (!attempt.ok()) {
+    if (has_random_name || attempt.status().IsInvalid()) return MarkAsNotApplied(attempt.status());
+    // An earlier use of the name may have saved any of the batches.
+    return MakeUnknownOutcome("cannot open session '", options.name,
+                              "': ", attempt.status().message());
+  }
+  return std::make_unique<PipelinedSession>(client, std::move(options), has_random_name, *attempt);
+}
+
+}  // namespace buftree

@@ -1,0 +1,143 @@
+#include "client/upload.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include <arrow/ipc/writer.h>
+
+#include "base/bytes.h"
+
+namespace buftree {
+namespace {
+
+namespace flight = arrow::flight;
+
+constexpr int64_t kTargetMessageBytes = kMiB;
+constexpr int64_t kMaxMessageBytes = 3 * kMiB;
+
+// One DoPut call.
+class Upload {
+ public:
+  Upload(GatewayConnection& gateway, flight::FlightClient::DoPutResult call)
+      : gateway_(gateway), call_(std::move(call)) {}
+
+  UploadOutcome Run(arrow::RecordBatchReader& reader, const std::function<bool()>& is_obsolete) {
+    const Status source_status = WriteRows(reader, is_obsolete);
+    if (!source_status.ok()) {
+      ARROW_UNUSED(call_.writer->Close());
+      return {.acknowledgement = MarkAsNotApplied(source_status), .is_permanent_error = true};
+    }
+    if (!flight_status_.ok()) return CloseWithError(/*has_commit_marker=*/false);
+    if (is_obsolete()) {
+      ARROW_UNUSED(call_.writer->Close());
+      return {.acknowledgement = MakeRefusal("the session's attempt ended during the upload")};
+    }
+    return Commit();
+  }
+
+ private:
+  // Returns errors of `reader`, and stores those of the call in flight_status_.
+  Status WriteRows(arrow::RecordBatchReader& reader, const std::function<bool()>& is_obsolete) {
+    int64_t row_count = 0;
+    while (!is_obsolete()) {
+      ARROW_ASSIGN_OR_RAISE(const auto rows, reader.Next());
+      if (rows == nullptr) break;
+      if (!rows->schema()->Equals(*reader.schema())) {
+        return Status::Invalid("the columns change at row ", row_count, " of the batch");
+      }
+      ARROW_ASSIGN_OR_RAISE(const auto messages, SplitIntoMessages(rows, row_count));
+      for (const auto& message : messages) {
+        flight_status_ = call_.writer->WriteRecordBatch(*message);
+        if (!flight_status_.ok()) return Status::OK();
+      }
+      row_count += rows->num_rows();
+    }
+    return Status::OK();
+  }
+
+  UploadOutcome Commit() {
+    flight_status_ = call_.writer->WriteMetadata(MakeBytes(R"({"commit":true})"));
+    if (flight_status_.ok()) flight_status_ = call_.writer->DoneWriting();
+    while (flight_status_.ok()) {
+      Bytes metadata;
+      flight_status_ = call_.reader->ReadMetadata(&metadata);
+      if (metadata == nullptr) break;
+      // Heartbeats do not parse as an acknowledgement.
+      if (auto acknowledgement = ParseAcknowledgement(ViewBytes(metadata)); acknowledgement.ok()) {
+        ARROW_UNUSED(call_.writer->Close());
+        return {.acknowledgement = std::move(acknowledgement)};
+      }
+    }
+    return CloseWithError(/*has_commit_marker=*/true);
+  }
+
+  static Result<Acknowledgement> ParseAcknowledgement(std::string_view text) {
+    ARROW_ASSIGN_OR_RAISE(const auto reply, ParseReply(text));
+    Acknowledgement parsed;
+    ARROW_ASSIGN_OR_RAISE(parsed.sequence, GetReplyField<uint64_t>(reply, "sequence"));
+    ARROW_ASSIGN_OR_RAISE(parsed.operation_count, GetReplyField<uint64_t>(reply, "operations"));
+    ARROW_ASSIGN_OR_RAISE(parsed.has_queries, GetReplyField<bool>(reply, "has_queries"));
+    return parsed;
+  }
+
+  UploadOutcome CloseWithError(bool has_commit_marker) {
+    const Status close_status = call_.writer->Close();
+    Status error = gateway_.TranslateError(flight_status_.ok() ? close_status : flight_status_);
+    if (error.ok()) error = MakeUnknownOutcome("the gateway sent no acknowledgement");
+    return {.acknowledgement = error,
+            .may_be_saved = has_commit_marker && !error.IsInvalid() && !IsRefusal(error),
+            .is_permanent_error = error.IsInvalid()};
+  }
+
+  GatewayConnection& gateway_;
+  flight::FlightClient::DoPutResult call_;
+  Status flight_status_;
+};
+
+}  // namespace
+
+UploadOutcome UploadBatch(GatewayPool& gateways, const RetryPolicy& retry_policy,
+                          const nlohmann::json& command, const BatchSource& source,
+                          const std::function<bool()>& is_obsolete) {
+  const auto reader = source();
+  if (!reader.ok()) {
+    return {.acknowledgement = MarkAsNotApplied(reader.status()), .is_permanent_error = true};
+  }
+  const auto descriptor = flight::FlightDescriptor::Command(SerializeJson(command));
+  // A gateway that does not accept the call has no part of the batch, so another one can take it in
+  // the same attempt, which spares the other pending batches a new upload.
+  for (size_t try_count = 1;; ++try_count) {
+    auto& gateway = gateways.SelectGateway(GatewayPool::Rotation::kUploads, retry_policy);
+    auto call = gateway.TranslateError(
+        gateway.flight_client().DoPut(GetStreamCallOptions(), descriptor, (*reader)->schema()));
+    if (call.ok()) return Upload(gateway, *std::move(call)).Run(**reader, is_obsolete);
+    if (!gateway.HasFailedRecently() || call.status().IsInvalid() || try_count == 2) {
+      return {.acknowledgement = call.status(), .is_permanent_error = call.status().IsInvalid()};
+    }
+  }
+}
+
+Result<arrow::RecordBatchVector> SplitIntoMessages(const std::shared_ptr<arrow::RecordBatch>& rows,
+                                                   int64_t first_row_index) {
+  int64_t byte_count = 0;
+  ARROW_RETURN_NOT_OK(arrow::ipc::GetRecordBatchSize(*rows, &byte_count));
+  const int64_t row_count = rows->num_rows();
+  if (row_count == 1 && byte_count > kMaxMessageBytes) {
+    return Status::Invalid("row ", first_row_index, " has about ", byte_count,
+                           " bytes, but a record is at most 1 MiB");
+  }
+  if (row_count <= 1 || byte_count <= kTargetMessageBytes * 3 / 2) {
+    return arrow::RecordBatchVector{rows};
+  }
+  const int64_t slice_length = std::max<int64_t>(1, row_count * kTargetMessageBytes / byte_count);
+  arrow::RecordBatchVector messages;
+  for (int64_t offset = 0; offset < row_count; offset += slice_length) {
+    ARROW_ASSIGN_OR_RAISE(const auto slices, SplitIntoMessages(rows->Slice(offset, slice_length),
+                                                               first_row_index + offset));
+    messages.insert(messages.end(), slices.begin(), slices.end());
+  }
+  return messages;
+}
+
+}  // namespace buftree
