@@ -18,8 +18,6 @@ from buftree._schema import TableInfo, format_schema, parse_table_info
 from buftree._session import DEFAULT_MAX_IN_FLIGHT, Acknowledgement, Session
 from buftree._upload import Batch
 
-_CLUSTER_CONFIG_VERSION = 1
-
 
 class Client:
     """A connection to a cluster. Created by `connect`. Thread-safe."""
@@ -145,8 +143,5 @@ def _read_gateway_addresses(cluster_directory: Path) -> list[str]:
         raise InvalidInputError(
             f"{str(cluster_directory)!r} is not a cluster: it has no {path.name}"
         )
-    config = json.loads(path.read_text())
-    if config["version"] != _CLUSTER_CONFIG_VERSION:
-        raise InvalidInputError(f"{path} has the unsupported version {config['version']}")
-    # A gateway serves clients on the second of its consecutive ports.
-    return [f"127.0.0.1:{gateway['port'] + 1}" for gateway in config["gateways"]]
+    addresses: list[str] = json.loads(path.read_text())["gateways"]
+    return addresses
