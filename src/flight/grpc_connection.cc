@@ -1,11 +1,12 @@
 #include "flight/grpc_connection.h"
 
+#include <algorithm>
 #include <array>
 #include <format>
-#include <limits>
 #include <string_view>
 #include <utility>
 
+#include <arrow/util/base64.h>
 #include <nghttp2/nghttp2.h>
 #include <asio/write.hpp>
 
@@ -19,8 +20,8 @@ constexpr int32_t kConnectionWindowBytes = 64 * kMiB;
 constexpr uint32_t kMaxFrameBytes = 256 * kKiB;
 constexpr size_t kWriteBytes = 64 * kKiB;
 constexpr size_t kMaxPathBytes = 256;
-// Clients reject trailers above 8 KiB.
-constexpr size_t kMaxStatusMessageBytes = 4 * kKiB;
+// Clients reject trailers above 8 KiB, which hold the message twice, once percent-encoded.
+constexpr size_t kMaxStatusMessageBytes = 1800;
 
 struct ErrorClass {
   std::string_view prefix;
@@ -35,12 +36,17 @@ ErrorClass ClassifyError(const Status& status) {
   return {"failed: ", "13"};                                  // INTERNAL
 }
 
-// Percent-encodes a prefix of `message` that ends at a UTF-8 character boundary.
-std::string EncodeStatusMessage(std::string_view message) {
+// Shortens `message` at a UTF-8 character boundary.
+std::string TruncateMessage(std::string message) {
+  size_t size = std::min(message.size(), kMaxStatusMessageBytes);
+  while (size > 0 && (message[size] & 0xC0) == 0x80) --size;
+  message.resize(size);
+  return message;
+}
+
+std::string EncodePercent(std::string_view message) {
   std::string encoded;
   for (const unsigned char byte : message) {
-    const size_t continuation_bytes = (byte & 0xC0) == 0x80 ? 12 : 0;
-    if (encoded.size() >= kMaxStatusMessageBytes + continuation_bytes) break;
     if (byte >= ' ' && byte <= '~' && byte != '%') {
       encoded += static_cast<char>(byte);
     } else {
@@ -60,11 +66,22 @@ nghttp2_nv MakeHeader(std::string_view name, std::string_view value) {
 }
 
 int SubmitTrailers(nghttp2_session* session, int32_t stream_id, const Status& status) {
+  if (status.ok()) {
+    const nghttp2_nv trailer = MakeHeader("grpc-status", "0");
+    return nghttp2_submit_trailer(session, stream_id, &trailer, 1);
+  }
   const ErrorClass error = ClassifyError(status);
-  const std::string message = EncodeStatusMessage(std::string(error.prefix) + status.message());
-  const std::array trailers = {MakeHeader("grpc-status", status.ok() ? "0" : error.grpc_status),
-                               MakeHeader("grpc-message", message)};
-  return nghttp2_submit_trailer(session, stream_id, trailers.data(), status.ok() ? 1 : 2);
+  const std::string message = TruncateMessage(std::string(error.prefix) + status.message());
+  const std::string percent_message = EncodePercent(message);
+  // Without the x-arrow trailers, Arrow's client puts its own text before the message.
+  const std::string arrow_status = std::to_string(static_cast<int>(
+      status.IsInvalid() ? arrow::StatusCode::Invalid : arrow::StatusCode::IOError));
+  const std::string base64_message = arrow::util::base64_encode(message);
+  const std::array trailers = {MakeHeader("grpc-status", error.grpc_status),
+                               MakeHeader("grpc-message", percent_message),
+                               MakeHeader("x-arrow-status", arrow_status),
+                               MakeHeader("x-arrow-status-message-bin", base64_message)};
+  return nghttp2_submit_trailer(session, stream_id, trailers.data(), trailers.size());
 }
 
 }  // namespace

@@ -1,0 +1,183 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "gateway/gateway.h"
+
+namespace buftree {
+
+// A Gateway that records uploads and plays back scripted results. Used on its event loop only.
+class FakeGateway final : public Gateway {
+ public:
+  static constexpr uint64_t kStreamId = 9'007'199'254'740'993;  // Not exact as a double.
+  static constexpr uint64_t kExportId = 77;
+  static constexpr size_t kExportChunkEntryCount = 100;
+
+  struct Batch {
+    BatchId id;
+    BatchSummary summary;
+    std::vector<Segment> segments;
+  };
+
+  explicit FakeGateway(Runtime& runtime) : changed(runtime) {}
+
+  Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) override {
+    co_return tables[name] = {static_cast<uint32_t>(tables.size() + 1), name, schema};
+  }
+
+  Task<Status> DropTable(std::string name) override {
+    tables.erase(name);
+    co_return Status::OK();
+  }
+
+  Task<Result<TableInfo>> GetTable(std::string name) override {
+    if (!tables.contains(name)) co_return Status::Invalid("table '", name, "' does not exist");
+    co_return tables[name];
+  }
+
+  Task<Result<std::vector<TableInfo>>> ListTables() override {
+    std::vector<TableInfo> list;
+    list.reserve(tables.size());
+    for (const auto& [name, table] : tables) list.push_back(table);
+    co_return list;
+  }
+
+  Task<Result<SessionInfo>> OpenSession(std::string) override {
+    co_return SessionInfo{.attempt = 3, .next_counter = committed.size()};
+  }
+
+  Task<Status> CloseSession(std::string) override { co_return Status::OK(); }
+
+  Task<Result<UploadInfo>> BeginUpload(std::string table_name) override {
+    UploadInfo upload{.id = ++last_upload_id,
+                      .unreachable_ranges = unreachable_ranges,
+                      .segment_bytes = segment_bytes};
+    BUFTREE_CO_ASSIGN(upload.table, co_await GetTable(table_name));
+    uploads[upload.id];
+    co_return upload;
+  }
+
+  Task<Status> StoreSegment(uint64_t upload_id, Segment segment) override {
+    if (!keeps_contents) segment.contents = nullptr;
+    uploads.at(upload_id).push_back(std::move(segment));
+    ++waiting_store_count;
+    co_await changed.WaitUntil([&] { return !are_stores_paused; });
+    --waiting_store_count;
+    co_return store_status;
+  }
+
+  Task<Result<uint64_t>> CommitBatch(uint64_t upload_id, BatchId id,
+                                     BatchSummary summary) override {
+    Batch batch{id, summary, std::move(uploads.extract(upload_id).mapped())};
+    ++waiting_commit_count;
+    co_await changed.WaitUntil(
+        [&] { return id.session.empty() || id.counter == committed.size(); });
+    --waiting_commit_count;
+    BUFTREE_CO_RETURN_NOT_OK(commit_status);
+    committed.push_back(std::move(batch));
+    changed.NotifyAll();
+    co_return committed.size();
+  }
+
+  Task<Status> AbortUpload(uint64_t upload_id, BatchId id) override {
+    uploads.erase(upload_id);
+    aborted.push_back(id);
+    co_return abort_status;
+  }
+
+  Task<Result<TableInfo>> GetResultTable(uint64_t) override { co_return tables.begin()->second; }
+
+  Task<Result<uint64_t>> OpenResultStream(uint32_t) override {
+    ++open_stream_count;
+    co_return kStreamId;
+  }
+
+  Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) override {
+    if (stream_id != kStreamId) co_return MakeRefusal("unknown stream");
+    subscribed.insert_range(sequences);
+    changed.NotifyAll();
+    co_return Status::OK();
+  }
+
+  Task<Result<ResultEvents>> ReadResults(uint64_t, Duration timeout) override {
+    const auto has_events = [&] { return !subscribed.empty() && !result_events.empty(); };
+    if (!co_await changed.WaitUntil(has_events, timeout)) co_return ResultEvents();
+    const ResultEvents events = result_events.front();
+    if (!repeats_results) result_events.pop_front();
+    co_return events;
+  }
+
+  Task<> CloseResultStream(uint64_t) override {
+    --open_stream_count;
+    co_return;
+  }
+
+  Task<Status> ConfirmResults(std::vector<uint64_t> sequences) override {
+    confirmed.insert_range(sequences);
+    co_return Status::OK();
+  }
+
+  Task<Result<ExportInfo>> BeginExport(std::string table_name,
+                                       std::optional<uint64_t> sequence) override {
+    BUFTREE_CO_ASSIGN(const TableInfo table, co_await GetTable(table_name));
+    const KeyRange range = GetTableRange(table.id);
+    const std::string middle = std::next(records.begin(), std::ssize(records) / 2)->first;
+    co_return ExportInfo{kExportId,
+                         sequence.value_or(committed.size()),
+                         table,
+                         {{range.lower, middle}, {middle, range.upper}}};
+  }
+
+  Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
+    if (export_id != kExportId) co_return Status::Invalid("unknown export");
+    co_return tables.begin()->second;
+  }
+
+  Task<Result<ExportChunk>> ReadExport(uint64_t, KeyRange range) override {
+    std::string packed;
+    auto record = records.lower_bound(range.lower);
+    const auto end = records.lower_bound(range.upper);
+    for (size_t count = 0; count < kExportChunkEntryCount && record != end; ++count, ++record) {
+      AppendEntry({record->first, record->second}, packed);
+    }
+    co_return ExportChunk{MakeBytes(std::move(packed)),
+                          {record == end ? range.upper : record->first, range.upper}};
+  }
+
+  Task<Status> EndExport(uint64_t) override { co_return Status::OK(); }
+
+  Task<Result<std::string>> GetStatus() override { co_return std::string(R"({"is_ready":true})"); }
+
+  // Set by tests.
+  Notifier changed;
+  RangeSet unreachable_ranges;
+  size_t segment_bytes = kMaxSegmentPackedBytes;
+  bool keeps_contents = true;
+  bool are_stores_paused = false;
+  bool repeats_results = false;
+  Status store_status;
+  Status commit_status;
+  Status abort_status;
+  std::deque<ResultEvents> result_events;
+  std::map<std::string, std::string> records;
+
+  // Read by tests.
+  std::map<std::string, TableInfo> tables;
+  uint64_t last_upload_id = 0;
+  std::map<uint64_t, std::vector<Segment>> uploads;
+  std::vector<Batch> committed;
+  std::vector<BatchId> aborted;
+  std::set<uint64_t> subscribed;
+  std::set<uint64_t> confirmed;
+  size_t waiting_store_count = 0;
+  size_t waiting_commit_count = 0;
+  size_t open_stream_count = 0;
+};
+
+}  // namespace buftree
