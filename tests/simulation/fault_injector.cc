@@ -1,0 +1,284 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include <spdlog/spdlog.h>
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using Role = SimulatedCluster::Role;
+
+constexpr uint32_t kMaxNodeCount = 12;
+
+}  // namespace
+
+bool IsFullyReplicated(const nlohmann::json& status) {
+  const auto lacks_segments = [](const nlohmann::json& process) {
+    return process["role"] == "node" && process["state"] != "down" &&
+           process["counters"].value("missing_segment_count", 1) != 0;
+  };
+  return status["underreplicated_shard_count"] == 0 && status["backfilling_shard_count"] == 0 &&
+         status["underreplicated_segment_count"] == 0 &&
+         std::ranges::none_of(status["processes"], lacks_segments);
+}
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster)
+    : cluster_(cluster), random_(cluster.random()) {
+  // Each run uses a random subset, so that rare combinations are not crowded out.
+  for (const Fault& fault : {
+           Fault{"kill", &FaultInjector::KillProcess},
+           Fault{"interrupted write", &FaultInjector::InterruptWrite},
+           Fault{"pause", &FaultInjector::PauseProcess},
+           Fault{"host power loss", &FaultInjector::CutHostPower},
+           Fault{"total power loss", &FaultInjector::CutAllPower},
+           Fault{"partition", &FaultInjector::PartitionNetwork},
+           Fault{"lossy network", &FaultInjector::DegradeNetwork},
+           Fault{"failing control store", &FaultInjector::DegradeStore},
+           Fault{"failed sync", &FaultInjector::FailSync},
+           Fault{"full disk", &FaultInjector::FillDisk},
+           Fault{"new node", &FaultInjector::AddNode},
+           Fault{"empty disks", &FaultInjector::WipeHost},
+           Fault{"old disks", &FaultInjector::RollBackHost},
+           Fault{"flipped bits", &FaultInjector::FlipBits},
+           Fault{"destroyed host", &FaultInjector::DestroyHost},
+       }) {
+    if (random_.GenerateBool(0.5)) enabled_faults_.push_back(fault);
+  }
+}
+
+Task<> FaultInjector::Run(Duration duration) {
+  const Time end_time = cluster_.simulator().GetTime() + duration;
+  const Duration max_gap = random_.GenerateDuration(seconds(1), seconds(8));
+  while (cluster_.simulator().GetTime() < end_time) {
+    co_await Sleep(cluster_.runtime(), random_.GenerateDuration({}, max_gap));
+    if (enabled_faults_.empty()) continue;
+    cluster_.Spawn(RunFault(enabled_faults_[random_.GenerateBelow(enabled_faults_.size())]));
+  }
+  while (running_count_ > 0) co_await Sleep(cluster_.runtime(), milliseconds(100));
+}
+
+Task<> FaultInjector::RunFault(const Fault& fault) {
+  spdlog::info("fault begins: {}", fault.name);
+  ++running_count_;
+  ++fault_counts_[fault.name];
+  co_await (this->*fault.inject)();
+  --running_count_;
+  spdlog::info("fault ends: {}", fault.name);
+}
+
+// The durations straddle the hedge, takeover, node and repair timeouts.
+Task<> FaultInjector::Wait() {
+  const Duration limit = random_.GenerateBool(0.5) ? seconds(1) : seconds(15);
+  return Sleep(cluster_.runtime(), random_.GenerateDuration({}, limit));
+}
+
+FaultInjector::Process& FaultInjector::PickAnyProcess() {
+  Process& process = *cluster_.processes()[random_.GenerateBelow(cluster_.processes().size())];
+  spdlog::info("target: {}", process.address);
+  return process;
+}
+
+std::vector<FaultInjector::Process*> FaultInjector::GetHostProcesses(
+    uint32_t host, bool includes_all_roles) const {
+  spdlog::info("target: host{}", host);
+  std::vector<Process*> processes;
+  for (const auto& process : cluster_.processes()) {
+    if (process->host == host && (includes_all_roles || process->role == Role::kNode)) {
+      processes.push_back(process.get());
+    }
+  }
+  return processes;
+}
+
+void FaultInjector::Restart(const std::vector<Process*>& processes) {
+  for (Process* process : processes) {
+    if (process->host != destroyed_host_) cluster_.StartProcess(*process);
+  }
+}
+
+Task<std::optional<uint32_t>> FaultInjector::AcquireExpendableHost() {
+  if (destructive_count_ == 0 && !has_silent_damage_ &&
+      cluster_.simulator().GetTime() - last_destruction_time_ > seconds(5)) {
+    const Time destruction_time = last_destruction_time_;
+    // Reports lag, so the cluster must look repaired twice, further apart than they can lag.
+    bool is_repaired = true;
+    for (int check = 0; check < 2 && is_repaired; ++check) {
+      co_await Sleep(cluster_.runtime(), seconds(4) * check);
+      const auto status = co_await cluster_.GetStatus();
+      is_repaired = status.ok() && IsFullyReplicated(*status) &&
+                    (status->at("is_ready") == true || destroyed_host_);
+    }
+    if (is_repaired && destructive_count_ == 0 && last_destruction_time_ == destruction_time) {
+      expendable_hosts_.clear();
+    }
+  }
+  if (expendable_hosts_.size() + 1 < cluster_.shape().coordinator.replication_factor) {
+    expendable_hosts_.push_back(random_.GenerateBelow(cluster_.shape().host_count));
+  }
+  if (expendable_hosts_.empty()) co_return std::nullopt;
+  last_destruction_time_ = cluster_.simulator().GetTime();
+  co_return expendable_hosts_[random_.GenerateBelow(expendable_hosts_.size())];
+}
+
+Task<> FaultInjector::KillProcess() {
+  Process& process = PickAnyProcess();
+  cluster_.KillProcess(process);
+  co_await Wait();
+  Restart({&process});
+}
+
+Task<> FaultInjector::InterruptWrite() {
+  Process& node = cluster_.PickProcess(Role::kNode);
+  if (!node.IsRunning()) co_return;
+  node.disk.InterruptAfter(random_.GenerateBelow(20), [&node] { node.runtime->Kill(); });
+  co_await Wait();
+  cluster_.KillProcess(node);
+  node.disk.LosePower();
+  Restart({&node});
+}
+
+Task<> FaultInjector::PauseProcess() {
+  Process& process = PickAnyProcess();
+  if (process.IsRunning()) process.runtime->Pause();
+  co_await Wait();
+  if (process.IsRunning()) process.runtime->Resume();
+}
+
+Task<> FaultInjector::CutHostPower() {
+  const auto processes = GetHostProcesses(random_.GenerateBelow(cluster_.shape().host_count), true);
+  for (Process* process : processes) {
+    cluster_.KillProcess(*process);
+    process->disk.LosePower();
+  }
+  co_await Wait();
+  Restart(processes);
+}
+
+Task<> FaultInjector::CutAllPower() {
+  std::vector<Process*> processes;
+  for (const auto& process : cluster_.processes()) {
+    cluster_.KillProcess(*process);
+    process->disk.LosePower();
+    processes.push_back(process.get());
+  }
+  for (Process* process : processes) {
+    co_await Sleep(cluster_.runtime(), random_.GenerateDuration({}, milliseconds(300)));
+    Restart({process});
+  }
+}
+
+Task<> FaultInjector::PartitionNetwork() {
+  std::vector<std::string> left;
+  std::vector<std::string> right;
+  const double omission_probability = random_.GenerateBool(0.5) ? 0 : 0.5;
+  for (const auto& process : cluster_.processes()) {
+    if (random_.GenerateBool(omission_probability)) continue;
+    (random_.GenerateBool(0.25) ? left : right).push_back(process->address);
+  }
+  const uint64_t direction = random_.GenerateBelow(3);
+  if (direction != 0) cluster_.network().PartitionOneWay(left, right);
+  if (direction != 1) cluster_.network().PartitionOneWay(right, left);
+  co_await Wait();
+  cluster_.network().Heal();
+}
+
+Task<> FaultInjector::DegradeNetwork() {
+  cluster_.network().SetConditions({
+      .max_delay = random_.GenerateDuration(milliseconds(1), milliseconds(40)),
+      .loss_probability = 0.01 * static_cast<double>(random_.GenerateBelow(15)),
+      .duplication_probability = 0.1,
+      .reorder_probability = 0.1,
+      .max_reorder_delay = random_.GenerateDuration(milliseconds(10), seconds(8)),
+      .disconnect_hint_probability = 0.3,
+  });
+  co_await Wait();
+  cluster_.network().SetConditions({});
+}
+
+Task<> FaultInjector::DegradeStore() {
+  cluster_.store().SetFailureProbability(random_.GenerateBool(0.3) ? 1 : 0.05);
+  co_await Wait();
+  cluster_.store().SetFailureProbability(0);
+}
+
+Task<> FaultInjector::FailSync() {
+  cluster_.PickProcess(Role::kNode).disk.FailNextSync();
+  co_return;
+}
+
+Task<> FaultInjector::FillDisk() {
+  SimulatedFileSystem& disk = cluster_.PickProcess(Role::kNode).disk;
+  disk.SetCapacity(disk.GetUsedBytes() + random_.GenerateBelow(256 * kKiB));
+  co_await Wait();
+  disk.SetCapacity(1024 * kGiB);
+}
+
+Task<> FaultInjector::AddNode() {
+  const ClusterShape& shape = cluster_.shape();
+  if (shape.node_count < kMaxNodeCount && shape.node_count % shape.host_count != destroyed_host_) {
+    cluster_.AddNode();
+  }
+  co_return;
+}
+
+Task<> FaultInjector::WipeHost() {
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (!host) co_return;
+  ++destructive_count_;
+  const auto nodes = GetHostProcesses(*host, false);
+  for (Process* node : nodes) {
+    cluster_.KillProcess(*node);
+    node->disk.Wipe();
+  }
+  co_await Wait();
+  Restart(nodes);
+  --destructive_count_;
+  last_destruction_time_ = cluster_.simulator().GetTime();
+}
+
+Task<> FaultInjector::RollBackHost() {
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (!host) co_return;
+  ++destructive_count_;
+  const auto nodes = GetHostProcesses(*host, false);
+  std::vector<SimulatedFileSystem::Snapshot> snapshots;
+  snapshots.reserve(nodes.size());
+  for (const Process* node : nodes) snapshots.push_back(node->disk.TakeSnapshot());
+  co_await Wait();
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    cluster_.KillProcess(*nodes[index]);
+    nodes[index]->disk.RestoreSnapshot(snapshots[index]);
+  }
+  Restart(nodes);
+  --destructive_count_;
+  last_destruction_time_ = cluster_.simulator().GetTime();
+}
+
+Task<> FaultInjector::FlipBits() {
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (!host) co_return;
+  has_silent_damage_ = true;
+  for (Process* node : GetHostProcesses(*host, false)) {
+    for (uint64_t count = random_.GenerateBetween(1, 5); count > 0; --count) {
+      node->disk.FlipRandomBit();
+    }
+  }
+}
+
+Task<> FaultInjector::DestroyHost() {
+  const ClusterShape& shape = cluster_.shape();
+  if (shape.host_count <= shape.coordinator.replication_factor) co_return;
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (!host || destroyed_host_) co_return;
+  destroyed_host_ = host;
+  for (Process* process : GetHostProcesses(*host, true)) {
+    cluster_.KillProcess(*process);
+    process->disk.Wipe();
+  }
+}
+
+}  // namespace buftree

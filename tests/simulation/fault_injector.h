@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulation/simulated_cluster.h"
+
+namespace buftree {
+
+// Returns whether every range and every live segment has all its copies, and no data is moving.
+bool IsFullyReplicated(const nlohmann::json& status);
+
+// Injects random faults. Those that destroy no data overlap freely. Those that do are confined to
+// replication_factor - 1 hosts until the cluster has repaired itself.
+class FaultInjector {
+ public:
+  explicit FaultInjector(SimulatedCluster& cluster);
+
+  // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away.
+  Task<> Run(Duration duration);
+
+  bool has_silent_damage() const { return has_silent_damage_; }
+  // By name.
+  const std::map<std::string, uint64_t>& fault_counts() const { return fault_counts_; }
+
+ private:
+  using Process = SimulatedCluster::Process;
+
+  struct Fault {
+    const char* name;
+    Task<> (FaultInjector::*inject)();
+  };
+
+  Task<> Wait();
+  Process& PickAnyProcess();
+  std::vector<Process*> GetHostProcesses(uint32_t host, bool includes_all_roles) const;
+  void Restart(const std::vector<Process*>& processes);
+  // Returns a host whose data may be destroyed now.
+  Task<std::optional<uint32_t>> AcquireExpendableHost();
+  Task<> RunFault(const Fault& fault);
+
+  Task<> KillProcess();
+  Task<> InterruptWrite();
+  Task<> PauseProcess();
+  Task<> CutHostPower();
+  Task<> CutAllPower();
+  Task<> PartitionNetwork();
+  Task<> DegradeNetwork();
+  Task<> DegradeStore();
+  Task<> FailSync();
+  Task<> FillDisk();
+  Task<> AddNode();
+  Task<> WipeHost();
+  Task<> RollBackHost();
+  Task<> FlipBits();
+  Task<> DestroyHost();
+
+  SimulatedCluster& cluster_;
+  SeededRandom& random_;
+  std::vector<Fault> enabled_faults_;
+  std::map<std::string, uint64_t> fault_counts_;
+  size_t running_count_ = 0;
+  // The hosts that may lack data. Silent damage is never known to be repaired.
+  std::vector<uint32_t> expendable_hosts_;
+  bool has_silent_damage_ = false;
+  size_t destructive_count_ = 0;
+  Time last_destruction_time_{};
+  std::optional<uint32_t> destroyed_host_;
+};
+
+}  // namespace buftree

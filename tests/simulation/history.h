@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace buftree {
+
+// What clients sent and got back, in terms that share nothing with the engine. Keys have no table
+// prefix.
+
+struct Operation {
+  enum class Type : uint8_t { kInsert, kDelete, kLookup, kRange };
+
+  Type type = Type::kInsert;
+  std::string key;
+  std::string value;
+  std::string end_key;
+  std::optional<uint64_t> limit;
+};
+
+using Records = std::vector<std::pair<std::string, std::string>>;
+// By op_index. Operations without rows are absent.
+using BatchResult = std::map<uint64_t, Records>;
+
+struct History {
+  // By sequence number.
+  std::map<uint64_t, std::vector<Operation>> batches;
+  std::multimap<uint64_t, BatchResult> results;
+  std::multimap<uint64_t, Records> exports;
+  // Broken promises that a client has noticed by itself.
+  std::vector<std::string> violations;
+};
+
+// Replays the batches on a sequential model. Returns the violations, the history's own included.
+// REQUIRES: the outcome of every submitted batch is known.
+std::vector<std::string> CheckHistory(const History& history);
+
+}  // namespace buftree

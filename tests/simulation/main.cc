@@ -1,0 +1,53 @@
+// Runs simulated fault scenarios for a range of seeds, on all cores.
+
+#include <atomic>
+#include <cstdint>
+#include <iostream>
+#include <map>
+#include <mutex>
+#include <ranges>
+#include <thread>
+#include <vector>
+
+#include <CLI/CLI.hpp>
+#include <spdlog/spdlog.h>
+
+#include "simulation/scenario.h"
+
+int main(int argument_count, char** arguments) {
+  CLI::App app("Runs simulated fault scenarios. A seed replays exactly.");
+  uint64_t first_seed = 0;
+  uint64_t seed_count = 1;
+  unsigned thread_count = std::thread::hardware_concurrency();
+  bool is_verbose = false;
+  app.add_option("--seed", first_seed, "The first seed");
+  app.add_option("--count", seed_count, "The number of seeds");
+  app.add_option("--threads", thread_count, "The number of seeds to run at once");
+  app.add_flag("--verbose", is_verbose, "Print the faults and the processes' logs");
+  CLI11_PARSE(app, argument_count, arguments);
+  spdlog::set_pattern("%v");
+  spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::critical);
+
+  std::atomic<uint64_t> next_seed = first_seed;
+  std::mutex mutex;
+  std::map<std::string, uint64_t> counts;
+  uint64_t failure_count = 0;
+  const auto run_seeds = [&] {
+    for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
+      const buftree::ScenarioReport report = buftree::RunScenario(seed);
+      const std::scoped_lock lock(mutex);
+      for (const auto& [name, count] : report.counts) counts[name] += count;
+      failure_count += report.violations.empty() ? 0 : 1;
+      for (const std::string& violation : report.violations | std::views::take(3)) {
+        std::cout << "seed " << seed << ": " << violation << '\n' << std::flush;
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> threads(thread_count);
+    for (std::jthread& thread : threads) thread = std::jthread(run_seeds);
+  }
+  for (const auto& [name, count] : counts) std::cout << name << ": " << count << '\n';
+  std::cout << seed_count - failure_count << " passed, " << failure_count << " failed\n";
+  return failure_count == 0 ? 0 : 1;
+}

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulation/simulated_client.h"
+#include "simulation/simulated_cluster.h"
+
+namespace buftree {
+
+// Generates batches over few enough keys that operations collide, with a drifting hot spot.
+class WorkloadGenerator {
+ public:
+  WorkloadGenerator(SeededRandom& random, uint64_t key_count)
+      : random_(random), key_count_(key_count) {}
+
+  SimulatedClient::Batch GenerateBatch(uint64_t operation_count);
+
+  // Keys order as their indexes do.
+  static std::string MakeKey(uint64_t index);
+
+ private:
+  uint64_t GenerateKeyIndex();
+
+  SeededRandom& random_;
+  const uint64_t key_count_;
+  uint64_t operation_number_ = 0;
+};
+
+struct ScenarioReport {
+  std::vector<std::string> violations;
+  uint64_t trace_hash = 0;
+  // Of faults by name, and of the operations, results and exports that were checked.
+  std::map<std::string, uint64_t> counts;
+};
+
+// Runs a cluster of a random shape under load and random faults, lets it recover, and checks the
+// history. The outcome depends on `seed` alone.
+ScenarioReport RunScenario(uint64_t seed);
+
+}  // namespace buftree

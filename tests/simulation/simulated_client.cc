@@ -1,0 +1,261 @@
+#include "simulation/simulated_client.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <cstring>
+#include <format>
+#include <map>
+#include <tuple>
+#include <utility>
+
+#include <xxhash.h>
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+using Role = SimulatedCluster::Role;
+
+constexpr auto kTableName = "records";
+constexpr size_t kTablePrefixBytes = sizeof(uint32_t);
+constexpr Duration kCallTimeout = seconds(12);
+
+void AppendOperation(const Operation& operation, uint64_t op_index, const std::string& prefix,
+                     std::string& packed) {
+  static constexpr std::array kKinds = {EntryKind::kInsert, EntryKind::kDelete, EntryKind::kLookup,
+                                        EntryKind::kRange};
+  const std::string value =
+      operation.type == Operation::Type::kRange
+          ? EncodeRangeValue({prefix + operation.end_key, operation.limit.value_or(kNoLimit)})
+          : operation.value;
+  AppendEntry(
+      {prefix + operation.key, value, op_index, kKinds.at(std::to_underlying(operation.type))},
+      packed);
+}
+
+Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
+                             const SimulatedClient::Batch& batch, BatchSummary& summary) {
+  const std::string prefix = GetTableRange(upload.table.id).lower;
+  for (const bool are_queries : {false, true}) {
+    std::string packed;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if ((batch[index].type >= Operation::Type::kLookup) == are_queries) {
+        const size_t offset = packed.size();
+        AppendOperation(batch[index], index, prefix, packed);
+        summary.digest += XXH3_64bits(packed.data() + offset, packed.size() - offset);
+        summary.has_queries |= are_queries;
+      }
+      if (packed.empty() || (packed.size() < upload.segment_bytes && index + 1 < batch.size())) {
+        continue;
+      }
+      summary.touches_unreachable_ranges |= TouchesRanges(packed, upload.unreachable_ranges);
+      Segment segment = BuildSegment(std::exchange(packed, {}), upload.sample_count);
+      BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, std::move(segment)));
+    }
+  }
+  co_return Status::OK();
+}
+
+Task<Result<uint64_t>> UploadBatch(Gateway& gateway, SimulatedClient::Batch batch, BatchId id) {
+  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(kTableName));
+  BatchSummary summary{.operation_count = batch.size()};
+  if (const Status status = co_await StoreOperations(gateway, upload, batch, summary); !status.ok()) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await gateway.AbortUpload(upload.id, id));
+    co_return status;
+  }
+  co_return co_await gateway.CommitBatch(upload.id, id, summary);
+}
+
+Task<Result<bool>> AdaptStatus(Task<Status> task) {
+  BUFTREE_CO_RETURN_NOT_OK(co_await task);
+  co_return true;
+}
+
+// Puts one batch's rows in order, without repetitions and within their limits.
+class ResultCollector {
+ public:
+  explicit ResultCollector(const BatchStamps& stamps) : stamps_(stamps) {}
+
+  // Returns false if the row contradicts an earlier one.
+  bool AddRow(Entry row) {
+    const uint64_t op_index = row.stamp - stamps_.first_stamp;
+    if (row.stamp < stamps_.first_stamp || op_index >= stamps_.operation_count) return true;
+    if (row.kind == EntryKind::kLimitedResult) {
+      row.value.remove_suffix(sizeof(uint64_t));
+      std::memcpy(&limits_[op_index], row.value.data() + row.value.size(), sizeof(uint64_t));
+    }
+    const std::string key(row.key.substr(kTablePrefixBytes));
+    return rows_[op_index].try_emplace(key, row.value).first->second == row.value;
+  }
+
+  BatchResult GetResult() const {
+    BatchResult result;
+    for (const auto& [op_index, rows] : rows_) {
+      Records& records = result[op_index] = {rows.begin(), rows.end()};
+      if (limits_.contains(op_index)) records.resize(std::min(rows.size(), limits_.at(op_index)));
+    }
+    return result;
+  }
+
+ private:
+  BatchStamps stamps_;
+  std::map<uint64_t, std::map<std::string, std::string>> rows_;
+  std::map<uint64_t, uint64_t> limits_;
+};
+
+}  // namespace
+
+Task<> SimulatedClient::CreateTable() {
+  const auto create = [](Gateway& gateway) { return gateway.CreateTable(kTableName, "{}"); };
+  while (!(co_await cluster_.CallGateway<TableInfo>(cluster_.PickProcess(Role::kGateway), create,
+                                                    kCallTimeout))
+              .ok()) {
+  }
+}
+
+Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
+  const uint64_t earlier_sequence = history_.batches.empty() ? 0 : history_.batches.rbegin()->first;
+  size_t acknowledged_count = 0;
+  uint64_t saved_count = next_counter_;
+  for (bool is_refused = false; acknowledged_count < batches.size();) {
+    if (!attempt_) {
+      const auto session = co_await cluster_.CallGateway<SessionInfo>(
+          cluster_.PickProcess(Role::kGateway),
+          [this](Gateway& gateway) { return gateway.OpenSession(session_); }, kCallTimeout);
+      if (!session.ok()) continue;
+      attempt_ = session->attempt;
+      if (session->next_counter < next_counter_) {
+        history_.violations.push_back(session_ + " lost an acknowledged batch");
+      }
+      saved_count = session->next_counter;
+      if (is_refused && saved_count > next_counter_) {
+        history_.violations.push_back(session_ + " had a refused batch applied");
+      }
+      // If the batch appears even later, the next one with its counter is invalid.
+      if (is_refused) break;
+    }
+
+    std::vector<Result<uint64_t>> sequences(batches.size() - acknowledged_count);
+    std::vector<Task<>> uploads;
+    for (size_t index = 0; index < sequences.size(); ++index) {
+      const BatchId id{session_, *attempt_, next_counter_ + index, next_counter_};
+      uploads.push_back(SubmitBatch(batches[acknowledged_count + index], id, sequences[index]));
+    }
+    co_await AwaitAll(cluster_.runtime(), std::move(uploads));
+    for (const Result<uint64_t>& sequence : sequences) {
+      if (!sequence.ok()) {
+        if (sequence.status().IsInvalid()) {
+          history_.violations.push_back(session_ + ": " + sequence.status().message());
+          co_return acknowledged_count;
+        }
+        is_refused = IsRefusal(sequence.status()) && next_counter_ >= saved_count;
+        attempt_.reset();
+        break;
+      }
+      RecordAcknowledgement(batches[acknowledged_count++], *sequence, earlier_sequence);
+    }
+  }
+  co_return acknowledged_count;
+}
+
+Task<> SimulatedClient::SubmitBatch(const Batch& batch, BatchId id, Result<uint64_t>& sequence) {
+  sequence = co_await cluster_.CallGateway<uint64_t>(
+      cluster_.PickProcess(Role::kGateway),
+      [batch, id](Gateway& gateway) { return UploadBatch(gateway, batch, id); },
+      cluster_.random().GenerateDuration(seconds(1), kCallTimeout));
+}
+
+void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequence,
+                                            uint64_t earlier_sequence) {
+  if (sequence <= std::max(earlier_sequence, last_sequence_) ||
+      !history_.batches.emplace(sequence, batch).second) {
+    history_.violations.push_back(std::format("sequence {} is reused or out of order", sequence));
+  }
+  last_sequence_ = sequence;
+  ++next_counter_;
+  if (std::ranges::any_of(batch, [](const auto& op) { return op.type >= Operation::Type::kLookup; })) {
+    outstanding_sequences_.insert(sequence);
+  }
+}
+
+Task<> SimulatedClient::FetchResults() {
+  const std::vector sequences(outstanding_sequences_.begin(), outstanding_sequences_.end());
+  if (!sequences.empty()) {
+    std::ignore = co_await cluster_.CallGateway<bool>(
+        cluster_.PickProcess(Role::kGateway),
+        [this, sequences](Gateway& gateway) { return ReadResults(gateway, sequences); },
+        seconds(60));
+  }
+  const std::vector fetched(unconfirmed_sequences_.begin(), unconfirmed_sequences_.end());
+  if (fetched.empty()) co_return;
+  const auto is_confirmed = co_await cluster_.CallGateway<bool>(
+      cluster_.PickProcess(Role::kGateway),
+      [fetched](Gateway& gateway) { return AdaptStatus(gateway.ConfirmResults(fetched)); },
+      kCallTimeout);
+  if (!is_confirmed.ok()) co_return;
+  for (const uint64_t sequence : fetched) unconfirmed_sequences_.erase(sequence);
+}
+
+Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, std::vector<uint64_t> sequences) {
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetTable(kTableName));
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await gateway.OpenResultStream(table.id));
+  const Status status = co_await gateway.SubscribeToResults(stream_id, sequences);
+  std::map<uint64_t, ResultCollector> collectors;
+  for (size_t remaining_count = sequences.size(); status.ok() && remaining_count > 0;) {
+    const auto events = co_await gateway.ReadResults(stream_id, seconds(1));
+    if (!events.ok()) break;
+    for (const BatchStamps& stamps : events->subscribed) collectors.emplace(stamps.sequence, stamps);
+    for (const Bytes& rows : events->rows) {
+      for (const Entry row : EntryRange(ViewBytes(rows))) {
+        for (auto& [sequence, collector] : collectors) {
+          if (collector.AddRow(row) || !outstanding_sequences_.contains(sequence)) continue;
+          history_.violations.push_back(std::format("sequence {} has conflicting rows", sequence));
+        }
+      }
+    }
+    for (const uint64_t sequence : events->completed_sequences) {
+      history_.results.emplace(sequence, collectors.extract(sequence).mapped().GetResult());
+      if (outstanding_sequences_.erase(sequence) == 1) unconfirmed_sequences_.insert(sequence);
+    }
+    remaining_count -= events->completed_sequences.size() + events->expired_sequences.size();
+  }
+  co_await gateway.CloseResultStream(stream_id);
+  co_return true;
+}
+
+Task<Status> SimulatedClient::ExportTable(std::optional<uint64_t> sequence) {
+  const uint64_t earlier_sequence = history_.batches.empty() ? 0 : history_.batches.rbegin()->first;
+  BUFTREE_CO_ASSIGN(
+      const ExportInfo info,
+      co_await cluster_.CallGateway<ExportInfo>(
+          cluster_.PickProcess(Role::kGateway),
+          [sequence](Gateway& gateway) { return gateway.BeginExport(kTableName, sequence); },
+          kCallTimeout));
+  if (sequence ? info.sequence != *sequence : info.sequence < earlier_sequence) {
+    history_.violations.push_back(std::format("an export is as of sequence {}", info.sequence));
+  }
+  Records records;
+  for (KeyRange range : info.ranges) {
+    while (!range.IsEmpty()) {
+      const auto chunk = co_await cluster_.CallGateway<ExportChunk>(
+          cluster_.PickProcess(Role::kGateway),
+          [id = info.id, range](Gateway& gateway) { return gateway.ReadExport(id, range); },
+          kCallTimeout);
+      if (chunk.status().IsInvalid()) co_return chunk.status();
+      if (!chunk.ok()) continue;
+      for (const Entry entry : EntryRange(ViewBytes(chunk->packed))) {
+        records.emplace_back(entry.key.substr(kTablePrefixBytes), entry.value);
+      }
+      range = chunk->remaining_range;
+    }
+  }
+  history_.exports.emplace(info.sequence, std::move(records));
+  std::ignore = co_await cluster_.CallGateway<bool>(
+      cluster_.PickProcess(Role::kGateway),
+      [id = info.id](Gateway& gateway) { return AdaptStatus(gateway.EndExport(id)); },
+      kCallTimeout);
+  co_return Status::OK();
+}
+
+}  // namespace buftree

@@ -1,0 +1,125 @@
+#include "simulation/simulated_cluster.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+namespace buftree {
+namespace {
+
+constexpr size_t kGatewayMemoryBytes = kMiB;
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
+    : shape_(std::move(shape)),
+      simulator_(seed),
+      network_(simulator_),
+      store_(simulator_),
+      harness_runtime_(simulator_),
+      scope_(std::make_unique<TaskScope>(harness_runtime_)) {
+  for (uint32_t id = 0; id < shape_.coordinator_count; ++id) {
+    coordinator_addresses_.push_back(AddProcess(Role::kCoordinator, id).address);
+  }
+  for (uint32_t id = 0; id < shape_.gateway_count; ++id) AddProcess(Role::kGateway, id);
+  for (uint32_t id = 0; id < shape_.node_count; ++id) AddProcess(Role::kNode, id);
+  for (const auto& process : processes_) StartProcess(*process);
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  harness_runtime_.Kill();
+  for (const auto& process : processes_) KillProcess(*process);
+}
+
+SimulatedCluster::Process& SimulatedCluster::AddProcess(Role role, uint32_t id) {
+  static constexpr std::array kRoleNames = {"coordinator", "gateway", "node"};
+  return *processes_.emplace_back(new Process{
+      .role = role,
+      .id = id,
+      .host = id % shape_.host_count,
+      .address = kRoleNames.at(std::to_underlying(role)) + std::to_string(id) + ":1",
+      .disk = SimulatedFileSystem(random().Generate()),
+  });
+}
+
+SimulatedCluster::Process& SimulatedCluster::AddNode() {
+  Process& process = AddProcess(Role::kNode, shape_.node_count++);
+  StartProcess(process);
+  return process;
+}
+
+SimulatedCluster::Process& SimulatedCluster::GetProcess(Role role, uint32_t id) {
+  return **std::ranges::find_if(
+      processes_, [&](const auto& process) { return process->role == role && process->id == id; });
+}
+
+SimulatedCluster::Process& SimulatedCluster::PickProcess(Role role) {
+  const std::array counts = {shape_.coordinator_count, shape_.gateway_count, shape_.node_count};
+  return GetProcess(role, random().GenerateBelow(counts.at(std::to_underlying(role))));
+}
+
+void SimulatedCluster::StartProcess(Process& process) {
+  if (process.IsRunning()) return;
+  KillProcess(process);
+  ++process.start_count;
+  const auto on_crash = [this, &process](const Status& reason) {
+    spdlog::info("{} crashed: {}", process.address, reason.message());
+    StartProcess(process);
+  };
+  process.runtime =
+      std::make_unique<SimulatedRuntime>(simulator_, SimulatedRuntimeOptions{.on_crash = on_crash});
+  Runtime& runtime = *process.runtime;
+  process.transport = network_.CreateTransport(*process.runtime, process.address);
+  ProcessOptions options{.id = process.id,
+                         .host = "host" + std::to_string(process.host),
+                         .coordinator_addresses = coordinator_addresses_};
+  switch (process.role) {
+    case Role::kCoordinator: {
+      CoordinatorOptions coordinator_options = shape_.coordinator;
+      coordinator_options.process = options;
+      process.coordinator =
+          Coordinator::Start(runtime, *process.transport, store_, coordinator_options);
+      break;
+    }
+    case Role::kGateway:
+      options.memory_bytes = kGatewayMemoryBytes;
+      process.gateway = Gateway::Start(runtime, *process.transport, {options, process.address});
+      process.client_calls = std::make_unique<TaskScope>(runtime);
+      break;
+    case Role::kNode: {
+      options.memory_bytes = shape_.node_memory_bytes;
+      auto node = Node::Start(runtime, *process.transport, process.disk, {options, shape_.tree});
+      if (node.ok()) {
+        process.node = *std::move(node);
+        break;
+      }
+      spdlog::info("{} failed to start: {}", process.address, node.status().ToString());
+      KillProcess(process);
+      if (IsCorruption(node.status())) process.disk.Wipe();
+      simulator_.Schedule(std::chrono::seconds(1), [this, &process] { StartProcess(process); });
+    }
+  }
+}
+
+void SimulatedCluster::KillProcess(Process& process) {
+  if (process.runtime == nullptr) return;
+  process.runtime->Kill();
+  process.client_calls.reset();
+  process.node.reset();
+  process.gateway.reset();
+  process.coordinator.reset();
+  process.transport.reset();
+  process.runtime.reset();
+  process.disk.CrashProcess();
+}
+
+Task<Result<nlohmann::json>> SimulatedCluster::GetStatus() {
+  BUFTREE_CO_ASSIGN(const std::string document,
+                    co_await CallGateway<std::string>(PickProcess(Role::kGateway),
+                                                      &Gateway::GetStatus, std::chrono::seconds(2)));
+  co_return nlohmann::json::parse(document);
+}
+
+}  // namespace buftree
