@@ -1,0 +1,1 @@
+add_buftree_test(record buftree_record)
