@@ -1,0 +1,1 @@
+add_buftree_module(bench buftree_client buftree_cluster)

@@ -1,0 +1,303 @@
+#include "bench/flood_runner.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <format>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <print>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "bench/batch_builder.h"
+#include "bench/export_checker.h"
+#include "bench/flood_driver.h"
+#include "bench/rate_search.h"
+#include "bench/status_monitor.h"
+#include "client/command.h"
+#include "client/export_directory.h"
+#include "client/progress_bar.h"
+#include "client/session.h"
+
+namespace buftree::bench {
+namespace {
+
+constexpr uint64_t kLoadBatchSize = 100'000;
+// The load is drained once the nodes write less than this.
+constexpr double kIdleBytesPerNodeSecond = 256 * 1024;
+constexpr double kMinRatePerNode = 2000;
+
+// The cluster is overloaded above any of these fractions of its limits and bounds.
+constexpr double kMaxBacklogFraction = 0.3;
+constexpr double kMaxMergeDebtPercent = 70;
+constexpr double kMaxAcknowledgementFraction = 0.8;
+constexpr double kMaxResultDelayFraction = 0.95;
+
+// A warm-up after a search is repeated at a lower rate if its second half is often overloaded.
+constexpr int kMaxWarmupCount = 4;
+constexpr double kMaxOverloadedFraction = 0.2;
+constexpr double kRateReduction = 0.85;
+
+// A progress bar on a terminal, and otherwise a line every 10 s. Thread-safe.
+class PhaseProgress {
+ public:
+  explicit PhaseProgress(const std::string& name) : name_(name), bar_(name) {}
+
+  void SetProgress(std::optional<double> fraction, const std::string& detail) {
+    bar_.SetProgress(fraction, detail);
+    const std::scoped_lock lock(mutex_);
+    if (isatty(STDERR_FILENO) != 0 || GetTime() < next_line_time_) return;
+    next_line_time_ = GetTime() + kLineSeconds;
+    std::println(stderr, "{}{}: {}", name_,
+                 fraction ? std::format(" {:.0f}%", 100 * *fraction) : "", detail);
+  }
+
+ private:
+  static constexpr double kLineSeconds = 10;
+
+  std::string name_;
+  ProgressBar bar_;
+  std::mutex mutex_;
+  double next_line_time_ = GetTime() + kLineSeconds;
+};
+
+std::string DescribeQueues(const ClusterSample& sample) {
+  return std::format("backlog {}, merge debt {:.0f}%",
+                     FormatByteSize(static_cast<uint64_t>(sample.backlog_bytes)),
+                     sample.merge_debt_percent);
+}
+
+class FloodRunner {
+ public:
+  FloodRunner(const Client& client, FloodRun& run, Workload& workload, StatusMonitor& monitor)
+      : client_(client), run_(run), options_(run.options), workload_(workload), monitor_(monitor) {}
+
+  Status RunPhases() {
+    ARROW_RETURN_NOT_OK(LoadTable());
+    WaitUntilDrained();
+    ARROW_ASSIGN_OR_RAISE(
+        driver_, FloodDriver::Start(
+                     client_, {options_.table, options_.batch_size, options_.result_stream_count},
+                     workload_, log_));
+    ARROW_RETURN_NOT_OK(options_.rate ? WarmUp(*options_.rate).status() : FindRateAndWarmUp());
+    ARROW_RETURN_NOT_OK(Measure());
+    ARROW_RETURN_NOT_OK(CollectLastResults());
+    if (!options_.export_directory) return Status::OK();
+    ARROW_RETURN_NOT_OK(ExportTable());
+    return CheckExport();
+  }
+
+  void StoreObservations() {
+    if (driver_) run_.tally.Merge(driver_->GetTally());
+    run_.batches = log_.CopyTimings();
+    run_.samples = monitor_.CopySamples();
+    run_.after_run = monitor_.GetSnapshot();
+  }
+
+ private:
+  // One second of the flood.
+  struct Tick {
+    double acknowledged_operation_count;
+    double oldest_open_time;
+    bool is_overloaded;
+  };
+
+  Status LoadTable() {
+    PhaseProgress progress("load");
+    run_.load.begin = GetTime();
+    ARROW_ASSIGN_OR_RAISE(
+        const auto session,
+        Session::Open(client_, {.max_pending_batch_count = 2 * options_.result_stream_count,
+                                .forgets_acknowledged_batches = true}));
+    double record_count = 0;
+    for (const LoadPlan& plan : workload_.PlanLoad(kLoadBatchSize)) {
+      // Session::Finish() returns the first error among the outcomes.
+      ARROW_RETURN_NOT_OK(
+          session->SubmitBatch(options_.table, MakeLoadSource(plan), [](const auto&) {}));
+      record_count += plan.indexes.size();
+      progress.SetProgress(
+          record_count / options_.workload.record_count,
+          std::format("{:.0f} records/s, {}", record_count / (GetTime() - run_.load.begin),
+                      DescribeQueues(monitor_.GetSnapshot().sample)));
+    }
+    ARROW_RETURN_NOT_OK(session->Finish());
+    run_.load.end = GetTime();
+    return Status::OK();
+  }
+
+  void WaitUntilDrained() {
+    PhaseProgress progress("drain");
+    run_.drain.begin = GetTime();
+    ClusterSample previous = monitor_.GetSnapshot().sample;
+    while (!run_.is_drained && GetTime() < run_.drain.begin + options_.max_drain_seconds) {
+      std::this_thread::sleep_for(Seconds(2));
+      const ClusterSnapshot snapshot = monitor_.GetSnapshot();
+      const ClusterSample& sample = snapshot.sample;
+      const double idle_bytes =
+          kIdleBytesPerNodeSecond * snapshot.node_count * (sample.time - previous.time);
+      run_.is_drained = sample.backlog_bytes == 0 && sample.backfilling_shard_count == 0 &&
+                        sample.usage.written_bytes - previous.usage.written_bytes < idle_bytes;
+      progress.SetProgress(std::nullopt, std::format("{}, {} shards moving", DescribeQueues(sample),
+                                                     sample.backfilling_shard_count));
+      previous = sample;
+    }
+    run_.drain.end = GetTime();
+  }
+
+  // Sleeps for a second, or until `window` ends if that is sooner.
+  Result<Tick> WaitForTick(PhaseProgress& phase, TimeWindow window) {
+    std::this_thread::sleep_for(Seconds(std::min(1.0, window.end - GetTime())));
+    ARROW_RETURN_NOT_OK(driver_->GetError());
+    const double now = GetTime();
+    const FloodProgress progress = log_.TakeProgress();
+    const ClusterSample sample = monitor_.GetSnapshot().sample;
+    const double acknowledgement_seconds =
+        std::max(progress.max_acknowledgement_seconds, now - progress.oldest_pending_time);
+    const double delay_seconds = std::max(0.0, now - progress.oldest_open_time);
+    phase.SetProgress(
+        (now - window.begin) / window.GetSeconds(),
+        std::format("{:.0f} ops/s offered, ack {:.2f} s, delay {:.0f} s, {}, {} mismatches",
+                    run_.offered_rate, acknowledgement_seconds, delay_seconds,
+                    DescribeQueues(sample), driver_->GetTally().CountMismatches()));
+    const uint64_t previous_count =
+        std::exchange(acknowledged_operation_count_, progress.acknowledged_operation_count);
+    return Tick{
+        .acknowledged_operation_count =
+            static_cast<double>(acknowledged_operation_count_ - previous_count),
+        .oldest_open_time = progress.oldest_open_time,
+        .is_overloaded =
+            sample.backlog_bytes > kMaxBacklogFraction * sample.backlog_limit_bytes ||
+            sample.merge_debt_percent > kMaxMergeDebtPercent ||
+            acknowledgement_seconds > kMaxAcknowledgementFraction * kAcknowledgementBoundSeconds ||
+            delay_seconds > kMaxResultDelayFraction * options_.result_delay_bound_seconds};
+  }
+
+  void SetRate(double rate) {
+    run_.offered_rate = rate;
+    driver_->SetRate(rate);
+  }
+
+  static TimeWindow StartWindow(double seconds) {
+    const double now = GetTime();
+    return {now, now + seconds};
+  }
+
+  Result<double> SearchRate() {
+    PhaseProgress phase("search");
+    run_.search = StartWindow(options_.search_seconds);
+    RateSearch search(kMinRatePerNode * monitor_.GetSnapshot().node_count);
+    // A shorter last tick would lower the estimate.
+    while (GetTime() + 1 <= run_.search.end) {
+      SetRate(search.rate());
+      ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, run_.search));
+      search.AddSecond(tick.acknowledged_operation_count, tick.is_overloaded);
+    }
+    return search.EstimateSustainableRate();
+  }
+
+  // Returns whether the cluster kept up.
+  Result<bool> WarmUp(double rate) {
+    PhaseProgress phase("warm-up");
+    run_.warmup = StartWindow(options_.warmup_seconds);
+    SetRate(rate);
+    const double half_seconds = options_.warmup_seconds / 2;
+    int overloaded_count = 0;
+    while (GetTime() < run_.warmup.end) {
+      ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, run_.warmup));
+      if (tick.is_overloaded && GetTime() > run_.warmup.begin + half_seconds) ++overloaded_count;
+    }
+    return overloaded_count <= kMaxOverloadedFraction * half_seconds;
+  }
+
+  Status FindRateAndWarmUp() {
+    ARROW_ASSIGN_OR_RAISE(double rate, SearchRate());
+    for (int count = 0; count < kMaxWarmupCount; ++count, rate *= kRateReduction) {
+      run_.search.end = GetTime();
+      ARROW_ASSIGN_OR_RAISE(const bool has_kept_up, WarmUp(rate));
+      if (has_kept_up) break;
+    }
+    return Status::OK();
+  }
+
+  Status Measure() {
+    PhaseProgress phase("measure");
+    run_.before_measurement = monitor_.GetSnapshot();
+    run_.measurement = {run_.warmup.end, run_.warmup.end + options_.measured_seconds};
+    while (GetTime() < run_.measurement.end) {
+      ARROW_RETURN_NOT_OK(WaitForTick(phase, run_.measurement));
+    }
+    run_.after_measurement = monitor_.GetSnapshot();
+    return Status::OK();
+  }
+
+  // The flood goes on until the measured batches are complete, since an idle cluster would answer
+  // them sooner.
+  Status CollectLastResults() {
+    PhaseProgress phase("last results");
+    const double measurement_end = run_.measurement.end;
+    const TimeWindow window = StartWindow(1.25 * options_.result_delay_bound_seconds);
+    while (GetTime() < window.end) {
+      const double next_time = driver_->GetNextScheduledTime();
+      ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, window));
+      if (std::min(next_time, tick.oldest_open_time) >= measurement_end) break;
+    }
+    driver_->Stop();
+    if (const double next_time = driver_->GetNextScheduledTime(); next_time < measurement_end) {
+      run_.unsubmitted_lateness_seconds = GetTime() - next_time;
+    }
+    phase.SetProgress(std::nullopt, "the flood has stopped");
+    return driver_->Finish();
+  }
+
+  Status ExportTable() {
+    PhaseProgress phase("export");
+    const double record_count = workload_.CountRecords();
+    const auto report_progress = [&](uint64_t row_count, double /*endpoint_fraction*/) {
+      phase.SetProgress(row_count / record_count, std::format("{} rows", row_count));
+    };
+    run_.table_export.begin = GetTime();
+    ARROW_RETURN_NOT_OK(ExportToDirectory(
+        client_, options_.table,
+        {.directory = *options_.export_directory, .report_progress = report_progress}));
+    run_.table_export.end = GetTime();
+    return Status::OK();
+  }
+
+  Status CheckExport() {
+    PhaseProgress phase("verify");
+    phase.SetProgress(std::nullopt, "reading the export");
+    ARROW_ASSIGN_OR_RAISE(const CheckTally tally,
+                          CheckExportDirectory(workload_, *options_.export_directory));
+    run_.tally.Merge(tally);
+    return Status::OK();
+  }
+
+  const Client& client_;
+  FloodRun& run_;
+  const FloodOptions& options_;
+  Workload& workload_;
+  StatusMonitor& monitor_;
+  BatchLog log_;
+  std::unique_ptr<FloodDriver> driver_;
+  uint64_t acknowledged_operation_count_ = 0;
+};
+
+}  // namespace
+
+Status RunFlood(const Client& client, const FloodOptions& options, FloodRun& run) {
+  run.options = options;
+  run.unix_time_offset =
+      Seconds(std::chrono::system_clock::now().time_since_epoch()).count() - GetTime();
+  ARROW_ASSIGN_OR_RAISE(const auto monitor, StatusMonitor::Start(client));
+  run.options.workload.record_count = options.records_per_node * monitor->GetSnapshot().node_count;
+  ARROW_ASSIGN_OR_RAISE(Workload workload, Workload::Create(run.options.workload));
+  FloodRunner runner(client, run, workload, *monitor);
+  const Status status = runner.RunPhases();
+  runner.StoreObservations();
+  return status;
+}
+
+}  // namespace buftree::bench

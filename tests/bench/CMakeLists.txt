@@ -1,0 +1,1 @@
+add_buftree_test(bench buftree_bench)
