@@ -114,7 +114,8 @@ class BufferTree {
   // is ignored.
   // REQUIRES: versions below `horizon` are added later only by a backfill, which copies a history
   // scan into a dropped range, newest version of each key first, and may repeat or restart it. The
-  // horizon does not exceed that scan's end_stamp until the copy is complete.
+  // horizon does not exceed that scan's end_stamp until the copy is complete, and the backfill
+  // omits a version if the horizon has passed a newer one that an earlier call added.
   virtual void AdvanceHorizon(Stamp horizon) = 0;
 
   // Durability.

@@ -1,0 +1,1 @@
+add_buftree_module(tree buftree_io buftree_record)

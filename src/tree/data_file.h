@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+#include "io/file_system.h"
+
+namespace buftree::tree {
+
+// The sparse file that holds all blocks, and the allocator of its pages. A page is reference
+// counted; once it has no reference, ReclaimPages returns it to the file system and permits its
+// reuse. Thread-safe.
+class DataFile {
+ public:
+  explicit DataFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+
+  File& file() const { return *file_; }
+
+  // Returns the offset of enough consecutive pages, which have one reference each.
+  uint64_t Allocate(uint64_t size);
+
+  // Adds `delta` to the reference count of each page that the byte range touches.
+  // REQUIRES: after FinishRecovery, every such page has a reference.
+  void ChangeReferences(uint64_t offset, uint64_t size, int delta);
+
+  // Treats every page that has no reference now as released. Blocks.
+  Status FinishRecovery();
+
+  bool HasReleasedPages() const;
+
+  // Blocks. After an error the remaining pages stay released. One call at a time.
+  Status ReclaimPages();
+
+  // Referenced and released pages.
+  uint64_t GetUsedBytes() const;
+
+  // The memory that the metadata of this file's extents occupies.
+  std::atomic<size_t>& index_bytes() { return index_bytes_; }
+
+ private:
+  // Maps the start of each range to its end.
+  using RangeMap = std::map<uint64_t, uint64_t>;
+
+  // These require `mutex_`.
+  void ChangePageReferences(uint64_t begin, uint64_t end, int delta);
+  void AddFreeRange(uint64_t begin, uint64_t end);
+  void EraseFreeRange(RangeMap::iterator range);
+
+  const std::shared_ptr<File> file_;
+  std::atomic<size_t> index_bytes_ = 0;
+
+  mutable std::mutex mutex_;
+  // Each count applies from its offset up to the next one.
+  std::map<uint64_t, int> reference_counts_{{0, 0}};
+  std::vector<std::pair<uint64_t, uint64_t>> released_ranges_;
+  RangeMap free_ranges_;
+  std::set<std::pair<uint64_t, uint64_t>> free_sizes_;  // (size, offset) of each free range.
+  uint64_t free_bytes_ = 0;
+  uint64_t end_offset_ = 0;
+};
+
+}  // namespace buftree::tree

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "io/file_system.h"
+#include "tree/data_file.h"
+#include "tree/run.h"
+
+namespace buftree::tree {
+
+struct Checkpoint {
+  std::string state;
+  Stamp horizon = 0;
+};
+
+// Turns a disk-full error into a plain one. After a failed sync, a retry proves nothing.
+inline Status ForbidRetry(const Status& status) {
+  return IsDiskFull(status) ? Status::IOError(status.message()) : status;
+}
+
+// The durable description of all runs: a log of edits, which a snapshot replaces when it has grown.
+// Calls block. After a disk-full error nothing has changed; any other error of a write requires
+// Runtime::Crash. Not thread-safe.
+class Manifest {
+ public:
+  struct Contents {
+    std::shared_ptr<DataFile> data_file;
+    RunMap runs;
+    Checkpoint checkpoint;
+  };
+
+  explicit Manifest(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Reads the manifest and opens the data file, or creates both.
+  Result<Contents> Recover();
+
+  // Makes the edits and the checkpoint durable together.
+  // REQUIRES: the blocks of the added extents are durable.
+  Status Append(std::span<const RunEdit> edits, const Checkpoint& checkpoint);
+
+  // As Append, but replaces all earlier contents.
+  Status WriteSnapshot(const RunMap& runs, const Checkpoint& checkpoint);
+
+  uint64_t GetSize() const { return size_; }
+
+ private:
+  Status ReadRecords(Contents& contents);
+
+  FileSystem& file_system_;
+  std::shared_ptr<File> file_;
+  uint64_t size_ = 0;
+};
+
+}  // namespace buftree::tree

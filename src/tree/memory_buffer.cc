@@ -1,0 +1,77 @@
+#include "tree/memory_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "tree/run_writer.h"
+
+namespace buftree::tree {
+namespace {
+
+template <typename Predicate>
+std::string FilterEntries(std::string_view packed, Predicate is_kept) {
+  std::string kept;
+  for (const Entry entry : EntryRange(packed)) {
+    if (is_kept(entry.key)) AppendEntry(entry, kept);
+  }
+  return kept;
+}
+
+}  // namespace
+
+size_t GetResidentBytes(const Run& run, const TreeLimits& limits) {
+  if (run.IsEmpty()) return 0;
+  // The last extent stands for all, so that the cost of this call is constant.
+  return run.GetBytes() + (run.extents().size() * run.extents().back()->GetIndexBytes()) +
+         (2 * limits.resident_block_bytes);
+}
+
+void MemoryBuffer::AddEntries(std::string_view packed) {
+  if (unsealed_.size() + packed.size() > limits_.staging_bytes) SealEntries();
+  for (const Entry entry : EntryRange(packed)) {
+    min_unsealed_stamp_ = std::min(min_unsealed_stamp_, entry.stamp);
+  }
+  unsealed_.reserve(limits_.staging_bytes);
+  unsealed_ += packed;
+  if (unsealed_.size() >= limits_.staging_bytes) SealEntries();
+}
+
+void MemoryBuffer::SealEntries() {
+  const Stamp min_stamp = std::exchange(min_unsealed_stamp_, kMaxStamp);
+  if (unsealed_.empty()) return;
+  Run run(BuildResidentExtents(unsealed_, limits_.resident_block_bytes));
+  run_bytes_ += GetResidentBytes(run, limits_);
+  runs_.emplace(++last_run_id_, std::move(run));
+  min_run_stamps_.emplace(last_run_id_, min_stamp);
+  const bool is_oversized = unsealed_.size() > limits_.staging_bytes;
+  unsealed_.clear();
+  if (is_oversized) unsealed_.shrink_to_fit();
+}
+
+void MemoryBuffer::RemoveFromRuns(const KeyRange& range, RunId last_id) {
+  for (auto item = runs_.begin(); item != runs_.end() && item->first <= last_id;) {
+    Run& run = item->second;
+    run_bytes_ -= GetResidentBytes(run, limits_);
+    run.Remove(range);
+    run_bytes_ += GetResidentBytes(run, limits_);
+    if (run.IsEmpty()) min_run_stamps_.erase(item->first);
+    item = run.IsEmpty() ? runs_.erase(item) : std::next(item);
+  }
+}
+
+void MemoryBuffer::DropRange(const KeyRange& range) {
+  RemoveFromRuns(range, last_run_id_);
+  unsealed_ = FilterEntries(unsealed_, [&](std::string_view key) { return !range.Contains(key); });
+}
+
+std::string MemoryBuffer::CopyUnsealedEntries(const KeyRange& range) const {
+  return FilterEntries(unsealed_, [&](std::string_view key) { return range.Contains(key); });
+}
+
+Stamp MemoryBuffer::GetMinStamp() const {
+  Stamp min_stamp = min_unsealed_stamp_;
+  for (const auto& [id, stamp] : min_run_stamps_) min_stamp = std::min(min_stamp, stamp);
+  return min_stamp;
+}
+
+}  // namespace buftree::tree

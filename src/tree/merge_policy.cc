@@ -1,0 +1,199 @@
+#include "tree/merge_policy.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <utility>
+
+namespace buftree::tree {
+namespace {
+
+// A leaf-parent's ratio is the weight that a merge would absorb per leaf byte that it rewrites.
+// Holding the mean at kTargetMeanRatio spreads the ratios evenly between 0 and twice that, so that
+// merges are due one at a time.
+constexpr double kTargetMeanRatio = 0.5;
+constexpr double kSweepMergeRatio = 0.75;
+// A merge is due whatever the mean, and does not wait for a sweep.
+constexpr double kOverdueRatio = 1.4;
+constexpr double kMaxMeanRatio = 1.5;
+// A buffer that is full of slices goes into the leaves from this ratio on, and else into one run.
+constexpr double kFullBufferRatio = 0.33;
+constexpr double kIdleRatio = 1.0 / 16;
+constexpr size_t kIdleSliceCount = 3;
+constexpr double kMaxFullness = 1.5;
+
+bool IsMergeable(const Slice& slice) { return slice.summary.bytes != 0; }
+
+size_t CountSlices(const TreeNode& node) { return std::ranges::count_if(node.buffer, IsMergeable); }
+
+double SumWeights(const TreeNode& node, Stamp end_stamp) {
+  uint64_t weight = 0;
+  for (const Slice& slice : node.buffer) {
+    if (slice.summary.min_stamp < end_stamp) weight += slice.weight;
+  }
+  return static_cast<double>(weight);
+}
+
+}  // namespace
+
+MergePolicy::MergePolicy(const TreeContext& context, const VersionStore& store,
+                         const RangeSet& busy_ranges, const RangeSet& swept_ranges)
+    : context_(context),
+      store_(store),
+      busy_ranges_(busy_ranges),
+      swept_ranges_(swept_ranges),
+      settled_horizon_(store.GetSettledHorizon()) {}
+
+double MergePolicy::GetFullness(const TreeNode& node) const {
+  const TreeLimits& limits = context_.limits;
+  return static_cast<double>(CountSlices(node)) /
+         (node.IsLeafParent() ? limits.leaf_parent_slice_count : limits.internal_slice_count);
+}
+
+// Slices above the horizon do not count: the leaves would have to keep what those overwrite.
+double MergePolicy::GetReclaimableWeight(const TreeNode& node) const {
+  double weight = SumWeights(node, store_.horizon());
+  if (node.leaves.obsolete_count != 0 && node.max_obsolete_stamp < settled_horizon_) {
+    weight += static_cast<double>(node.leaves.bytes) * node.leaves.obsolete_count /
+              node.leaves.entry_count;
+  }
+  return weight;
+}
+
+double MergePolicy::GetRewriteCost(const TreeNode& node) const {
+  return static_cast<double>(node.leaves.bytes + context_.limits.extent_bytes);
+}
+
+double MergePolicy::GetRatio(const TreeNode& node) const {
+  return GetReclaimableWeight(node) / GetRewriteCost(node);
+}
+
+bool MergePolicy::IsSwept(const TreeNode& node) const {
+  return swept_ranges_.Overlaps(node.range.lower, node.range.upper);
+}
+
+double MergePolicy::ComputeMeanRatio(bool includes_swept_nodes) const {
+  double weight = 0;
+  // Without this term, one flush would put a small tree into debt.
+  double cost = includes_swept_nodes ? 2.0 * context_.limits.update_bytes : 1;
+  store_.nodes().VisitNodes([&](const TreeNode& node) {
+    if (!node.IsLeafParent() || (!includes_swept_nodes && IsSwept(node))) return;
+    weight += GetReclaimableWeight(node);
+    cost += GetRewriteCost(node);
+  });
+  return weight / cost;
+}
+
+double MergePolicy::ComputeDebt() const {
+  double debt = ComputeMeanRatio(true) / kMaxMeanRatio;
+  store_.nodes().VisitNodes(
+      [&](const TreeNode& node) { debt = std::max(debt, GetFullness(node) / kMaxFullness); });
+  return debt;
+}
+
+bool MergePolicy::HasOverflowingBuffer() const {
+  bool is_overflowing = false;
+  store_.nodes().VisitNodes(
+      [&](const TreeNode& node) { is_overflowing |= GetFullness(node) >= 2; });
+  return is_overflowing;
+}
+
+std::optional<MergePolicy::Candidate> MergePolicy::EvaluateNode(const TreeNode& node,
+                                                                double due_ratio) const {
+  using enum Candidate::Kind;
+  const double fullness = GetFullness(node);
+  if (node.IsLeafParent()) {
+    const double ratio = GetRatio(node);
+    // The number of slices is a hard limit, so it ranks above any ratio.
+    const double urgency = 1 + (fullness >= 1 ? fullness : ratio / (1 + ratio));
+    if (ratio >= (fullness >= 1 ? kFullBufferRatio : IsSwept(node) ? kOverdueRatio : due_ratio)) {
+      return Candidate{kOldSlicesIntoLeaves, urgency};
+    }
+    const double weight = std::max(GetReclaimableWeight(node), SumWeights(node, kMaxStamp));
+    if (fullness >= 1 && weight >= kOverdueRatio * GetRewriteCost(node)) {
+      return Candidate{kAllSlicesIntoLeaves, urgency};
+    }
+    if (context_.is_idle && weight > kIdleRatio * node.leaves.bytes) {
+      return Candidate{kAllSlicesIntoLeaves, 0.5 + (0.4 * weight / (weight + node.leaves.bytes))};
+    }
+  }
+  if (fullness >= 1) return Candidate{kSmallSlicesIntoRun, 1 + fullness};
+  if (context_.is_idle && CountSlices(node) >= kIdleSliceCount) {
+    return Candidate{kSmallSlicesIntoRun, fullness / 2};
+  }
+  return std::nullopt;
+}
+
+std::optional<MergePlan> MergePolicy::PlanMostUrgentMerge() const {
+  const double due_ratio =
+      ComputeMeanRatio(false) >= kTargetMeanRatio ? kTargetMeanRatio : kOverdueRatio;
+  std::vector<std::pair<Candidate, const TreeNode*>> candidates;
+  store_.nodes().VisitNodes([&](const TreeNode& node) {
+    if (const auto candidate = EvaluateNode(node, due_ratio)) {
+      candidates.emplace_back(*candidate, &node);
+    }
+  });
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [](const auto& item) { return item.first.urgency; });
+  for (const auto& [candidate, node] : candidates) {
+    using enum Candidate::Kind;
+    std::optional<MergePlan> plan =
+        candidate.kind == kSmallSlicesIntoRun
+            ? PlanBufferMerge(*node)
+            : PlanLeafMerge(node->range,
+                            candidate.kind == kOldSlicesIntoLeaves ? store_.horizon() : kMaxStamp);
+    if (!plan) continue;
+    plan->is_optional = candidate.urgency < 1;
+    return plan;
+  }
+  return std::nullopt;
+}
+
+std::optional<MergePlan> MergePolicy::PlanSweepMerge(const KeyRange& range) const {
+  const TreeNode& node = store_.nodes().FindLeafParent(range.lower);
+  if (node.range != range || GetRatio(node) < kSweepMergeRatio ||
+      store_.damaged_ranges().Overlaps(range.lower, range.upper)) {
+    return std::nullopt;
+  }
+  return PlanLeafMerge(range, store_.horizon());
+}
+
+// Also takes the slices of the ancestors, so that no older version stays above the leaves.
+std::optional<MergePlan> MergePolicy::PlanLeafMerge(const KeyRange& range, Stamp end_stamp) const {
+  if (busy_ranges_.Overlaps(range.lower, range.upper)) return std::nullopt;
+  MergePlan plan{.ranges = RangeSet(range).Subtract(store_.damaged_ranges()),
+                 .source_ids = {kLeafRunId},
+                 .is_leaf_merge = true};
+  for (const RunId id : store_.nodes().CollectRunIds(range)) {
+    if (GetRun(store_.runs(), id).Summarize(plan.ranges).min_stamp < end_stamp) {
+      plan.source_ids.push_back(id);
+    }
+  }
+  return plan;
+}
+
+// Takes the smaller half of the slices, and each further one that at most doubles the output.
+std::optional<MergePlan> MergePolicy::PlanBufferMerge(const TreeNode& node) const {
+  if (node.IsLeafParent() && busy_ranges_.Overlaps(node.range.lower, node.range.upper)) {
+    return std::nullopt;
+  }
+  MergePlan plan{.ranges =
+                     RangeSet(node.range).Subtract(store_.damaged_ranges()).Subtract(busy_ranges_)};
+  std::vector<std::pair<uint64_t, RunId>> slices;
+  for (const Slice& slice : node.buffer) {
+    const uint64_t bytes = GetRun(store_.runs(), slice.run_id).Summarize(plan.ranges).bytes;
+    if (bytes != 0) slices.emplace_back(bytes, slice.run_id);
+  }
+  if (slices.size() < 2) return std::nullopt;
+  std::ranges::sort(slices);
+  uint64_t total_bytes = 0;
+  for (const auto& [bytes, id] : slices) {
+    const bool has_minimum = plan.source_ids.size() >= std::max<size_t>(2, slices.size() / 2);
+    if (has_minimum && bytes > total_bytes) break;
+    plan.source_ids.push_back(id);
+    total_bytes += bytes;
+  }
+  return plan;
+}
+
+}  // namespace buftree::tree

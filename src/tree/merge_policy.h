@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tree/version_store.h"
+
+namespace buftree::tree {
+
+// Merges the parts of some runs within `ranges`, into the leaves or into one new run.
+struct MergePlan {
+  RangeSet ranges;
+  std::vector<RunId> source_ids;  // Includes kLeafRunId in a leaf merge.
+  bool is_leaf_merge = false;
+  // Whether the merge only saves space or reads, and is not needed to keep up with updates.
+  bool is_optional = false;
+};
+
+// Decides which merges pay. Construct it for one decision; it keeps the references.
+class MergePolicy {
+ public:
+  // `busy_ranges` are being merged. A sweep is expected to read `swept_ranges` in any case.
+  MergePolicy(const TreeContext& context, const VersionStore& store, const RangeSet& busy_ranges,
+              const RangeSet& swept_ranges);
+
+  std::optional<MergePlan> PlanMostUrgentMerge() const;
+
+  // Returns a leaf merge of `range` if that pays for a sweep that reads the range anyway.
+  // REQUIRES: `range` lies within one leaf-parent.
+  std::optional<MergePlan> PlanSweepMerge(const KeyRange& range) const;
+
+  // Returns the outstanding work. From 1 on, PlanMostUrgentMerge has a result, unless that is busy.
+  double ComputeDebt() const;
+
+  // Returns whether some buffer has twice as many slices as it should.
+  bool HasOverflowingBuffer() const;
+
+ private:
+  struct Candidate {
+    enum class Kind : uint8_t { kOldSlicesIntoLeaves, kAllSlicesIntoLeaves, kSmallSlicesIntoRun };
+    Kind kind;
+    double urgency;  // Below 1 for an optional merge.
+  };
+
+  double GetFullness(const TreeNode& node) const;
+  double GetReclaimableWeight(const TreeNode& node) const;
+  double GetRewriteCost(const TreeNode& node) const;
+  double GetRatio(const TreeNode& node) const;
+  bool IsSwept(const TreeNode& node) const;
+  double ComputeMeanRatio(bool includes_swept_nodes) const;
+  std::optional<Candidate> EvaluateNode(const TreeNode& node, double due_ratio) const;
+  std::optional<MergePlan> PlanLeafMerge(const KeyRange& range, Stamp end_stamp) const;
+  std::optional<MergePlan> PlanBufferMerge(const TreeNode& node) const;
+
+  const TreeContext& context_;
+  const VersionStore& store_;
+  const RangeSet& busy_ranges_;
+  const RangeSet& swept_ranges_;
+  const Stamp settled_horizon_;
+};
+
+}  // namespace buftree::tree

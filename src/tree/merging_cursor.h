@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "tree/key_prefix.h"
+#include "tree/run_cursor.h"
+#include "tree/tree_limits.h"
+
+namespace buftree::tree {
+
+// Iterates over several runs in entry order, placeholders and duplicates included. The constructor
+// does no I/O; other calls block. Not thread-safe.
+class MergingCursor {
+ public:
+  // Divides `memory_bytes` among the sources. REQUIRES: every extent overlaps `range`.
+  MergingCursor(std::vector<ExtentList> sources, const KeyRange& range, size_t memory_bytes,
+                const TreeLimits& limits);
+  MergingCursor(const MergingCursor&) = delete;
+  MergingCursor& operator=(const MergingCursor&) = delete;
+
+  ReadContext& context() { return context_; }
+  const Status& status() const { return context_.status; }
+
+  // False at the end and after an error.
+  bool IsValid() const { return !GetWinner().IsAtEnd() && context_.status.ok(); }
+
+  // The following require IsValid(), and are described in RunCursor.
+  bool IsPlaceholder() const { return GetWinner().IsPlaceholder(); }
+  const Entry& entry() const { return GetWinner().entry(); }
+  size_t GetSourceIndex() const { return winner_; }
+  bool LoadValue() { return cursors_[winner_].LoadValue(); }
+
+  void Next() {
+    cursors_[winner_].Next();
+    ReplayWinner();
+  }
+
+  void Seek(std::string_view key);
+
+  // Skips placeholders and loads the value. Returns IsValid().
+  bool LoadEntry() {
+    while (IsValid() && IsPlaceholder()) Next();
+    return IsValid() && LoadValue();
+  }
+
+ private:
+  const RunCursor& GetWinner() const { return cursors_[winner_]; }
+
+  bool IsBefore(uint32_t left, uint32_t right) const {
+    if (prefixes_[left] == prefixes_[right]) [[unlikely]] {
+      return IsOrderedBefore(cursors_[left].entry(), cursors_[right].entry());
+    }
+    return prefixes_[left] < prefixes_[right];
+  }
+
+  void ReplayWinner() {
+    uint32_t winner = winner_;
+    prefixes_[winner] = KeyPrefix(cursors_[winner].entry().key);
+    for (uint32_t match = first_matches_[winner]; match != kNoMatch;
+         match = matches_[match].parent) {
+      // The outcome is unpredictable, so the exchange uses a mask instead of a branch.
+      uint32_t& loser = matches_[match].loser;
+      const uint32_t difference =
+          (winner ^ loser) & -static_cast<uint32_t>(IsBefore(loser, winner));
+      winner ^= difference;
+      loser ^= difference;
+    }
+    winner_ = winner;
+  }
+
+  void BuildTournament(const std::vector<uint64_t>& source_bytes);
+
+  static constexpr uint32_t kNoMatch = UINT32_MAX;
+
+  struct Match {
+    uint32_t loser;
+    uint32_t parent;
+  };
+
+  ReadContext context_;
+  std::vector<RunCursor> cursors_;
+  // A loser tree with the shape of a Huffman tree, so that large sources play few matches.
+  std::vector<KeyPrefix> prefixes_;
+  std::vector<uint32_t> first_matches_;
+  std::vector<Match> matches_;
+  uint32_t winner_ = 0;
+};
+
+}  // namespace buftree::tree

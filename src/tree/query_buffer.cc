@@ -1,0 +1,216 @@
+#include "tree/query_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "tree/extent_output.h"
+#include "tree/memory_buffer.h"
+#include "tree/merging_cursor.h"
+#include "tree/run_writer.h"
+#include "tree/stored_query.h"
+
+namespace buftree::tree {
+
+QueryBuffer::QueryBuffer(TreeContext& context, const RangeSet& damaged_ranges)
+    : context_(context), damaged_ranges_(damaged_ranges), scope_(context.runtime) {
+  scope_.Spawn(RunSpills());
+}
+
+bool QueryBuffer::HasMemoryForReturns() const {
+  return resident_bytes_ < context_.limits.query_bytes / 4 * 5;
+}
+
+bool QueryBuffer::CanAddQueries() const {
+  if (resident_bytes_ + unsealed_.size() >= context_.limits.query_bytes) return false;
+  const size_t max_run_count = context_.limits.query_run_count;
+  if (runs_.size() - resident_count_ < max_run_count) return true;
+  // Runs that only wait for a repair need no cursor.
+  return std::cmp_less(
+      std::ranges::count_if(
+          runs_,
+          [this](const QueryRun& item) { return !item.is_resident && FindNextKey(item.run, {}); }),
+      max_run_count);
+}
+
+void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed) {
+  for (const Entry entry : EntryRange(packed)) {
+    StoredQuery query{entry.key, entry.stamp, entry.kind == EntryKind::kRange, {stream_id, round}};
+    if (query.is_range) {
+      const RangeValue range = DecodeRangeValue(entry.value);
+      query.upper = std::min(range.upper, kEndKey);
+      query.limits = {range.limit, range.limit};
+      if (range.limit == 0 || query.upper <= query.key) continue;
+    }
+    if (unsealed_count_++ == 0) {
+      unsealed_round_ = round;
+      unsealed_time_ = context_.runtime.GetTime();
+    }
+    query.AppendTo(unsealed_);
+    if (unsealed_.size() >= context_.limits.query_bytes / 5) SealQueries();
+  }
+  context_.NotifyChange();
+}
+
+void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time,
+                                RangeSet dropped_ranges) {
+  if (packed.empty()) return;
+  AddResidentRun(packed, arrival_time, std::move(dropped_ranges));
+  context_.NotifyChange();
+}
+
+void QueryBuffer::SealQueries() {
+  if (std::exchange(unsealed_count_, 0) == 0) return;
+  AddResidentRun(unsealed_, unsealed_time_, {});
+  unsealed_.clear();
+}
+
+void QueryBuffer::AddResidentRun(std::string_view packed, Time arrival_time,
+                                 RangeSet dropped_ranges) {
+  QueryRun& item = runs_.emplace_back(
+      QueryRun{.run = Run(BuildResidentExtents(packed, context_.limits.resident_block_bytes)),
+               .arrival_time = arrival_time,
+               .dropped_ranges = std::move(dropped_ranges)});
+  item.initial_bytes = item.run.GetBytes();
+  for (const Entry entry : EntryRange(packed)) {
+    item.min_round = std::min(item.min_round, StoredQuery::FromEntry(entry).origin.round);
+  }
+  RecountRuns();
+}
+
+void QueryBuffer::RecountRuns() {
+  runs_.remove_if([](const QueryRun& item) { return item.run.IsEmpty(); });
+  resident_bytes_ = 0;
+  resident_count_ = 0;
+  for (const QueryRun& item : runs_) {
+    if (!item.is_resident) continue;
+    resident_bytes_ += GetResidentBytes(item.run, context_.limits);
+    ++resident_count_;
+  }
+}
+
+void QueryBuffer::DropRange(const KeyRange& range) {
+  SealQueries();
+  for (QueryRun& item : runs_) item.dropped_ranges.Add(range);
+  if (spill_) spill_->output.dropped_ranges.Add(range);
+}
+
+void QueryBuffer::DiscardQueries() {
+  unsealed_.clear();
+  unsealed_count_ = 0;
+  runs_.clear();
+  if (spill_) spill_->taken_ranges.Add(KeyRange{});
+  RecountRuns();
+}
+
+std::optional<std::string> QueryBuffer::FindNextKey(const Run& run,
+                                                    std::string_view position) const {
+  for (const KeyRange& range : RangeSet({std::string(position)}).Subtract(damaged_ranges_)) {
+    const std::span<const ExtentPtr> extents = run.Select(range);
+    if (!extents.empty()) return std::max(extents.front()->range().lower, range.lower);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> QueryBuffer::FindNextKey(std::string_view position) {
+  SealQueries();
+  std::optional<std::string> next_key;
+  for (const QueryRun& item : runs_) {
+    std::optional<std::string> key = FindNextKey(item.run, position);
+    if (key && (!next_key || *key < *next_key)) next_key = std::move(key);
+  }
+  return next_key;
+}
+
+QueryBatch QueryBuffer::TakeQueries(const KeyRange& range) {
+  QueryBatch batch{.range = range};
+  for (QueryRun& item : runs_) {
+    ExtentList extents = item.run.Remove(range);
+    if (extents.empty()) continue;
+    batch.sources.push_back(std::move(extents));
+    batch.dropped_ranges.push_back(item.dropped_ranges);
+    batch.min_round = std::min(batch.min_round, item.min_round);
+    batch.arrival_time = std::min(batch.arrival_time, item.arrival_time);
+  }
+  if (spill_) spill_->taken_ranges.Add(range);
+  RecountRuns();
+  return batch;
+}
+
+std::optional<uint64_t> QueryBuffer::GetOldestRound() const {
+  std::optional<uint64_t> round;
+  if (unsealed_count_ != 0) round = unsealed_round_;
+  for (const QueryRun& item : runs_) round = std::min(round.value_or(UINT64_MAX), item.min_round);
+  return round;
+}
+
+uint64_t QueryBuffer::EstimateQueryCount() const {
+  uint64_t count = unsealed_count_;
+  for (const QueryRun& item : runs_) count += item.run.Summarize(KeyRange{}).entry_count;
+  return count;
+}
+
+std::optional<QueryBuffer::Progress> QueryBuffer::GetOldestProgress() const {
+  std::optional<Progress> oldest;
+  if (unsealed_count_ != 0) oldest = {unsealed_time_, 1};
+  for (const QueryRun& item : runs_) {
+    if ((oldest && oldest->arrival_time < item.arrival_time) || !FindNextKey(item.run, {}))
+      continue;
+    oldest = {item.arrival_time, static_cast<double>(item.run.GetBytes()) / item.initial_bytes};
+  }
+  return oldest;
+}
+
+// The unsealed queries take at most a fifth of the budget, so a full buffer always spills.
+bool QueryBuffer::IsSpillDue() const {
+  return resident_bytes_ >= context_.limits.query_bytes / 5 * 3;
+}
+
+Task<> QueryBuffer::RunSpills() {
+  while (true) {
+    co_await context_.changed.WaitUntil([this] { return IsSpillDue(); });
+    co_await SpillRuns();
+    context_.NotifyChange();
+  }
+}
+
+// The inputs stay available to the sweep until the output replaces what is left of them.
+Task<> QueryBuffer::SpillRuns() {
+  QueryRun& result = spill_.emplace().output;
+  std::vector<ExtentList> sources;
+  for (QueryRun& item : runs_) {
+    if (!item.is_resident) continue;
+    if (sources.empty()) result.dropped_ranges = item.dropped_ranges;
+    if (item.dropped_ranges != result.dropped_ranges) continue;
+    item.is_spilling = true;
+    sources.push_back(item.run.extents());
+    result.min_round = std::min(result.min_round, item.min_round);
+    result.arrival_time = std::min(result.arrival_time, item.arrival_time);
+  }
+  const TreeLimits& limits = context_.limits;
+  MergingCursor cursor(std::move(sources), {}, 0, limits);
+  RunWriter writer(ChooseRunLayout(context_, limits.resident_block_bytes));
+  ExtentOutput output(context_);
+  const auto copy_queries = [&] {
+    for (; cursor.LoadEntry(); cursor.Next()) {
+      if (writer.HasExtents()) return true;
+      writer.Append(cursor.entry());
+    }
+    writer.Finish();
+    return false;
+  };
+  for (bool has_more = true; has_more;) {
+    has_more = co_await Offload(context_.runtime, copy_queries);
+    output.StartWrites(writer.TakeExtents());
+    co_await output.AwaitWritesWithRetry();
+  }
+  result.run = Run(output.TakeCompleteExtents());
+  result.initial_bytes = result.run.GetBytes();
+  result.is_resident = false;
+  for (const KeyRange& range : spill_->taken_ranges) result.run.Remove(range);
+  runs_.remove_if([](const QueryRun& item) { return item.is_spilling; });
+  runs_.push_back(std::move(result));
+  spill_.reset();
+  RecountRuns();
+}
+
+}  // namespace buftree::tree

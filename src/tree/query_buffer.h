@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/task.h"
+#include "tree/run.h"
+#include "tree/tree_context.h"
+
+namespace buftree::tree {
+
+// The queries that start in one key range, which a sweep has taken.
+struct QueryBatch {
+  KeyRange range;
+  std::vector<ExtentList> sources;
+  // For each source, the keys that were dropped after its queries arrived.
+  std::vector<RangeSet> dropped_ranges;
+  uint64_t min_round = UINT64_MAX;
+  Time arrival_time = Time::max();
+};
+
+// The waiting queries, in runs that are sorted by lower key. Runs start in memory and are merged
+// onto the disk when they exceed their budget.
+class QueryBuffer {
+ public:
+  // `damaged_ranges` is where no query can be answered; the reference is kept.
+  QueryBuffer(TreeContext& context, const RangeSet& damaged_ranges);
+
+  bool CanAddQueries() const;
+  // ReturnQueries may exceed the limit of AddQueries, so that new queries cannot stall the sweep.
+  bool HasMemoryForReturns() const;
+
+  // Takes kLookup and kRange entries.
+  void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed);
+
+  // Takes back stored queries that a sweep could not finish. `dropped_ranges` applies to them.
+  void ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges);
+
+  void DropRange(const KeyRange& range);
+  void DiscardQueries();
+
+  // Returns a lower bound of the first undamaged key, from `position` on, at which a query starts.
+  std::optional<std::string> FindNextKey(std::string_view position);
+  QueryBatch TakeQueries(const KeyRange& range);
+
+  std::optional<uint64_t> GetOldestRound() const;
+  uint64_t EstimateQueryCount() const;
+
+  struct Progress {
+    Time arrival_time;
+    double remaining_fraction;
+  };
+  // Describes the answerable queries that have waited longest.
+  std::optional<Progress> GetOldestProgress() const;
+
+ private:
+  struct QueryRun {
+    Run run;
+    uint64_t min_round = UINT64_MAX;
+    Time arrival_time = Time::max();
+    // Dropped queries are removed when they are read, because a range may be dropped in part.
+    RangeSet dropped_ranges;
+    uint64_t initial_bytes = 0;
+    bool is_resident = true;
+    bool is_spilling = false;
+  };
+
+  // The output of the running spill, and what the sweep has taken from its inputs meanwhile.
+  struct Spill {
+    QueryRun output;
+    RangeSet taken_ranges;
+  };
+
+  std::optional<std::string> FindNextKey(const Run& run, std::string_view position) const;
+  void SealQueries();
+  void AddResidentRun(std::string_view packed, Time arrival_time, RangeSet dropped_ranges);
+  void RecountRuns();
+  bool IsSpillDue() const;
+  Task<> RunSpills();
+  Task<> SpillRuns();
+
+  TreeContext& context_;
+  const RangeSet& damaged_ranges_;
+  std::list<QueryRun> runs_;
+  std::optional<Spill> spill_;
+  size_t resident_bytes_ = 0;
+  size_t resident_count_ = 0;
+
+  std::string unsealed_;
+  uint64_t unsealed_count_ = 0;
+  uint64_t unsealed_round_ = 0;
+  Time unsealed_time_{};
+  TaskScope scope_;
+};
+
+}  // namespace buftree::tree

@@ -1,0 +1,204 @@
+#include "tree/query_join.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace buftree::tree {
+namespace {
+
+double ComputeDensity(const RangeSet& ranges, const Run& data, const KeyRange& bounds) {
+  uint64_t needed_bytes = 0;
+  uint64_t total_bytes = 0;
+  for (const ExtentPtr& extent : data.Select(bounds)) {
+    const ExtentIndex& index = extent->index();
+    const auto [first, end] = index.FindGranules(bounds);
+    for (size_t granule = first; granule < end; ++granule) {
+      const uint64_t bytes = index.GetBeginOffset(granule + 1) - index.GetBeginOffset(granule);
+      const KeyRange range = index.GetGranuleRange(granule);
+      total_bytes += bytes;
+      if (ranges.Overlaps(range.lower, range.upper)) needed_bytes += bytes;
+    }
+  }
+  return static_cast<double>(needed_bytes) / std::max<uint64_t>(total_bytes, 1);
+}
+
+}  // namespace
+
+Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits) {
+  MergingCursor queries(batch.sources, batch.range, limits.query_read_bytes, limits);
+  ReadPlan plan;
+  size_t list_bytes = 0;
+  auto next_extent = data.extents().begin();
+  std::optional<KeyRange> open_range;
+  const auto is_gap_kept = [&](std::string_view key) {
+    if (list_bytes < limits.active_range_bytes / 2) return true;
+    while (next_extent != data.extents().end() &&
+           (*next_extent)->range().lower < open_range->upper) {
+      ++next_extent;
+    }
+    return next_extent != data.extents().end() && (*next_extent)->range().upper <= key;
+  };
+  for (; queries.LoadEntry(); queries.Next()) {
+    const StoredQuery query = StoredQuery::FromEntry(queries.entry());
+    if (open_range && open_range->upper < query.key && is_gap_kept(query.key)) {
+      list_bytes += sizeof(KeyRange) + open_range->lower.size() + open_range->upper.size();
+      plan.needed_ranges.Add(*std::exchange(open_range, std::nullopt));
+    }
+    if (!open_range) open_range = {std::string(query.key), {}};
+    // How far a range with a limit reads is unknown, so only its start is planned.
+    if (query.is_range && query.limits.limit == kNoLimit) {
+      if (open_range->upper < query.upper) open_range->upper = query.upper;
+    } else if (open_range->upper <= query.key) {
+      open_range->upper.assign(query.key).push_back('\0');
+    }
+  }
+  ARROW_RETURN_NOT_OK(queries.status());
+  if (open_range) plan.needed_ranges.Add(*open_range);
+  plan.density = ComputeDensity(plan.needed_ranges, data, batch.range);
+  return plan;
+}
+
+QueryJoin::QueryJoin(QueryBatch batch, Stamp horizon, const TreeLimits& limits)
+    : dropped_ranges_(std::move(batch.dropped_ranges)),
+      horizon_(horizon),
+      max_output_bytes_(std::min(limits.result_bytes / 3, kMiB)),
+      max_active_bytes_(limits.active_range_bytes),
+      queries_(std::move(batch.sources), batch.range, limits.query_read_bytes, limits) {
+  has_query_ = queries_.LoadEntry();
+}
+
+void QueryJoin::AdvanceQuery() {
+  queries_.Next();
+  has_query_ = queries_.LoadEntry();
+}
+
+bool QueryJoin::MatchQueries(MergingCursor& versions) {
+  const Entry version = versions.entry();
+  const bool is_record = !versions.IsPlaceholder() && version.kind == EntryKind::kInsert;
+  if (active_ranges_.empty() || version.key != current_key_) StartKey(version.key);
+
+  for (; IsQueryBefore(versions); AdvanceQuery()) {
+    if (IsOutputFull()) return false;
+    const StoredQuery query = StoredQuery::FromEntry(queries_.entry());
+    const bool is_hit = !query.is_range && is_record && query.key == version.key;
+    if (is_hit && !versions.LoadValue()) return false;
+    if (query.stamp < horizon_ || !IsUnaffectedByDrops(query)) continue;
+    if (is_hit) AppendRow(version, query.stamp, query.origin.stream_id, kNoLimit);
+    if (query.is_range && query.upper > version.key) {
+      if (active_ranges_.empty()) current_key_ = version.key;
+      ActivateRange(query);
+    }
+  }
+  if (versions.IsPlaceholder()) return true;
+
+  bool has_finished_range = false;
+  for (; matched_count_ < active_ranges_.size(); ++matched_count_) {
+    ActiveRange& range = active_ranges_[matched_count_];
+    if (range.stamp <= version.stamp) break;
+    if (!is_record) continue;
+    if (IsOutputFull() || !versions.LoadValue()) return false;
+    AppendRow(version, range.stamp, range.origin.stream_id, range.limits.limit);
+    has_finished_range |= --range.limits.remaining_count == 0;
+  }
+  // Without this, a finished range would make the sweep read on until the next key.
+  if (has_finished_range && matched_count_ == active_ranges_.size() &&
+      std::ranges::all_of(active_ranges_, [](const ActiveRange& range) {
+        return range.limits.remaining_count == 0;
+      })) {
+    StartKey(kEndKey);
+  }
+  return true;
+}
+
+void QueryJoin::StartKey(std::string_view key) {
+  matched_count_ = 0;
+  std::erase_if(active_ranges_, [&](const ActiveRange& range) {
+    const bool is_finished = range.limits.remaining_count == 0 || range.upper <= key;
+    if (is_finished) active_bytes_ -= range.GetMemoryBytes();
+    return is_finished;
+  });
+  if (!active_ranges_.empty()) current_key_ = key;
+}
+
+// Defers the parts of a range that remain after a drop.
+bool QueryJoin::IsUnaffectedByDrops(const StoredQuery& query) {
+  const RangeSet& dropped = dropped_ranges_[queries_.GetSourceIndex()];
+  if (dropped.IsEmpty()) return true;
+  if (!query.is_range) return !dropped.Contains(query.key);
+  if (!dropped.Overlaps(query.key, query.upper)) return true;
+  const RangeSet whole({std::string(query.key), std::string(query.upper)});
+  for (const KeyRange& range : whole.Subtract(dropped)) {
+    StoredQuery part = query;
+    part.key = range.lower;
+    part.upper = range.upper;
+    DeferQuery(part);
+  }
+  return false;
+}
+
+void QueryJoin::ActivateRange(const StoredQuery& query) {
+  if (active_bytes_ >= max_active_bytes_) {
+    // The range has no rows below the current key.
+    StoredQuery remainder = query;
+    remainder.key = current_key_;
+    DeferQuery(remainder);
+    return;
+  }
+  const auto position =
+      std::ranges::upper_bound(active_ranges_, query.stamp, std::greater(), &ActiveRange::stamp);
+  active_bytes_ +=
+      active_ranges_
+          .insert(position, {query.stamp, query.origin, query.limits, std::string(query.upper)})
+          ->GetMemoryBytes();
+}
+
+bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
+  const std::string& end_key = queries_.context().range.upper;
+  for (; !active_ranges_.empty(); active_ranges_.pop_back()) {
+    if (IsOutputFull()) return false;
+    const ActiveRange& range = active_ranges_.back();
+    const bool is_matched = active_ranges_.size() <= matched_count_;
+    const std::string key = has_seen_all_versions ? end_key
+                            : is_matched          ? GetSuccessor(current_key_)
+                                                  : current_key_;
+    if (range.limits.remaining_count != 0 && key < range.upper) {
+      DeferQuery({key, range.stamp, true, range.origin, range.limits, range.upper});
+    }
+  }
+  for (; has_query_; AdvanceQuery()) {
+    if (IsOutputFull()) return false;
+    StoredQuery query = StoredQuery::FromEntry(queries_.entry());
+    if (query.stamp < horizon_ || !IsUnaffectedByDrops(query)) continue;
+    if (has_seen_all_versions) {
+      if (!query.is_range || query.upper <= end_key) continue;
+      query.key = end_key;
+    }
+    DeferQuery(query);
+  }
+  return true;
+}
+
+void QueryJoin::AppendRow(const Entry& version, Stamp stamp, uint64_t stream_id, uint64_t limit) {
+  Entry row{version.key, version.value, stamp, EntryKind::kResult};
+  if (limit != kNoLimit) {
+    value_buffer_.assign(version.value).append(reinterpret_cast<const char*>(&limit), sizeof limit);
+    row.value = value_buffer_;
+    row.kind = EntryKind::kLimitedResult;
+  }
+  AppendEntry(row, output_.rows_by_stream[stream_id]);
+  output_bytes_ += GetPackedSize(row);
+}
+
+void QueryJoin::DeferQuery(const StoredQuery& query) {
+  const size_t previous_size = output_.deferred_queries.size();
+  query.AppendTo(output_.deferred_queries);
+  output_bytes_ += output_.deferred_queries.size() - previous_size;
+}
+
+QueryJoin::Output QueryJoin::TakeOutput() {
+  output_bytes_ = 0;
+  return std::exchange(output_, {});
+}
+
+}  // namespace buftree::tree

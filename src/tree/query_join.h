@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tree/merging_cursor.h"
+#include "tree/query_buffer.h"
+#include "tree/stored_query.h"
+
+namespace buftree::tree {
+
+// What a batch of queries is expected to read.
+struct ReadPlan {
+  RangeSet needed_ranges;
+  // The fraction of the bytes in `data` that the ranges touch.
+  double density = 0;
+};
+
+// Reads the batch once. `data` is the largest run in its range; when there are too many queries to
+// list, only gaps that span one of its extents are kept. Blocks.
+Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits);
+
+// Answers a batch of queries from the versions in its range, as a merge join in entry order. Its
+// calls block. Not thread-safe.
+//
+// A query that cannot be finished is deferred, with its lower key advanced past the rows that it
+// has returned: a range that extends beyond the batch, a range for which there is no memory, and
+// whatever remains after the versions became unreadable.
+class QueryJoin {
+ public:
+  struct Output {
+    std::map<uint64_t, std::string> rows_by_stream;
+    std::string deferred_queries;
+  };
+
+  // Queries below `horizon` return nothing.
+  QueryJoin(QueryBatch batch, Stamp horizon, const TreeLimits& limits);
+
+  // Answers the queries that see the cursor's entry, without moving it. Returns false if the output
+  // is full or a read failed; the call may then be repeated after TakeOutput.
+  bool MatchVersion(MergingCursor& versions) {
+    // Most versions that a merge reads concern no query.
+    return (active_ranges_.empty() && !IsQueryBefore(versions)) || MatchQueries(versions);
+  }
+
+  // Returns a key below which no query needs any further version.
+  std::string_view GetNeededKey() const {
+    if (!active_ranges_.empty()) return {};
+    return has_query_ ? queries_.entry().key : kEndKey;
+  }
+
+  // Ends the join once the versions are exhausted, no longer needed, or unreadable. Returns false
+  // if the output is full, as MatchVersion does.
+  bool FinishQueries(bool has_seen_all_versions);
+
+  Output TakeOutput();
+
+  // An error in reading the queries themselves.
+  const Status& status() const { return queries_.status(); }
+
+ private:
+  struct ActiveRange {
+    Stamp stamp;
+    StoredQuery::Origin origin;
+    StoredQuery::Limits limits;
+    std::string upper;
+
+    size_t GetMemoryBytes() const { return sizeof(ActiveRange) + upper.size(); }
+  };
+
+  // A placeholder's stamp is only a bound, so it lets no query with its key pass.
+  bool IsQueryBefore(const MergingCursor& versions) const {
+    if (!has_query_) return false;
+    const Entry& query = queries_.entry();
+    const int order = query.key.compare(versions.entry().key);
+    return order < 0 ||
+           (order == 0 && !versions.IsPlaceholder() && query.stamp > versions.entry().stamp);
+  }
+
+  bool IsOutputFull() const { return output_bytes_ >= max_output_bytes_; }
+  bool MatchQueries(MergingCursor& versions);
+  void StartKey(std::string_view key);
+  void AdvanceQuery();
+  bool IsUnaffectedByDrops(const StoredQuery& query);
+  void ActivateRange(const StoredQuery& query);
+  void AppendRow(const Entry& version, Stamp stamp, uint64_t stream_id, uint64_t limit);
+  void DeferQuery(const StoredQuery& query);
+
+  const std::vector<RangeSet> dropped_ranges_;
+  const Stamp horizon_;
+  const size_t max_output_bytes_;
+  const size_t max_active_bytes_;
+  MergingCursor queries_;
+  bool has_query_ = false;
+
+  // By descending stamp. The first `matched_count_` have seen their version of `current_key_`.
+  std::vector<ActiveRange> active_ranges_;
+  size_t matched_count_ = 0;
+  size_t active_bytes_ = 0;
+  std::string current_key_;
+
+  Output output_;
+  size_t output_bytes_ = 0;
+  std::string value_buffer_;
+};
+
+}  // namespace buftree::tree

@@ -1,0 +1,154 @@
+#include "tree/run_cursor.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace buftree::tree {
+
+RunCursor::RunCursor(ExtentList extents, size_t read_bytes, ReadContext& context)
+    : context_(&context), extents_(std::move(extents)), read_bytes_(read_bytes) {
+  MoveToGranule(IsAtEnd() ? 0 : GetExtent().index().FindGranule(context.range.lower));
+  if (!IsAtEnd() && entry_.key < context.range.lower) {
+    entry_ = {.key = context.range.lower, .stamp = kMaxStamp};
+  }
+}
+
+void RunCursor::MoveToGranule(size_t granule_index) {
+  entry_count_ = 0;
+  if (decoder_.GetPackedBytes() > context_->max_block_bytes) decoder_ = {};
+  if (!IsAtEnd() && granule_index == GetExtent().index().granules.size()) {
+    extents_[extent_index_++].reset();
+    window_ = {};
+    window_offset_ = 0;
+    granule_index = 0;
+  }
+  if (IsAtEnd() || GetExtent().index().GetLowerKey(granule_index) >= context_->range.upper) {
+    MoveToEnd();
+    return;
+  }
+  const ExtentIndex& index = GetExtent().index();
+  granule_index_ = granule_index;
+  block_offset_ = index.GetBeginOffset(granule_index);
+  entry_ = {.key = index.GetLowerKey(granule_index),
+            .stamp = index.granules[granule_index].first_stamp};
+  const bool is_window_consumed = block_offset_ >= window_offset_ + window_.size();
+  if (is_window_consumed && buffer_.size() > read_bytes_ + context_->max_block_bytes) buffer_ = {};
+}
+
+void RunCursor::Seek(std::string_view key) {
+  if (key >= context_->range.upper) MoveToEnd();
+  while (!IsAtEnd() && entry_.key < key) {
+    if (!IsPlaceholder() && decoder_.GetKey(entry_count_ - 1) >= key) {
+      // Under a dense load the target is near, so the search doubles its step from here.
+      size_t begin = entry_index_ + 1;
+      size_t step = 1;
+      for (; begin + step < entry_count_ && decoder_.GetKey(begin + step - 1) < key; step *= 2) {
+        begin += step;
+      }
+      entry_index_ = FindEntry(begin, std::min(begin + step, entry_count_) - 1, key);
+      entry_ = decoder_.GetEntry(entry_index_);
+      return;
+    }
+    const ExtentIndex& index = GetExtent().index();
+    const size_t target = key < index.range.upper ? index.FindGranule(key) : index.granules.size();
+    if (target > granule_index_) {
+      MoveToGranule(target);
+    } else {
+      LoadBlock(key);
+    }
+  }
+}
+
+void RunCursor::LoadBlock(std::string_view key) {
+  const ExtentIndex& index = GetExtent().index();
+  const std::string_view lower =
+      std::max<std::string_view>({key, index.range.lower, context_->range.lower});
+  const std::string_view upper = std::min(index.range.upper, context_->range.upper);
+  while (block_offset_ < index.granules[granule_index_].end_offset) {
+    if (const Status status = DecodeNextBlock(); !status.ok()) {
+      Fail(status);
+      return;
+    }
+    const size_t count = decoder_.GetEntryCount();
+    entry_count_ = decoder_.GetKey(count - 1) < upper ? count : FindEntry(0, count, upper);
+    entry_index_ = decoder_.GetKey(0) >= lower ? 0 : FindEntry(0, entry_count_, lower);
+    if (entry_index_ < entry_count_) {
+      entry_ = decoder_.GetEntry(entry_index_);
+      return;
+    }
+    if (entry_count_ < count) break;
+  }
+  MoveToGranule(granule_index_ + 1);
+}
+
+Status RunCursor::DecodeNextBlock() {
+  if (block_offset_ >= window_offset_ + window_.size()) ARROW_RETURN_NOT_OK(ReadGranule());
+  const std::string_view bytes = window_.substr(block_offset_ - window_offset_);
+  ARROW_ASSIGN_OR_RAISE(const size_t size, GetBlockSize(bytes));
+  ARROW_RETURN_NOT_OK(decoder_.DecodeKeys(bytes.substr(0, size)));
+  if (decoder_.GetEntryCount() == 0) return MakeCorruption("stored block has no entries");
+  block_offset_ += size;
+  return Status::OK();
+}
+
+Status RunCursor::ReadGranule() {
+  const Extent& extent = GetExtent();
+  const size_t end = extent.IsResident() ? extent.index().granules.size() : PlanReadEnd();
+  window_offset_ = block_offset_;
+  ARROW_ASSIGN_OR_RAISE(window_, extent.Read(block_offset_, extent.index().GetBeginOffset(end),
+                                             context_->priority, buffer_));
+  return Status::OK();
+}
+
+size_t RunCursor::PlanReadEnd() {
+  const ExtentIndex& index = GetExtent().index();
+  const auto is_needed = [&](size_t granule) {
+    if (!context_->needed_ranges) return true;
+    const std::string_view lower = index.GetLowerKey(granule);
+    const bool is_last = granule + 1 == index.granules.size();
+    const std::string_view upper = is_last ? index.range.upper : index.GetLowerKey(granule + 1);
+    return lower == upper ? context_->needed_ranges->Contains(lower)
+                          : context_->needed_ranges->Overlaps(lower, upper);
+  };
+  // A range with a limit runs past what was planned. Its read-ahead doubles with each request.
+  const bool is_planned = is_needed(granule_index_);
+  if (is_planned) unplanned_bytes_ = 0;
+  size_t end = granule_index_ + 1;
+  for (size_t next = end; next < index.granules.size(); ++next) {
+    const size_t size = index.granules[next].end_offset - block_offset_;
+    const size_t gap_bytes = index.GetBeginOffset(next) - index.GetBeginOffset(end);
+    if (size > read_bytes_ || gap_bytes > context_->seek_bytes ||
+        index.GetLowerKey(next) >= context_->range.upper) {
+      break;
+    }
+    if (size <= unplanned_bytes_ || is_needed(next)) end = next + 1;
+  }
+  if (!is_planned) unplanned_bytes_ += index.GetBeginOffset(end) - block_offset_;
+  return end;
+}
+
+size_t RunCursor::FindEntry(size_t begin, size_t end, std::string_view key) const {
+  const auto indexes = std::views::iota(begin, end);
+  const auto is_below = [&](size_t index) { return decoder_.GetKey(index) < key; };
+  return begin + (std::ranges::partition_point(indexes, is_below) - indexes.begin());
+}
+
+void RunCursor::MoveToEnd() {
+  entry_ = {.key = kEndKey};
+  entry_count_ = 0;
+  extents_.clear();
+  extent_index_ = 0;
+  decoder_ = {};
+  buffer_ = {};
+}
+
+void RunCursor::Fail(const Status& status) {
+  if (context_->status.ok()) {
+    context_->status = status;
+    context_->damaged_range = GetExtent().index().GetGranuleRange(granule_index_);
+  }
+  MoveToEnd();
+}
+
+}  // namespace buftree::tree

@@ -1,0 +1,139 @@
+#include "tree/run_writer.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "record/block.h"
+#include "tree/key_prefix.h"
+
+namespace buftree::tree {
+namespace {
+
+// Resident extents are small, so that a flush releases memory as it advances.
+constexpr size_t kBlocksPerResidentExtent = 4;
+
+struct SortItem {
+  KeyPrefix prefix;
+  const char* entry;
+
+  bool operator<(const SortItem& other) const {
+    if (prefix != other.prefix) [[likely]] {
+      return prefix < other.prefix;
+    }
+    return IsOrderedBefore(ReadEntry(entry), ReadEntry(other.entry));
+  }
+};
+
+// A natural merge sort, because the input is a concatenation of sorted batches.
+std::vector<SortItem> SortEntries(std::string_view packed) {
+  std::vector<SortItem> items;
+  std::vector<size_t> ends;
+  const EntryRange entries(packed);
+  for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
+    const SortItem item{KeyPrefix((*entry).key), entry.position};
+    if (!items.empty() && item < items.back()) ends.push_back(items.size());
+    items.push_back(item);
+  }
+  ends.push_back(items.size());
+  for (std::vector<SortItem> merged; ends.size() > 1; items.swap(merged)) {
+    merged.resize(items.size());
+    if (ends.size() % 2 != 0) ends.push_back(items.size());
+    for (size_t pair = 0, begin = 0; pair < ends.size() / 2; begin = ends[pair++]) {
+      const SortItem* middle = items.data() + ends[2 * pair];
+      const SortItem* first = items.data() + begin;
+      ends[pair] = ends[(2 * pair) + 1];
+      std::merge(first, middle, middle, std::as_const(items).data() + ends[pair],
+                 merged.data() + begin);
+    }
+    ends.resize(ends.size() / 2);
+  }
+  return items;
+}
+
+}  // namespace
+
+RunWriter::RunWriter(const RunLayout& layout) : layout_(layout) {}
+
+void RunWriter::MakeRoom(const Entry& entry) {
+  // A block may grow to twice its size to keep the versions of a key together. An entry that is
+  // larger still gets its own granule, which a cursor loads only when the entry is next.
+  const size_t max_block_bytes = 2 * layout_.block_bytes;
+  const size_t size = GetPackedSize(entry);
+  const bool is_oversized = size > max_block_bytes;
+  bool starts_granule = true;
+  bool continues_key = false;
+  if (block_size_ != 0) {
+    continues_key = entry.key == GetLastKey();
+    if (continues_key && block_size_ + size <= max_block_bytes) return;
+    const bool was_oversized = block_size_ > max_block_bytes;
+    const size_t previous_size = extent_.contents.size();
+    FinishBlock();
+    const size_t extent_size = extent_.contents.size();
+    if (extent_size + (2 * (extent_size - previous_size)) > layout_.extent_bytes) {
+      FinishExtent(continues_key);
+    } else if (!is_oversized && !was_oversized) {
+      const uint32_t begin = extent_.index.GetBeginOffset(extent_.index.granules.size() - 1);
+      starts_granule = extent_size - begin >= layout_.granule_bytes;
+    }
+  }
+  if (starts_granule) StartGranule(entry, continues_key, is_oversized);
+  block_.resize(std::max(max_block_bytes, size));
+}
+
+void RunWriter::StartGranule(const Entry& entry, bool continues_key, bool is_oversized) {
+  ExtentIndex& index = extent_.index;
+  if (index.granules.empty()) {
+    index.range.lower = entry.key;
+    extent_.contents.reserve(layout_.extent_bytes + (2 * layout_.block_bytes));
+  } else if (continues_key || is_oversized) {
+    index.keys += entry.key;
+  } else {
+    index.keys += FindShortestSeparator(GetLastKey(), entry.key);
+  }
+  index.granules.push_back(
+      {entry.stamp, 0, static_cast<uint32_t>(index.keys.size()), continues_key});
+}
+
+void RunWriter::FinishBlock() {
+  EncodeBlock(std::string_view(block_).substr(0, block_size_), extent_.contents);
+  extent_.index.granules.back().end_offset = static_cast<uint32_t>(extent_.contents.size());
+  block_size_ = 0;
+}
+
+void RunWriter::FinishExtent(bool splits_key) {
+  ExtentIndex& index = extent_.index;
+  index.range.upper = GetSuccessor(GetLastKey());
+  index.summary.bytes = extent_.contents.size();
+  index.granules.shrink_to_fit();
+  index.keys.shrink_to_fit();
+  extent_.splits_key = splits_key;
+  extents_.push_back(std::exchange(extent_, {}));
+}
+
+void RunWriter::Finish() {
+  if (block_size_ == 0) return;
+  FinishBlock();
+  FinishExtent(false);
+}
+
+ExtentList BuildResidentExtents(std::string_view packed, size_t block_bytes) {
+  RunWriter writer(
+      {.block_bytes = block_bytes, .extent_bytes = kBlocksPerResidentExtent * block_bytes});
+  ExtentList extents;
+  const auto take_extents = [&] {
+    for (EncodedExtent& encoded : writer.TakeExtents()) {
+      // The copy has no spare capacity.
+      auto contents = std::make_shared<const std::string>(encoded.contents);
+      extents.push_back(std::make_shared<Extent>(std::move(encoded.index), std::move(contents), 0));
+    }
+  };
+  for (const SortItem& item : SortEntries(packed)) {
+    writer.Append(ReadEntry(item.entry));
+    if (writer.HasExtents()) take_extents();
+  }
+  writer.Finish();
+  take_extents();
+  return extents;
+}
+
+}  // namespace buftree::tree

@@ -1,0 +1,233 @@
+#include "tree/sweeper.h"
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+#include <utility>
+
+namespace buftree::tree {
+namespace {
+
+// From this density on, a merge adds fewer reads to the pass than it would need by itself.
+constexpr double kMinMergeDensity = 0.3;
+// A pass that waits this long for its results to be taken gives up its merge.
+constexpr Duration kMergeStallTimeout = std::chrono::seconds(5);
+// From this merge debt on, the sweep uses all the time that the deadline allows.
+constexpr double kBackloggedDebt = 0.7;
+// The fractions of the result deadline that the sweep plans to use.
+constexpr double kRelaxedDeadlineFraction = 0.5;
+constexpr double kBackloggedDeadlineFraction = 0.85;
+// Under a flood of updates, a pause lasts up to this many times as long as the pass before it.
+constexpr int kMaxPauseFactor = 3;
+
+// Advances the pass until its output is due. Returns false once it is complete.
+bool RunStep(MergingCursor& versions, QueryJoin& join, MergeOutput* output) {
+  for (size_t count = 0; versions.IsValid(); ++count) {
+    if (count == kMaxStepEntryCount || !join.MatchVersion(versions)) return true;
+    if (output != nullptr) {
+      if (!versions.IsPlaceholder() && output->IsInput(versions.GetSourceIndex())) {
+        output->writer().AddVersion(versions);
+      }
+      if (versions.IsValid()) versions.Next();
+      if (output->writer().HasExtents()) return true;
+    } else if (const std::string_view key = join.GetNeededKey(); key > versions.entry().key) {
+      versions.Seek(key);
+    } else {
+      versions.Next();
+    }
+  }
+  if (output != nullptr && versions.status().ok()) output->writer().Finish();
+  return !join.FinishQueries(versions.status().ok());
+}
+
+// Returns the run that holds most of the data in `range`, as far as it is in that range.
+Run FindLargestRun(const VersionStore& store, const KeyRange& range) {
+  const Run* largest = &GetRun(store.runs(), kLeafRunId);
+  if (largest->Select(range).empty()) {
+    for (const RunId id : store.nodes().CollectRunIds(range)) {
+      const Run& run = GetRun(store.runs(), id);
+      if (run.Summarize(range).bytes > largest->Summarize(range).bytes) largest = &run;
+    }
+  }
+  return Run(largest->Copy(range));
+}
+
+}  // namespace
+
+Sweeper::Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries)
+    : context_(context),
+      store_(store),
+      merger_(merger),
+      queries_(queries),
+      scope_(context.runtime) {
+  scope_.Spawn(RunSweeps());
+}
+
+void Sweeper::DropRange(const KeyRange& range) {
+  if (pass_) pass_->dropped_ranges.Add(range);
+}
+
+void Sweeper::DiscardQueries() {
+  if (pass_) pass_->is_discarded = true;
+  results_.clear();
+  result_bytes_ = 0;
+}
+
+std::optional<uint64_t> Sweeper::GetOldestRound() const {
+  std::optional<uint64_t> round;
+  if (pass_ && !pass_->is_discarded) round = pass_->round;
+  for (const PendingResult& result : results_) {
+    round = std::min(round.value_or(UINT64_MAX), result.round);
+  }
+  return round;
+}
+
+std::optional<ResultChunk> Sweeper::TakeResults() {
+  if (results_.empty()) return std::nullopt;
+  ResultChunk chunk = std::move(results_.front().chunk);
+  results_.pop_front();
+  result_bytes_ -= chunk.packed.capacity() + sizeof(PendingResult);
+  context_.NotifyChange();
+  return chunk;
+}
+
+Task<> Sweeper::RunSweeps() {
+  std::string position;
+  while (true) {
+    const std::optional<std::string> key = queries_.FindNextKey(position);
+    if (key) {
+      const Time start_time = context_.runtime.GetTime();
+      const KeyRange range = FindPassRange(*key);
+      co_await SweepRange(range);
+      const Duration duration = context_.runtime.GetTime() - start_time;
+      cycle_duration_ += duration;
+      position = range.upper;
+      co_await PaceSweep(duration);
+    } else if (!position.empty()) {
+      position.clear();
+      previous_cycle_duration_ = std::exchange(cycle_duration_, Duration::zero());
+    } else {
+      context_.is_sweep_late = false;
+      co_await context_.changed.Wait();
+    }
+  }
+}
+
+KeyRange Sweeper::FindPassRange(const std::string& key) const {
+  const RangeSet ranges =
+      RangeSet(store_.nodes().FindLeafParent(key).range).Subtract(store_.damaged_ranges());
+  return *std::ranges::find_if(ranges, [&](const KeyRange& range) { return range.Contains(key); });
+}
+
+Task<> Sweeper::SweepRange(KeyRange range) {
+  QueryBatch batch = queries_.TakeQueries(range);
+  pass_ = {batch.min_round, batch.arrival_time};
+  context_.NotifyChange();
+  Run data = FindLargestRun(store_, range);
+  Result<ReadPlan> plan =
+      co_await Offload(context_.runtime, [&] { return PlanReads(batch, data, context_.limits); });
+  data = {};
+  if (!plan.ok()) {
+    // Queries are not durable, so a restart is what brings them back.
+    context_.runtime.Crash(plan.status());
+    co_await std::suspend_always();
+  }
+  if (!plan->needed_ranges.IsEmpty()) {
+    const bool is_dense = plan->density >= kMinMergeDensity;
+    merger_.RecordSweep(range, is_dense);
+    // The versions in a dropped range are gone, so its queries must not be answered from them.
+    for (RangeSet& dropped : batch.dropped_ranges) dropped.Add(pass_->dropped_ranges);
+    pass_->dropped_ranges = {};
+    Merge* merge = is_dense && !context_.is_sweep_late ? merger_.BeginSweepMerge(range) : nullptr;
+    co_await JoinQueries(std::move(batch), std::move(*plan), merge);
+  }
+  pass_.reset();
+  context_.NotifyChange();
+}
+
+Task<> Sweeper::JoinQueries(QueryBatch batch, ReadPlan plan, Merge* merge) {
+  const TreeLimits& limits = context_.limits;
+  const KeyRange range = batch.range;
+  const Stamp horizon = store_.horizon();
+  const uint64_t drop_count = store_.GetDropCount();
+  RangeSnapshot snapshot = store_.TakeSnapshot(range);
+  std::optional<MergeOutput> output;
+  if (merge != nullptr) output.emplace(context_, store_, merger_, *merge, range, snapshot);
+
+  std::optional<MergingCursor> versions;
+  std::optional<QueryJoin> join;
+  for (bool has_more = true; has_more && (output || !pass_->is_discarded);) {
+    MergeOutput* active_output = output && !merge->is_cancelled ? &*output : nullptr;
+    has_more = co_await Offload(context_.runtime, [&] {
+      if (!join) {
+        join.emplace(std::move(batch), horizon, limits);
+        versions.emplace(snapshot.TakeSources(limits), range, limits.sweep_read_bytes, limits);
+        if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);
+      }
+      return RunStep(*versions, *join, active_output);
+    });
+    if (!join->status().ok()) {
+      context_.runtime.Crash(join->status());
+      co_await std::suspend_always();
+    }
+    PublishOutput(join->TakeOutput());
+    if (output) {
+      merge->is_cancelled |= !versions->status().ok();
+      co_await output->WriteExtents();
+      if (!HasOutputSpace()) {
+        const bool has_space = co_await context_.changed.WaitUntil(
+            [this] { return HasOutputSpace(); }, kMergeStallTimeout);
+        merge->is_cancelled |= !has_space;
+      }
+      if (merge->is_cancelled || !has_more) {
+        co_await output->Finish();
+        output.reset();
+        merger_.EndMerge(*merge);
+      }
+    }
+    co_await context_.changed.WaitUntil([this] { return HasOutputSpace(); });
+  }
+  if (versions && !versions->status().ok()) {
+    store_.AddDamage(versions->context().damaged_range, versions->status(), drop_count);
+  }
+}
+
+void Sweeper::PublishOutput(QueryJoin::Output output) {
+  if (pass_->is_discarded) return;
+  for (auto& [stream_id, packed] : output.rows_by_stream) {
+    result_bytes_ += packed.capacity() + sizeof(PendingResult);
+    results_.push_back({{stream_id, std::move(packed)}, pass_->round});
+  }
+  queries_.ReturnQueries(output.deferred_queries, pass_->arrival_time, pass_->dropped_ranges);
+  if (!output.rows_by_stream.empty()) context_.NotifyChange();
+}
+
+bool Sweeper::HasOutputSpace() const {
+  return result_bytes_ < context_.limits.result_bytes / 2 && queries_.HasMemoryForReturns();
+}
+
+// Returns how long the sweep may pause and still reach the oldest queries in time.
+Duration Sweeper::ComputeSlack(double deadline_fraction) const {
+  const std::optional<QueryBuffer::Progress> oldest = queries_.GetOldestProgress();
+  if (!oldest) return Duration::zero();
+  const Duration age = context_.runtime.GetTime() - oldest->arrival_time;
+  const Duration cycle_duration = std::max(cycle_duration_, previous_cycle_duration_);
+  return std::chrono::duration_cast<Duration>(
+      (context_.options.result_deadline * deadline_fraction) - age -
+      (cycle_duration * oldest->remaining_fraction));
+}
+
+// A sweep costs the same however few queries it answers, so under a flood it pauses to batch them.
+Task<> Sweeper::PaceSweep(Duration pass_duration) {
+  context_.is_sweep_late = ComputeSlack(1) < Duration::zero();
+  if (context_.is_idle) co_return;
+  const bool is_backlogged = merger_.GetDebt() >= kBackloggedDebt;
+  const Duration pause = std::min(
+      kMaxPauseFactor * pass_duration,
+      ComputeSlack(is_backlogged ? kBackloggedDeadlineFraction : kRelaxedDeadlineFraction));
+  if (pause <= Duration::zero()) co_return;
+  co_await context_.changed.WaitUntil(
+      [this] { return context_.is_idle || !queries_.CanAddQueries(); }, pause);
+}
+
+}  // namespace buftree::tree

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "base/runtime.h"
+#include "base/task.h"
+#include "tree/buffer_tree.h"
+#include "tree/data_file.h"
+#include "tree/tree_limits.h"
+
+namespace buftree::tree {
+
+constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
+
+// What all parts of one tree share. Used on the event loop; workers may read the constants.
+class TreeContext {
+ public:
+  TreeContext(Runtime& tree_runtime, const TreeOptions& tree_options,
+              std::shared_ptr<DataFile> file, std::function<void()> on_change)
+      : runtime(tree_runtime),
+        options(tree_options),
+        limits(tree_options),
+        data_file(std::move(file)),
+        changed(tree_runtime),
+        on_change_(std::move(on_change)) {}
+
+  // Wakes the tree's tasks and, from a later callback, its owner.
+  void NotifyChange() {
+    changed.NotifyAll();
+    if (std::exchange(is_change_posted_, true)) return;
+    runtime.Post([this] {
+      is_change_posted_ = false;
+      on_change_();
+    });
+  }
+
+  // Follows a failed write: waits for space if the disk is full, and otherwise ends the process.
+  Task<> HandleWriteError(Status status) {
+    if (!IsDiskFull(status)) runtime.Crash(status);
+    co_await Sleep(runtime, kDiskFullRetryDelay);
+  }
+
+  Runtime& runtime;
+  const TreeOptions options;
+  const TreeLimits limits;
+  const std::shared_ptr<DataFile> data_file;
+  Notifier changed;
+
+  // Whether few updates have arrived recently, so that the disk has room for optional work.
+  bool is_idle = false;
+  // Whether the sweep must hurry to meet the result deadline.
+  bool is_sweep_late = false;
+
+ private:
+  std::function<void()> on_change_;
+  bool is_change_posted_ = false;
+};
+
+}  // namespace buftree::tree

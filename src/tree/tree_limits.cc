@@ -1,0 +1,52 @@
+#include "tree/tree_limits.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace buftree::tree {
+namespace {
+
+size_t ComputeSeekBytes(const TreeOptions& options) {
+  if (options.disk_requests_per_second == 0) return 32 * kKiB;
+  if (options.disk_bytes_per_second == 0) return kMaxIoRequestBytes;
+  return options.disk_bytes_per_second / options.disk_requests_per_second;
+}
+
+}  // namespace
+
+TreeLimits::TreeLimits(const TreeOptions& options) {
+  const size_t memory = options.memory_bytes;
+  const size_t percent = memory / 100;
+  // Another merge or scan is worthwhile only if its reads stay large.
+  merge_count = std::max<size_t>(1, std::min(options.thread_count, memory / (256 * kMiB)));
+  scan_reader_count = std::max<size_t>(2, merge_count);
+
+  update_bytes = 32 * percent;
+  query_bytes = 5 * percent;
+  sweep_read_bytes = 16 * percent;
+  query_read_bytes = 2 * percent;
+  merge_read_bytes = 16 * percent / merge_count;
+  scan_read_bytes = 12 * percent / scan_reader_count;
+  index_bytes = 6 * percent;
+  result_bytes = 2 * percent;
+  active_range_bytes = percent;
+
+  staging_bytes = std::min(memory / 48, 4 * kMiB);
+  extent_bytes = std::clamp(std::bit_floor(memory / 128), 16 * kKiB,
+                            memory >= 4 * kGiB ? 4 * kMiB : kMaxIoRequestBytes);
+  seek_bytes = std::max(
+      kIoAlignment, std::min({ComputeSeekBytes(options), extent_bytes / 2, merge_read_bytes / 32}));
+  run_block_bytes = std::clamp(std::bit_floor(memory / 512), kKiB, 32 * kKiB);
+  leaf_block_bytes = seek_bytes >= 64 * kKiB ? 2 * run_block_bytes : run_block_bytes;
+  resident_block_bytes = run_block_bytes / 2;
+
+  // A merge reads every slice of a full buffer in requests of at least seek_bytes.
+  const size_t cursor_bytes = seek_bytes + run_block_bytes;
+  leaf_parent_slice_count = std::clamp<size_t>(merge_read_bytes / cursor_bytes, 8, 256);
+  internal_slice_count = std::max<size_t>(4, leaf_parent_slice_count / 4);
+  max_fan_out = std::min<size_t>(leaf_parent_slice_count, 128);
+  min_fan_out = std::max<size_t>(3, max_fan_out / 4);
+  query_run_count = std::clamp<size_t>(query_read_bytes / (2 * resident_block_bytes), 4, 1024);
+}
+
+}  // namespace buftree::tree

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+
+#include "tree/buffer_tree.h"
+
+namespace buftree::tree {
+
+// Every size that the tree uses, derived from its options. docs/tree.md has the memory split.
+struct TreeLimits {
+  explicit TreeLimits(const TreeOptions& options);
+
+  // Memory budgets.
+  size_t update_bytes;        // Updates that have not been flushed.
+  size_t query_bytes;         // Queries that have not been spilled.
+  size_t sweep_read_bytes;    // The sweep's data cursors.
+  size_t query_read_bytes;    // The query cursors of the sweep, and again those of a spill.
+  size_t merge_read_bytes;    // The cursors of one merge.
+  size_t scan_read_bytes;     // The cursors of one scan.
+  size_t index_bytes;         // The metadata of all extents.
+  size_t result_bytes;        // Results that have not been taken.
+  size_t active_range_bytes;  // Range queries that the sweep has started and not finished.
+
+  // Uncompressed entries are sorted and compressed in batches of this size.
+  size_t staging_bytes;
+  // Packed bytes in a block of a leaf, of another run on disk, and of a run in memory.
+  size_t leaf_block_bytes;
+  size_t run_block_bytes;
+  size_t resident_block_bytes;
+  // The largest write, and the size of a leaf.
+  size_t extent_bytes;
+  // The bytes that the disk transfers for the price of one request.
+  size_t seek_bytes;
+
+  // The number of children of a tree node.
+  size_t min_fan_out;
+  size_t max_fan_out;
+  // The number of slices at which a buffer is full.
+  size_t leaf_parent_slice_count;
+  size_t internal_slice_count;
+
+  size_t query_run_count;
+  size_t merge_count;
+  size_t scan_reader_count;
+};
+
+}  // namespace buftree::tree
