@@ -16,15 +16,10 @@ void IoScheduler::BeginRequest(size_t size, IoPriority priority) {
   if (active_count_++ == 0) busy_start_time_ = ReadClock();
   const uint64_t id = queue_.AddRequest(size, priority);
   std::condition_variable& waiter = waiters_[id];
-  while (true) {
-    const IoQueue::NextRequest next = queue_.GetNextRequest();
-    if (next.id != id) {
-      waiter.wait(lock);
-    } else if (next.earliest_start_time > ReadClock()) {
-      waiter.wait_until(lock, Clock::time_point(next.earliest_start_time));
-    } else {
-      break;
-    }
+  const auto is_next = [&] { return queue_.GetNextRequest().id == id; };
+  while (!is_next() || queue_.GetNextRequest().earliest_start_time > ReadClock()) {
+    waiter.wait(lock, is_next);
+    waiter.wait_until(lock, Clock::time_point(queue_.GetNextRequest().earliest_start_time));
   }
   queue_.StartNextRequest(ReadClock());
   waiters_.erase(id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <ranges>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -50,7 +51,7 @@ void TcpConnection::Close() {
     --counters_.connection_count;
     // The socket object stays, because a pending async_read refers to it.
     asio::error_code ignored_error;
-    socket_->close(ignored_error);
+    std::ignore = socket_->close(ignored_error);
   }
   send_queue_.clear();
   budget_.ReleaseSend(std::exchange(queued_bytes_, 0));

@@ -37,7 +37,8 @@ uint64_t FileImage::CountUnallocatedBytes(uint64_t offset, uint64_t size) const 
 }
 
 void FileImage::Read(uint64_t offset, std::span<char> output) const {
-  std::ranges::fill(output, '\0');
+  if (output.empty()) return;
+  std::memset(output.data(), 0, output.size());
   const auto end = pages_.lower_bound((offset + output.size()) / kPageBytes);
   for (auto page = pages_.lower_bound(offset / kPageBytes); page != end; ++page) {
     std::ranges::copy(*page->second, output.data() + (page->first * kPageBytes - offset));
