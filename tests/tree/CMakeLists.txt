@@ -1,0 +1,1 @@
+add_buftree_test(tree buftree_tree buftree_sim_runtime)

@@ -1,0 +1,299 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <cstring>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "base/check.h"
+#include "sim_runtime/simulated_file_system.h"
+#include "sim_runtime/simulator.h"
+#include "tree/buffer_tree.h"
+#include "tree/version_model.h"
+
+namespace buftree {
+
+inline std::string MakeKey(uint64_t number, size_t padding_size = 0) {
+  const uint64_t big_endian = std::byteswap(number);
+  return std::string("\0\0\0\1", 4) + std::string(padding_size, 'k') +
+         std::string(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+}
+
+inline TreeOptions MakeOptions(size_t memory_bytes) {
+  return {.memory_bytes = memory_bytes, .flush_interval = std::chrono::seconds(2)};
+}
+
+// Drives a tree on a simulated disk, and compares every result with the model.
+class TreeHarness {
+ public:
+  using Rows = VersionModel::Rows;
+
+  struct Update {
+    std::string key;
+    std::optional<std::string> value;
+    Stamp stamp = 0;
+  };
+
+  TreeHarness(uint64_t seed, const TreeOptions& options)
+      : simulator(seed), file_system(seed), options_(options), random_(seed) {
+    BUFTREE_CHECK(OpenTree().ok());
+  }
+  ~TreeHarness() { runtime_->Kill(); }
+
+  BufferTree& tree() { return *tree_; }
+  uint64_t DrawBelow(uint64_t bound) { return random_.Generate() % bound; }
+
+  std::string MakeValue(size_t size) {
+    std::string value(size, '\0');
+    for (char& byte : value) byte = static_cast<char>(random_.Generate());
+    return value;
+  }
+
+  // Ends the process, and forgets its queries.
+  void Kill() {
+    runtime_->Kill();
+    tree_.reset();
+    queries_.clear();
+  }
+
+  Status OpenTree() {
+    runtime_ = std::make_unique<SimulatedRuntime>(
+        simulator, SimulatedRuntimeOptions{.on_crash = [this](const Status&) { ++crash_count; }});
+    return BufferTree::Open(*runtime_, file_system, options_, [this] { TakeResults(); })
+        .Value(&tree_);
+  }
+
+  void InterruptAfter(uint64_t operation_count) {
+    file_system.InterruptAfter(operation_count, [this] { runtime_->Kill(); });
+  }
+  bool IsAlive() const { return runtime_->IsAlive(); }
+
+  // Returns early if the process ends.
+  void WaitUntil(const std::function<bool()>& is_done) {
+    BUFTREE_CHECK(simulator.RunUntil([&] { return !IsAlive() || is_done(); }));
+  }
+
+  // Records the update in the model. It reaches the tree with the next SendUpdates.
+  void Write(std::string key, std::optional<std::string> value) {
+    model.Write(key, next_stamp, value);
+    unsent_updates.push_back({std::move(key), std::move(value), next_stamp++});
+  }
+
+  void WriteRecords(uint64_t begin, uint64_t end, size_t value_size) {
+    for (uint64_t number = begin; number < end; ++number) {
+      Write(MakeKey(number), MakeValue(value_size));
+    }
+    SendUpdates();
+  }
+
+  // Sends the updates in random order, in calls of random size.
+  void SendUpdates() {
+    std::vector<Update> updates = std::exchange(unsent_updates, {});
+    for (size_t count = updates.size(); count > 1; --count) {
+      std::swap(updates[count - 1], updates[DrawBelow(count)]);
+    }
+    for (size_t index = 0; index < updates.size() && IsAlive();) {
+      const size_t byte_limit = 1 + DrawBelow(options_.memory_bytes / 32);
+      std::vector<Entry> entries;
+      for (size_t size = 0; index < updates.size(); ++index) {
+        const Update& update = updates[index];
+        const Entry entry{update.key, update.value ? *update.value : std::string_view(),
+                          update.stamp, update.value ? EntryKind::kInsert : EntryKind::kDelete};
+        size += GetPackedSize(entry);
+        if (size > byte_limit && !entries.empty()) break;
+        entries.push_back(entry);
+      }
+      std::ranges::sort(entries, IsOrderedBefore);
+      std::string packed;
+      for (const Entry& entry : entries) AppendEntry(entry, packed);
+      WaitUntil([this] { return tree_->CanAddUpdates(); });
+      if (IsAlive()) tree_->AddUpdates(packed);
+    }
+  }
+
+  void Lookup(const std::string& key) { AddQuery({key, key + '\0'}, kNoLimit, true); }
+  void ReadRange(const KeyRange& range, uint64_t limit = kNoLimit) {
+    AddQuery(range, limit, false);
+  }
+
+  // Sends the unsent updates, then the queries as one round.
+  void SendRound() {
+    SendUpdates();
+    ++round_;
+    for (const Stamp stamp : std::exchange(unsent_queries_, {})) {
+      Query& query = queries_.at(stamp);
+      query.round = round_;
+      const std::string value =
+          query.is_lookup ? "" : EncodeRangeValue({query.range.upper, query.limit});
+      std::string packed;
+      AppendEntry({query.range.lower, value, stamp,
+                   query.is_lookup ? EntryKind::kLookup : EntryKind::kRange},
+                  packed);
+      WaitUntil([this] { return tree_->CanAddQueries(); });
+      if (IsAlive()) tree_->AddQueries(round_, stamp % kStreamCount, packed);
+    }
+    sent_round_ = round_;
+  }
+
+  void AwaitResults() {
+    SendRound();
+    WaitUntil([this] {
+      TakeResults();
+      return queries_.empty();
+    });
+  }
+
+  void DropRange(const KeyRange& range) {
+    SendRound();
+    if (!IsAlive()) return;
+    tree_->DropRange(range);
+    model.Drop(range.lower, range.upper);
+    for (auto& [stamp, query] : queries_) query.dropped_ranges.Add(range);
+  }
+
+  void DiscardQueries() {
+    tree_->DiscardQueries();
+    queries_.clear();
+  }
+
+  // Returns the highest horizon that leaves every open query answerable.
+  Stamp GetSafeHorizon() const { return queries_.empty() ? next_stamp : queries_.begin()->first; }
+
+  void Checkpoint(const std::string& state) {
+    tree_->SetCheckpointState(state);
+    tree_->RequestCheckpoint();
+    WaitUntil([&] { return tree_->GetDurableState() == state; });
+  }
+
+  // Lets the tree merge everything that it wants to.
+  void Settle() {
+    tree_->AdvanceHorizon(GetSafeHorizon());
+    simulator.RunFor(std::chrono::seconds(60));
+  }
+
+  Result<ScanChunk> ReadChunk(TreeScan& scan, size_t byte_limit) {
+    std::optional<Result<ScanChunk>> chunk;
+    scan.ReadChunk(byte_limit, [&](Result<ScanChunk> result) { chunk = std::move(result); });
+    WaitUntil([&] { return chunk.has_value(); });
+    return chunk ? std::move(*chunk) : Status::Cancelled("the process has ended");
+  }
+
+  Result<std::string> ScanEntries(ScanRequest request) {
+    const std::unique_ptr<TreeScan> scan = tree_->OpenScan(std::move(request));
+    std::string packed;
+    while (true) {
+      ARROW_ASSIGN_OR_RAISE(const ScanChunk chunk, ReadChunk(*scan, 1 + DrawBelow(64 * kKiB)));
+      packed += chunk.packed;
+      if (chunk.is_last) return packed;
+    }
+  }
+
+  static Rows ToRows(std::string_view packed) {
+    Rows rows;
+    for (const Entry entry : EntryRange(packed)) rows.emplace_back(entry.key, entry.value);
+    return rows;
+  }
+
+  void ExpectScanMatchesModel(const KeyRange& range, Stamp end_stamp) {
+    const Result<std::string> packed = ScanEntries({range, end_stamp});
+    if (!IsAlive()) return;
+    ASSERT_TRUE(packed.ok()) << packed.status();
+    const Rows actual = ToRows(*packed);
+    const Rows expected = model.Read(range.lower, range.upper, end_stamp);
+    EXPECT_TRUE(actual == expected) << actual.size() << " rows, expected " << expected.size();
+  }
+
+  size_t GetOpenQueryCount() const { return queries_.size(); }
+
+  Simulator simulator;
+  SimulatedFileSystem file_system;
+  VersionModel model;
+  std::vector<Update> unsent_updates;
+  Stamp next_stamp = 1;
+  bool takes_results = true;
+  uint64_t row_count = 0;
+  uint64_t crash_count = 0;
+
+ private:
+  static constexpr uint64_t kStreamCount = 3;
+
+  struct Query {
+    KeyRange range;
+    uint64_t limit;
+    bool is_lookup;
+    Rows expected_rows;
+    Rows actual_rows;
+    RangeSet dropped_ranges;
+    uint64_t round = UINT64_MAX;
+  };
+
+  void AddQuery(const KeyRange& range, uint64_t limit, bool is_lookup) {
+    queries_[next_stamp] = {range, limit, is_lookup,
+                            model.Read(range.lower, range.upper, next_stamp, limit)};
+    unsent_queries_.push_back(next_stamp++);
+  }
+
+  void TakeResults() {
+    if (!takes_results) return;
+    while (const std::optional<ResultChunk> chunk = tree_->TakeResults()) {
+      for (const Entry row : EntryRange(chunk->packed)) RecordRow(chunk->stream_id, row);
+    }
+    const uint64_t end_round =
+        std::min(tree_->GetOldestUnansweredRound().value_or(UINT64_MAX), sent_round_ + 1);
+    while (!queries_.empty() && queries_.begin()->second.round < end_round) {
+      CheckQuery(queries_.begin()->first, queries_.begin()->second);
+      queries_.erase(queries_.begin());
+    }
+  }
+
+  void RecordRow(uint64_t stream_id, Entry row) {
+    ++row_count;
+    ASSERT_TRUE(queries_.contains(row.stamp)) << "a row for the finished query " << row.stamp;
+    EXPECT_EQ(stream_id, row.stamp % kStreamCount);
+    Query& query = queries_.at(row.stamp);
+    ASSERT_EQ(row.kind, query.limit == kNoLimit ? EntryKind::kResult : EntryKind::kLimitedResult);
+    if (query.limit != kNoLimit) {
+      uint64_t limit = 0;
+      std::memcpy(&limit, row.value.end() - sizeof limit, sizeof limit);
+      EXPECT_EQ(limit, query.limit);
+      row.value.remove_suffix(sizeof limit);
+    }
+    query.actual_rows.emplace_back(row.key, row.value);
+  }
+
+  // A drop makes the rows in its range optional, and permits extra rows beyond a limit.
+  static void CheckQuery(Stamp stamp, Query& query) {
+    Rows& actual = query.actual_rows;
+    Rows& expected = query.expected_rows;
+    std::ranges::sort(actual);
+    if (!query.dropped_ranges.IsEmpty()) {
+      std::erase_if(actual, [&](const auto& row) {
+        return expected.size() == query.limit && row.first > expected.back().first;
+      });
+      std::erase_if(expected, [&](const auto& row) {
+        return query.dropped_ranges.Contains(row.first) && !std::ranges::binary_search(actual, row);
+      });
+    }
+    EXPECT_TRUE(actual == expected)
+        << "query " << stamp << " has " << actual.size() << " rows, expected " << expected.size();
+  }
+
+  const TreeOptions options_;
+  SeededRandom random_;
+  std::unique_ptr<SimulatedRuntime> runtime_;
+  std::unique_ptr<BufferTree> tree_;
+  std::map<Stamp, Query> queries_;
+  std::vector<Stamp> unsent_queries_;
+  uint64_t round_ = 0;
+  uint64_t sent_round_ = 0;
+};
+
+}  // namespace buftree
