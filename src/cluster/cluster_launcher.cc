@@ -33,7 +33,10 @@ struct Obstacle {
 class ClusterLauncher {
  public:
   ClusterLauncher(const ClusterConfig& config, const LocalClusterOptions& options, Client client)
-      : config_(config), options_(options), client_(std::move(client)) {}
+      : config_(config),
+        options_(options),
+        client_(std::move(client)),
+        supervisors_(GetCoordinatorAddresses(config)) {}
 
   Status Launch() {
     const Clock::time_point deadline = Clock::now() + options_.start_timeout;
@@ -97,9 +100,9 @@ class ClusterLauncher {
                                  .dies_with_parent = options_.dies_with_parent});
   }
 
-  std::optional<Obstacle> FindObstacle() const {
+  std::optional<Obstacle> FindObstacle() {
     const LocalProcess* coordinator = &processes_.front().process;
-    const Status etcd_status = CheckAllMembersVote(GetCoordinatorAddresses(config_));
+    const Status etcd_status = supervisors_.CheckAllVote();
     if (!etcd_status.ok()) return Obstacle{"etcd: " + etcd_status.message(), coordinator};
     const Result<nlohmann::json> status = client_.GetStatus();
     if (!status.ok()) return Obstacle{"status: " + status.status().message(), coordinator};
@@ -125,6 +128,7 @@ class ClusterLauncher {
   const ClusterConfig& config_;
   const LocalClusterOptions& options_;
   const Client client_;
+  SupervisorClient supervisors_;
   std::vector<TrackedProcess> processes_;
 };
 

@@ -9,7 +9,6 @@
 #include <grpcpp/grpcpp.h>
 #include <spdlog/spdlog.h>
 
-#include "etcd/hedged_client.h"
 #include "etcd/member_directory.h"
 #include "etcd/membership.h"
 #include "etcd/start_rule.h"
@@ -22,7 +21,6 @@ using Clock = std::chrono::steady_clock;
 using supervisor::v1::GetMemberStateRequest;
 using supervisor::v1::GetMemberStateResponse;
 
-constexpr char kGetMemberStateMethod[] = "/buftree.supervisor.v1.Supervisor/GetMemberState";
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 constexpr Duration kWarningInterval = std::chrono::seconds(5);
@@ -30,12 +28,12 @@ constexpr Duration kWarningInterval = std::chrono::seconds(5);
 class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor::Service {
  public:
   EtcdSupervisor(MemberOptions options, MemberDirectory directory, EtcdRecovery recovery)
-      : options_(std::move(options)), directory_(std::move(directory)), recovery_(recovery) {
-    for (const HostPort& address : options_.coordinator_addresses) {
-      supervisors_.push_back(std::make_unique<HedgedClient>(
-          std::vector{OffsetPort(address, kSupervisorPortOffset)}, stop_.get_token()));
-    }
-    if (supervisors_.size() > 1) rejoin_client_.emplace(options_, stop_.get_token());
+      : options_(std::move(options)),
+        directory_(std::move(directory)),
+        recovery_(recovery),
+        supervisors_(options_.coordinator_addresses, stop_.get_token()) {
+    if (options_.coordinator_addresses.size() > 1)
+      rejoin_client_.emplace(options_, stop_.get_token());
   }
 
   ~EtcdSupervisor() override {
@@ -63,9 +61,10 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
 
  private:
   grpc::Status GetMemberState(grpc::ServerContext* /*context*/,
-                              const GetMemberStateRequest* /*request*/,
+                              const GetMemberStateRequest* request,
                               GetMemberStateResponse* response) override {
-    const Result<RaftPosition> position = directory_.ReadPosition();
+    const Result<RaftPosition> position =
+        request->includes_position() ? directory_.ReadPosition() : RaftPosition{};
     if (!position.ok()) return {grpc::INTERNAL, position.status().message()};
     response->set_id(options_.id);
     response->set_term(position->term);
@@ -93,7 +92,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
         recovery != EtcdRecovery::kNone) {
       return RunOnOwnDirectory(/*forces_new_cluster=*/recovery == EtcdRecovery::kSoleSurvivor);
     }
-    Result<std::vector<MemberState>> states = CollectStates();
+    Result<std::vector<MemberState>> states = supervisors_.CollectStates();
     // Skips the probe's timeout where it cannot succeed.
     const bool may_have_quorum =
         !states.ok() || std::ranges::any_of(*states, [](const auto& state) {
@@ -101,9 +100,14 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
         });
     if (rejoin_client_ && may_have_quorum) {
       if (rejoin_client_->CommitProbe().ok()) return RunAsLearner();
-      states = CollectStates();
+      states = supervisors_.CollectStates();
     }
-    ARROW_RETURN_NOT_OK(states.status());
+    if (!states.ok()) {
+      return Status::IOError(
+          "there is no quorum, and any member may have the latest log. Start every "
+          "coordinator, with an empty directory if its own is lost. Now ",
+          states.status().message());
+    }
     if (!MayStartOnOwnDirectory(*states, options_.id)) {
       return Status::IOError("waiting for the members with later logs to form a quorum");
     }
@@ -111,26 +115,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
       return Status::IOError("all other members have empty directories");
     }
     return RunOnOwnDirectory(/*forces_new_cluster=*/false);
-  }
-
-  Result<std::vector<MemberState>> CollectStates() {
-    std::vector<MemberState> states;
-    for (uint32_t id = 0; id < supervisors_.size(); ++id) {
-      const auto response = supervisors_[id]->Call<GetMemberStateResponse>(
-          kGetMemberStateMethod, GetMemberStateRequest(), {.is_hedged = false});
-      if (!response.ok()) {
-        return Status::IOError("there is no quorum, and coordinator ", id,
-                               " may have the latest log; start it, with an empty directory if its "
-                               "own is lost (",
-                               response.status().message(), ")");
-      }
-      if (response->id() != id) {
-        return Status::IOError("the process at the address of coordinator ", id, " has id ",
-                               response->id());
-      }
-      states.push_back({{response->term(), response->index()}, response->is_running()});
-    }
-    return states;
   }
 
   Status RunOnOwnDirectory(bool forces_new_cluster) {
@@ -164,7 +148,9 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
   }
 
   Status FinishRejoin() {
-    ARROW_RETURN_NOT_OK(rejoin_client_->PromoteLearner());
+    // The learner itself may answer no client until seconds after it has caught up.
+    ARROW_ASSIGN_OR_RAISE(const RaftPosition position, ReadRaftPosition(directory_.GetEtcdPath()));
+    ARROW_RETURN_NOT_OK(rejoin_client_->PromoteLearner(position));
     ARROW_RETURN_NOT_OK(directory_.EndRejoin());
     is_voter_running_ = true;
     spdlog::info("etcd has caught up and is a voter");
@@ -193,7 +179,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
 
   // Used by `thread_` only.
   EtcdRecovery recovery_;
-  std::vector<std::unique_ptr<HedgedClient>> supervisors_;  // In id order, this one included.
+  SupervisorClient supervisors_;
   std::optional<RejoinClient> rejoin_client_;
   Clock::time_point last_report_time_ = Clock::now();
 

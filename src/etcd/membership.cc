@@ -1,14 +1,16 @@
 #include "etcd/membership.h"
 
 #include <algorithm>
-#include <optional>
+#include <utility>
 
 #include "etcd/etcd.pb.h"
 #include "etcd/etcd_methods.h"
+#include "etcd/supervisor.pb.h"
 
 namespace buftree {
 namespace {
 
+constexpr char kGetMemberStateMethod[] = "/buftree.supervisor.v1.Supervisor/GetMemberState";
 constexpr char kProbeKey[] = "/buftree-supervisor/probe";
 // Longer than an election.
 constexpr CallOptions kProbeCall{.timeout = std::chrono::milliseconds(1500)};
@@ -46,18 +48,16 @@ Status ChangeMember(HedgedClient& client, const std::string& method, const etcd:
 RejoinClient::RejoinClient(const MemberOptions& options, const std::stop_token& stop_token)
     : options_(options),
       peer_url_(GetPeerUrl(options.coordinator_addresses[options.id])),
-      other_members_(GetOtherEndpoints(options), stop_token),
-      own_member_({GetEtcdEndpoints(options.coordinator_addresses)[options.id]}, stop_token) {}
+      other_members_(GetOtherEndpoints(options), stop_token) {}
 
-Result<int64_t> RejoinClient::CommitProbe() {
+Status RejoinClient::CommitProbe() {
   etcd::PutRequest request;
   request.set_key(kProbeKey);
-  ARROW_ASSIGN_OR_RAISE(const auto response, other_members_.Call<etcd::PutResponse>(
-                                                 etcd::kPutMethod, request, kProbeCall));
-  return response.header().revision();
+  return other_members_.Call<etcd::Empty>(etcd::kPutMethod, request, kProbeCall).status();
 }
 
 Result<std::vector<uint32_t>> RejoinClient::ReplaceWithLearner() {
+  previous_commit_index_.reset();
   ARROW_ASSIGN_OR_RAISE(const auto old_member, ReadMember(other_members_, peer_url_));
   if (old_member) {
     ARROW_RETURN_NOT_OK(ChangeMember(other_members_, etcd::kMemberRemoveMethod, *old_member));
@@ -78,32 +78,63 @@ Result<std::vector<uint32_t>> RejoinClient::ReplaceWithLearner() {
   return member_ids;
 }
 
-Status RejoinClient::PromoteLearner() {
-  ARROW_ASSIGN_OR_RAISE(const int64_t revision, CommitProbe());
+Status RejoinClient::PromoteLearner(RaftPosition own_position) {
+  ARROW_RETURN_NOT_OK(CommitProbe());
   ARROW_ASSIGN_OR_RAISE(const auto member, ReadMember(other_members_, peer_url_));
   if (!member) return Status::IOError("the learner is not in the member list");
   if (member->is_learner()) {
-    ARROW_ASSIGN_OR_RAISE(const auto status, own_member_.Call<etcd::StatusResponse>(
-                                                 etcd::kStatusMethod, etcd::Empty(), kSingleCall));
-    if (status.header().revision() < revision) return Status::IOError("the learner is catching up");
+    ARROW_ASSIGN_OR_RAISE(const auto status, other_members_.Call<etcd::StatusResponse>(
+                                                 etcd::kStatusMethod, etcd::Empty()));
+    const auto required_index = std::exchange(previous_commit_index_, status.commit_index());
+    if (!required_index || own_position.index < *required_index) {
+      return Status::IOError("the learner has entry ", own_position.index, " of ",
+                             status.commit_index());
+    }
     ARROW_RETURN_NOT_OK(ChangeMember(other_members_, etcd::kMemberPromoteMethod, *member));
   }
   // Members sync their commit index only with a later entry. Without one, a power loss could make
   // them forget the promotion.
-  return CommitProbe().status();
+  return CommitProbe();
 }
 
-Status CheckAllMembersVote(const std::vector<HostPort>& coordinator_addresses) {
-  etcd::KeyRange request;
-  request.set_key(kProbeKey);
-  // A learner rejects this read.
-  for (const std::string& endpoint : GetEtcdEndpoints(coordinator_addresses)) {
-    ARROW_RETURN_NOT_OK(
-        HedgedClient({endpoint})
-            .Call<etcd::Empty>(etcd::kRangeMethod, request,
-                               {.timeout = kProbeCall.timeout, .is_hedged = false}));
+SupervisorClient::SupervisorClient(const std::vector<HostPort>& coordinator_addresses,
+                                   const std::stop_token& stop_token) {
+  for (const HostPort& address : coordinator_addresses) {
+    supervisors_.push_back(std::make_unique<HedgedClient>(
+        std::vector{OffsetPort(address, kSupervisorPortOffset)}, stop_token));
+  }
+}
+
+Result<std::vector<MemberState>> SupervisorClient::CollectStates() {
+  std::vector<MemberState> states(supervisors_.size());
+  for (uint32_t id = 0; id < supervisors_.size(); ++id) {
+    ARROW_ASSIGN_OR_RAISE(states[id], GetState(id, /*includes_position=*/true));
+  }
+  return states;
+}
+
+Status SupervisorClient::CheckAllVote() {
+  for (uint32_t id = 0; id < supervisors_.size(); ++id) {
+    ARROW_ASSIGN_OR_RAISE(const MemberState state, GetState(id, /*includes_position=*/false));
+    if (!state.is_running)
+      return Status::IOError("the member of coordinator ", id, " is not a voter");
   }
   return Status::OK();
+}
+
+Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_position) {
+  supervisor::v1::GetMemberStateRequest request;
+  request.set_includes_position(includes_position);
+  const auto response = supervisors_[id]->Call<supervisor::v1::GetMemberStateResponse>(
+      kGetMemberStateMethod, request, kSingleCall);
+  if (!response.ok()) {
+    return Status::IOError("coordinator ", id, " does not answer: ", response.status().message());
+  }
+  if (response->id() != id) {
+    return Status::IOError("the process at the address of coordinator ", id, " has id ",
+                           response->id());
+  }
+  return MemberState{{response->term(), response->index()}, response->is_running()};
 }
 
 }  // namespace buftree

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -8,6 +10,7 @@
 #include "base/status.h"
 #include "etcd/etcd_command.h"
 #include "etcd/hedged_client.h"
+#include "etcd/start_rule.h"
 
 namespace buftree {
 
@@ -17,26 +20,42 @@ class RejoinClient {
  public:
   RejoinClient(const MemberOptions& options, const std::stop_token& stop_token);
 
-  // Commits a write through the others, and returns its revision. If this member is not running,
-  // success proves that a quorum of the others holds every acknowledged write.
-  Result<int64_t> CommitProbe();
+  // Commits a write through the others. If this member is not running, success proves that a quorum
+  // of the others holds every acknowledged write.
+  Status CommitProbe();
 
   // Removes this member if it is one, and adds it as a learner with a new Raft id. Returns the
   // coordinator ids of all members.
   Result<std::vector<uint32_t>> ReplaceWithLearner();
 
-  // Promotes the learner once it has caught up. Succeeds when a write has been committed after the
-  // promotion; until then the error says what is missing, and the call may be repeated.
-  Status PromoteLearner();
+  // Promotes the learner if `own_position` includes all that was committed at the previous call.
+  // Succeeds when a write has been committed after the promotion; until then the error says what is
+  // missing, and the call may be repeated.
+  Status PromoteLearner(RaftPosition own_position);
 
  private:
   const MemberOptions& options_;
   const std::string peer_url_;
   HedgedClient other_members_;
-  HedgedClient own_member_;
+  std::optional<uint64_t> previous_commit_index_;
 };
 
-// Succeeds if the bundled member of every coordinator is a voter and answers linearizable reads.
-Status CheckAllMembersVote(const std::vector<HostPort>& coordinator_addresses);
+// Asks the members' supervisors. Thread-safe.
+class SupervisorClient {
+ public:
+  explicit SupervisorClient(const std::vector<HostPort>& coordinator_addresses,
+                            const std::stop_token& stop_token = {});
+
+  // Returns the state of every member, in id order, or else an error.
+  Result<std::vector<MemberState>> CollectStates();
+
+  // Succeeds if every member runs as a voter.
+  Status CheckAllVote();
+
+ private:
+  Result<MemberState> GetState(uint32_t id, bool includes_position);
+
+  std::vector<std::unique_ptr<HedgedClient>> supervisors_;
+};
 
 }  // namespace buftree

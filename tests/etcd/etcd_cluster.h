@@ -80,15 +80,10 @@ class EtcdCluster {
   }
 
   void WaitUntilAllVote() const {
-    WaitUntil([&] {
-      for (uint32_t id = 0; id < kMemberCount; ++id) {
-        if (IsRejoining(id)) return false;
-      }
-      return CheckAllMembersVote(addresses_).ok();
-    });
+    SupervisorClient supervisors(addresses_);
+    const auto store = CreateStore();
+    WaitUntil([&] { return supervisors.CheckAllVote().ok() && store->ReadHead().ok(); });
   }
-
-  bool IsRejoining(uint32_t id) const { return PathExists(GetDirectory(id) / "REJOINING"); }
 
   // Both kinds of member end by SIGKILL.
   void Kill(uint32_t id) {

@@ -171,7 +171,7 @@ TEST_F(MemberSupervisorTest, RandomKillsLoseNoAcknowledgedWrite) {
       }
     }
   });
-  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed() * GTEST_FLAG_GET(shuffle));
+  std::mt19937 random(GTEST_FLAG_GET(random_seed));
   for (int step = 0; step < 12; ++step) {
     const bool erases_directory = step % 4 == 3;
     if (erases_directory) cluster_.WaitUntilAllVote();
