@@ -44,6 +44,9 @@ class Client {
   Result<std::vector<TableDescription>> ListTables() const;
   Status DropTable(const std::string& name) const;
 
+  // Returns the table of a batch whose results are unconfirmed, or Invalid if there is none.
+  Result<TableDescription> FindResultTable(uint64_t sequence) const;
+
   // Lets the cluster discard the queries of these batches.
   Status ConfirmResults(const std::vector<uint64_t>& sequences) const;
 

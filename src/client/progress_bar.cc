@@ -53,6 +53,12 @@ void ProgressBar::PrintLine(std::string_view line) {
   std::cout << line << '\n' << std::flush;
 }
 
+void ProgressBar::PrintNotice(std::string_view line) {
+  const std::scoped_lock lock(mutex_);
+  EraseBar();
+  std::cerr << line << '\n';
+}
+
 void ProgressBar::EraseBar() {
   if (std::exchange(is_drawn_, false)) std::cerr << kEraseLine;
 }

@@ -21,6 +21,9 @@ class ProgressBar {
   // Writes `line` and a newline to standard output without garbling the bar, and flushes.
   void PrintLine(std::string_view line);
 
+  // As PrintLine, to standard error.
+  void PrintNotice(std::string_view line);
+
  private:
   void EraseBar();
 

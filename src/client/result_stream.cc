@@ -217,20 +217,13 @@ class FollowingResultStream final : public ResultStream {
 
   // A subscription is all or nothing, so an invalid one is bisected to find the batches at fault.
   Status SendSubscription(const Call& call, std::span<const uint64_t> sequences) {
-    const auto subscribe = [&](std::span<const uint64_t> subset) {
-      const nlohmann::json body = {{"stream", call.stream_id},
-                                   {"sequences", Sequences(subset.begin(), subset.end())}};
-      return call.gateway->CallAction("subscribe", body).status();
-    };
-    Status status = subscribe(sequences);
+    const nlohmann::json body = {{"stream", call.stream_id},
+                                 {"sequences", Sequences(sequences.begin(), sequences.end())}};
+    Status status = call.gateway->CallAction("subscribe", body).status();
     if (!status.IsInvalid()) return status;
     if (sequences.size() > 1) {
       ARROW_RETURN_NOT_OK(SendSubscription(call, sequences.first(sequences.size() / 2)));
       return SendSubscription(call, sequences.subspan(sequences.size() / 2));
-    }
-    // If even an empty subscription fails, the fault is the stream's and not the batch's.
-    if (const Status stream_status = subscribe({}); !stream_status.ok()) {
-      return MakeRefusal(stream_status.message());
     }
     CompleteBatch(sequences.front(), status);
     return Status::OK();

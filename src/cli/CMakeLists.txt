@@ -1,0 +1,5 @@
+add_buftree_module(cli buftree_client buftree_cluster)
+
+add_executable(buftree main.cc)
+target_compile_definitions(buftree PRIVATE BUFTREE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(buftree PRIVATE buftree_cli buftree_bench)

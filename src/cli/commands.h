@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace buftree {
+
+// Adds `create-table`, `describe-table`, `list-tables` and `drop-table`.
+void AddTableCommands(CLI::App& app);
+
+void AddSubmitCommand(CLI::App& app);
+void AddResultsCommand(CLI::App& app);
+void AddExportCommand(CLI::App& app);
+void AddStatusCommand(CLI::App& app);
+
+}  // namespace buftree

@@ -1,0 +1,89 @@
+#include "cli/common_options.h"
+
+#include <charconv>
+#include <vector>
+
+#include "client/command.h"
+#include "cluster/local_cluster.h"
+
+namespace buftree {
+namespace {
+
+Result<DateOrder> ParseDateOrder(std::string_view text) {
+  if (text == "dmy") return DateOrder::kDayFirst;
+  if (text == "mdy") return DateOrder::kMonthFirst;
+  return Status::Invalid("'", text, "' is neither dmy nor mdy");
+}
+
+Result<DecimalSeparator> ParseDecimalSeparator(std::string_view text) {
+  if (text == "point") return DecimalSeparator::kPoint;
+  if (text == "comma") return DecimalSeparator::kComma;
+  return Status::Invalid("'", text, "' is neither point nor comma");
+}
+
+}  // namespace
+
+void AddConnectionOptions(CLI::App& command, ConnectionOptions& options) {
+  AddClusterOption(command, options.cluster);
+  AddParsedOption(
+      command, "--retry-timeout", ParseDuration,
+      [&options](Duration timeout) { options.client = {timeout, timeout}; },
+      "How long a request is repeated (default: 5s if refused, 10s if unanswered)")
+      ->type_name("DURATION");
+}
+
+Result<Client> ConnectToCluster(const ConnectionOptions& options) {
+  if (options.cluster.empty()) {
+    return Status::Invalid(
+        "no cluster is named; pass --cluster or set BUFTREE_CLUSTER to a local cluster's directory "
+        "or to gateway addresses separated by commas");
+  }
+  ARROW_ASSIGN_OR_RAISE(const auto addresses, ResolveGatewayAddresses(options.cluster));
+  return Client::Connect(addresses, options.client);
+}
+
+void AddInputOptions(CLI::App& command, InputOptions& options) {
+  AddParsedOption(
+      command, "--date-order", ParseDateOrder,
+      [&options](DateOrder order) { options.date_order = order; },
+      "How to read dates such as 01/02/2024")
+      ->type_name("dmy|mdy");
+  AddParsedOption(
+      command, "--decimal-separator", ParseDecimalSeparator,
+      [&options](DecimalSeparator separator) { options.decimal_separator = separator; },
+      "How to read numbers such as 1,234")
+      ->type_name("point|comma");
+  const auto add_renames = [&options](const std::vector<std::string>& values) {
+    for (const std::string& value : values) {
+      const size_t index = value.rfind('=');
+      if (index == std::string::npos) {
+        throw CLI::ValidationError("--rename", "'" + value + "' is not of the form OLD=NEW");
+      }
+      options.renamed_columns[value.substr(0, index)] = value.substr(index + 1);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--rename", add_renames, "Read the file's column OLD as NEW; may be repeated")
+      ->type_name("OLD=NEW")
+      ->allow_extra_args(false);
+  command
+      .add_option("--ignore-column", options.ignored_columns,
+                  "Skip a column of the file; may be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+}
+
+Result<uint64_t> ParseSequence(std::string_view text) {
+  uint64_t sequence = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), sequence);
+  if (error == std::errc() && end == text.end()) return sequence;
+  return Status::Invalid("'", text, "' is not a sequence number");
+}
+
+Status AddFileName(const Status& status, const std::string& path) {
+  if (status.ok()) return status;
+  return status.WithMessage(path == "-" ? "standard input" : path, ": ", status.message());
+}
+
+}  // namespace buftree

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <CLI/CLI.hpp>
+
+#include "base/status.h"
+#include "client/client.h"
+#include "client/input_options.h"
+
+namespace buftree {
+
+// How a client command reaches its cluster.
+struct ConnectionOptions {
+  std::string cluster;
+  ClientOptions client;
+};
+
+// Adds --cluster and --retry-timeout. `options` outlives parsing.
+void AddConnectionOptions(CLI::App& command, ConnectionOptions& options);
+
+Result<Client> ConnectToCluster(const ConnectionOptions& options);
+
+// Adds --date-order, --decimal-separator, --rename and --ignore-column. `options` outlives parsing.
+void AddInputOptions(CLI::App& command, InputOptions& options);
+
+// Accepts decimal digits only. CLI11 would read 010 as octal.
+Result<uint64_t> ParseSequence(std::string_view text);
+
+// Returns `status` with its message preceded by the file's name.
+Status AddFileName(const Status& status, const std::string& path);
+
+}  // namespace buftree

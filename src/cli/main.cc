@@ -1,0 +1,26 @@
+#include <cstdlib>
+
+#include "bench/commands.h"
+#include "cli/commands.h"
+#include "client/command.h"
+#include "cluster/commands.h"
+
+int main(int argument_count, char** arguments) {
+  // gRPC would log the connection failures that the client handles.
+  setenv("GRPC_VERBOSITY", "NONE", /*replace=*/0);
+
+  CLI::App app("buftree: a distributed buffer tree for batched updates and queries", "buftree");
+  app.set_version_flag("--version", "buftree " BUFTREE_VERSION);
+  app.require_subcommand(0, 1);
+  app.callback([&app] {
+    if (app.get_subcommands().empty()) throw CLI::RequiredError::Subcommand(1);
+  });
+  buftree::AddTableCommands(app);
+  buftree::AddSubmitCommand(app);
+  buftree::AddResultsCommand(app);
+  buftree::AddExportCommand(app);
+  buftree::AddStatusCommand(app);
+  buftree::AddClusterCommands(app);
+  buftree::AddBenchCommands(app);
+  return buftree::RunCommandLine(app, argument_count, arguments);
+}

@@ -1,0 +1,222 @@
+#include <unistd.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <format>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "cli/commands.h"
+#include "cli/common_options.h"
+#include "client/command.h"
+#include "client/operation_reader.h"
+#include "client/progress_bar.h"
+#include "client/result_directory.h"
+#include "client/session.h"
+
+namespace buftree {
+namespace {
+
+constexpr size_t kMaxPendingFileCount = 16;
+
+struct SubmitOptions {
+  ConnectionOptions connection;
+  std::string table;
+  std::vector<std::string> paths;
+  std::string results_directory;
+  std::string session_name;
+  InputOptions input;
+  bool prints_json = false;
+};
+
+class CountingReader final : public arrow::RecordBatchReader {
+ public:
+  CountingReader(std::shared_ptr<arrow::RecordBatchReader> reader, std::atomic<uint64_t>& row_count)
+      : reader_(std::move(reader)), row_count_(row_count) {}
+
+  std::shared_ptr<arrow::Schema> schema() const override { return reader_->schema(); }
+
+  Status ReadNext(std::shared_ptr<arrow::RecordBatch>* rows) override {
+    ARROW_RETURN_NOT_OK(reader_->ReadNext(rows));
+    if (*rows != nullptr) row_count_ += (*rows)->num_rows();
+    return Status::OK();
+  }
+
+ private:
+  std::shared_ptr<arrow::RecordBatchReader> reader_;
+  std::atomic<uint64_t>& row_count_;
+};
+
+// One run of `submit`. It prints exactly one line per file, in argument order.
+class Submission {
+ public:
+  explicit Submission(const SubmitOptions& options)
+      : options_(options), prints_json_(options.prints_json || isatty(STDOUT_FILENO) != 1) {}
+
+  Status Run() {
+    Status status = Prepare();
+    if (status.ok()) status = SubmitFiles();
+    const Status omission =
+        session_ == nullptr ? status : MakeRefusal("not sent, because an earlier file failed");
+    while (reported_count_ < options_.paths.size()) ReportOutcome(omission);
+    return status;
+  }
+
+ private:
+  Status Prepare() {
+    ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options_.connection));
+    // First, so that an unreachable cluster is an unknown outcome if the session is a repeated one.
+    ARROW_ASSIGN_OR_RAISE(auto session,
+                          Session::Open(client, {.name = options_.session_name,
+                                                 .max_pending_batch_count = kMaxPendingFileCount}));
+    const Status status = PrepareTable(client);
+    if (IsRefusal(status) && !options_.session_name.empty()) {
+      return MakeUnknownOutcome(status.message());
+    }
+    if (status.ok()) session_ = std::move(session);
+    return status;
+  }
+
+  Status PrepareTable(const Client& client) {
+    ARROW_ASSIGN_OR_RAISE(const TableDescription table, client.DescribeTable(options_.table));
+    ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table.schema.dump()));
+    if (options_.results_directory.empty()) return Status::OK();
+    return ResultDirectory::Open(
+               client, options_.table, *schema_,
+               {.directory = options_.results_directory, .accepts_existing_files = true})
+        .Value(&results_);
+  }
+
+  Status SubmitFiles() {
+    const std::jthread progress_thread([this](const std::stop_token& stop) { DrawProgress(stop); });
+    for (const std::string& path : options_.paths) {
+      const auto report_outcome = [this](const auto& outcome) { ReportOutcome(outcome); };
+      if (!session_->SubmitBatch(options_.table, MakeSource(path), report_outcome).ok()) break;
+    }
+    Status status = session_->Finish();
+    if (!status.ok()) status = AddFileName(status, options_.paths[saved_count_]);
+    if (IsUnknownOutcome(status)) {
+      status =
+          status.WithMessage(status.message(), "\nThe outcome is unknown. Repeat the command ",
+                             "with --session ", session_->name(), ", which applies no file twice.");
+    }
+    const Status results_status = FinishResults();
+    if (results_status.ok() || status.ok()) return status & results_status;
+    return status.WithMessage(status.message(), "\nerror: ", results_status.message());
+  }
+
+  BatchSource MakeSource(const std::string& path) {
+    return
+        [this, file = InputFile::Open(
+                   path, options_.input)]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
+          ARROW_RETURN_NOT_OK(file);
+          ARROW_ASSIGN_OR_RAISE(auto reader, OpenOperationReader(*file, *schema_));
+          return std::make_shared<CountingReader>(std::move(reader), sent_row_count_);
+        };
+  }
+
+  Status FinishResults() {
+    if (results_ == nullptr) {
+      if (query_batch_count_ > 0) {
+        progress_.PrintNotice(
+            "note: fetch the results with: buftree results SEQUENCE --results DIR");
+      }
+      return Status::OK();
+    }
+    const Status status = results_->WaitForResults();
+    if (status.ok()) return status;
+    // The batches are applied, which the exit codes of Invalid and of a refusal would deny.
+    return Status::IOError("the acknowledged files are saved, but results are missing: ",
+                           status.message());
+  }
+
+  void ReportOutcome(const Result<Acknowledgement>& outcome) {
+    const std::string& path = options_.paths[reported_count_++];
+    nlohmann::ordered_json document = {{"file", path}};
+    std::string text;
+    if (outcome.ok()) {
+      document["sequence"] = outcome->sequence;
+      document["operations"] = outcome->operation_count;
+      text = std::format("saved as sequence {}, {} operations", outcome->sequence,
+                         outcome->operation_count);
+      // Counts the files before the first failure.
+      if (saved_count_ + 1 == reported_count_) ++saved_count_;
+    } else {
+      document["error"] = outcome.status().message();
+      text = IsUnknownOutcome(outcome.status()) ? "outcome unknown" : "not applied";
+    }
+    progress_.PrintLine(
+        prints_json_ ? document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
+                     : path + ": " + text);
+    if (outcome.ok() && outcome->has_queries) {
+      ++query_batch_count_;
+      if (results_ != nullptr) results_->FetchResult(outcome->sequence);
+    }
+  }
+
+  void DrawProgress(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any never_notified;
+    while (!stop.stop_requested()) {
+      std::string detail =
+          std::format("{} operations sent, {} of {} files saved", sent_row_count_.load(),
+                      saved_count_.load(), options_.paths.size());
+      if (results_ != nullptr && query_batch_count_ > 0) {
+        detail +=
+            std::format(", {} of {} results", results_->file_count(), query_batch_count_.load());
+      }
+      progress_.SetProgress(std::nullopt, detail);
+      never_notified.wait_for(lock, stop, std::chrono::milliseconds(200), [] { return false; });
+    }
+  }
+
+  const SubmitOptions& options_;
+  const bool prints_json_;
+  ProgressBar progress_{"submit:"};
+  size_t reported_count_ = 0;
+  std::atomic<size_t> saved_count_ = 0;
+  std::atomic<size_t> query_batch_count_ = 0;
+  std::atomic<uint64_t> sent_row_count_ = 0;
+  std::optional<TableSchema> schema_;
+  std::unique_ptr<ResultDirectory> results_;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace
+
+void AddSubmitCommand(CLI::App& app) {
+  auto options = std::make_shared<SubmitOptions>();
+  CLI::App& command =
+      AddCommand(app, "submit", "Apply files as batches, in argument order",
+                 "buftree submit payments monday.parquet tuesday.csv.gz\n"
+                 "buftree submit payments queries.csv --results results --session fraud-job-17",
+                 [options] { return Submission(*options).Run(); });
+  command.add_option("TABLE", options->table, "The table")->required();
+  command
+      .add_option("FILE", options->paths,
+                  "Parquet, CSV, JSON Lines or Arrow IPC, one batch each; - is standard input")
+      ->required();
+  const CLI::Validator is_not_empty(
+      [](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, "");
+  command
+      .add_option("--results", options->results_directory,
+                  "Wait for each batch with queries, and write DIR/<sequence>.parquet")
+      ->type_name("DIR")
+      ->check(is_not_empty);
+  command
+      .add_option("--session", options->session_name,
+                  "Repeating the command with the same ID applies no file twice")
+      ->type_name("ID")
+      ->check(is_not_empty);
+  command.add_flag("--json", options->prints_json,
+                   "Print JSON lines even if standard output is a terminal");
+  AddInputOptions(command, options->input);
+  AddConnectionOptions(command, options->connection);
+}
+
+}  // namespace buftree

@@ -1,0 +1,165 @@
+#include "client/columnar_reader.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include <arrow/ipc/reader.h>
+#include <arrow/record_batch.h>
+#include <parquet/api/reader.h>
+#include <parquet/arrow/reader.h>
+
+#include "base/bytes.h"
+
+namespace buftree {
+namespace {
+
+using RecordBatchPointer = std::shared_ptr<arrow::RecordBatch>;
+
+constexpr int64_t kBlockBytes = kMiB;
+constexpr int64_t kMaxBlockRowCount = 16'384;
+
+// Yields an empty block with the file's columns, and then its record batches in slices.
+class ColumnarReader final : public BlockReader {
+ public:
+  using ReadFunction = std::function<Result<RecordBatchPointer>()>;
+
+  static Result<std::unique_ptr<BlockReader>> Make(const std::shared_ptr<arrow::Schema>& schema,
+                                                   ReadFunction read_rows) {
+    auto reader = std::make_unique<ColumnarReader>();
+    reader->read_rows_ = std::move(read_rows);
+    ARROW_ASSIGN_OR_RAISE(reader->remaining_rows_, arrow::RecordBatch::MakeEmpty(schema));
+    return reader;
+  }
+
+  Result<std::optional<FileBlock>> ReadBlock() override {
+    if (remaining_rows_ == nullptr) {
+      ARROW_ASSIGN_OR_RAISE(remaining_rows_, read_rows_());
+      if (remaining_rows_ == nullptr) return std::nullopt;
+    }
+    const RecordBatchPointer rows = remaining_rows_->Slice(0, kMaxBlockRowCount);
+    remaining_rows_ = remaining_rows_->num_rows() > kMaxBlockRowCount
+                          ? remaining_rows_->Slice(kMaxBlockRowCount)
+                          : nullptr;
+    FileBlock block{.row_count = rows->num_rows()};
+    for (int index = 0; index < rows->num_columns(); ++index) {
+      block.columns.push_back({rows->column_name(index), rows->column(index)});
+    }
+    return block;
+  }
+
+ private:
+  ReadFunction read_rows_;
+  RecordBatchPointer remaining_rows_;
+};
+
+// Arrow's IPC readers trust the offsets and indices of a file.
+Result<RecordBatchPointer> ValidateRows(Result<RecordBatchPointer> rows) {
+  if (rows.ok() && *rows != nullptr) ARROW_RETURN_NOT_OK((*rows)->ValidateFull());
+  return rows;
+}
+
+arrow::ipc::IpcReadOptions GetIpcOptions() {
+  auto options = arrow::ipc::IpcReadOptions::Defaults();
+  options.use_threads = false;
+  options.ensure_alignment = arrow::ipc::Alignment::kDataTypeSpecificAlignment;
+  return options;
+}
+
+struct Int96Requirements {
+  bool needs_nanoseconds = false;
+  bool exceeds_nanosecond_range = false;
+};
+
+void ScanInt96Column(parquet::Int96Reader& reader, Int96Requirements& requirements) {
+  constexpr int64_t kMaxNanosecondDays = 106'750;
+  std::vector<parquet::Int96> values(1024);
+  std::vector<int16_t> definition_levels(values.size());
+  std::vector<int16_t> repetition_levels(values.size());
+  while (reader.HasNext()) {
+    int64_t value_count = 0;
+    reader.ReadBatch(std::ssize(values), definition_levels.data(), repetition_levels.data(),
+                     values.data(), &value_count);
+    for (int64_t index = 0; index < value_count; ++index) {
+      const parquet::DecodedInt96 value = parquet::DecodeInt96Timestamp(values[index]);
+      requirements.needs_nanoseconds |= value.nanoseconds % 1000 != 0;
+      requirements.exceeds_nanosecond_range |=
+          std::abs(static_cast<int64_t>(value.days_since_epoch)) > kMaxNanosecondDays;
+    }
+  }
+}
+
+// Arrow converts legacy INT96 timestamps without checking for overflow or truncation.
+Result<arrow::TimeUnit::type> ChooseInt96Unit(parquet::ParquetFileReader& file) try {
+  Int96Requirements requirements;
+  const parquet::FileMetaData& metadata = *file.metadata();
+  for (int column = 0; column < metadata.num_columns(); ++column) {
+    if (metadata.schema()->Column(column)->physical_type() != parquet::Type::INT96) continue;
+    for (int group = 0; group < metadata.num_row_groups(); ++group) {
+      const auto reader = file.RowGroup(group)->Column(column);
+      ScanInt96Column(static_cast<parquet::Int96Reader&>(*reader), requirements);
+    }
+  }
+  if (!requirements.exceeds_nanosecond_range) return arrow::TimeUnit::NANO;
+  if (!requirements.needs_nanoseconds) return arrow::TimeUnit::MICRO;
+  return Status::Invalid(
+      "the INT96 timestamps have both nanoseconds and years outside 1678 to 2261, which no "
+      "timestamp type holds");
+} catch (const parquet::ParquetException& error) {
+  return Status::Invalid(error.what());
+}
+
+int64_t ChooseBatchRowCount(const parquet::FileMetaData& metadata) {
+  int64_t row_bytes = 1;
+  for (int index = 0; index < metadata.num_row_groups(); ++index) {
+    const auto group = metadata.RowGroup(index);
+    row_bytes =
+        std::max(row_bytes, group->total_byte_size() / std::max<int64_t>(group->num_rows(), 1));
+  }
+  return std::clamp<int64_t>(kBlockBytes / row_bytes, 1, kMaxBlockRowCount);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BlockReader>> OpenParquetReader(
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
+  parquet::ReaderProperties file_properties;
+  file_properties.enable_buffered_stream();
+  file_properties.set_buffer_size(256 * kKiB);
+  file_properties.set_page_checksum_verification(true);
+  parquet::arrow::FileReaderBuilder builder;
+  ARROW_RETURN_NOT_OK(builder.Open(file, file_properties));
+
+  parquet::ArrowReaderProperties properties;
+  properties.set_pre_buffer(false);
+  properties.set_batch_size(ChooseBatchRowCount(*builder.raw_reader()->metadata()));
+  ARROW_ASSIGN_OR_RAISE(const auto int96_unit, ChooseInt96Unit(*builder.raw_reader()));
+  properties.set_coerce_int96_timestamp_unit(int96_unit);
+  ARROW_ASSIGN_OR_RAISE(const std::shared_ptr<parquet::arrow::FileReader> file_reader,
+                        builder.properties(properties)->Build());
+  ARROW_ASSIGN_OR_RAISE(const std::shared_ptr<arrow::RecordBatchReader> reader,
+                        file_reader->GetRecordBatchReader());
+  // `reader` refers to `file_reader`.
+  return ColumnarReader::Make(reader->schema(), [file_reader, reader] { return reader->Next(); });
+}
+
+Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
+  ARROW_ASSIGN_OR_RAISE(const auto reader,
+                        arrow::ipc::RecordBatchFileReader::Open(file, GetIpcOptions()));
+  return ColumnarReader::Make(reader->schema(),
+                              [reader, index = 0]() mutable -> Result<RecordBatchPointer> {
+                                if (index == reader->num_record_batches()) return nullptr;
+                                return ValidateRows(reader->ReadRecordBatch(index++));
+                              });
+}
+
+Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
+    const std::shared_ptr<arrow::io::InputStream>& stream) {
+  ARROW_ASSIGN_OR_RAISE(const auto reader,
+                        arrow::ipc::RecordBatchStreamReader::Open(stream, GetIpcOptions()));
+  return ColumnarReader::Make(reader->schema(), [reader] { return ValidateRows(reader->Next()); });
+}
+
+}  // namespace buftree

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <arrow/io/interfaces.h>
+
+#include "base/status.h"
+#include "client/block_reader.h"
+#include "client/input_options.h"
+
+namespace buftree {
+
+// A data file that can be read any number of times. The format is recognized by content: Parquet,
+// Arrow IPC file or stream, CSV or JSON Lines, the last three also compressed with gzip or zstd.
+// Thread-safe.
+class InputFile {
+ public:
+  // "-" is standard input. That, and any other pipe, is first copied to a temporary file. Returns
+  // Invalid if the file cannot be read.
+  static Result<InputFile> Open(const std::string& path, InputOptions options = {});
+
+  // The header of a CSV file is the line that has most of `expected_names`. Every error of this
+  // call and of the reader is Invalid.
+  Result<std::unique_ptr<BlockReader>> OpenReader(
+      const std::vector<std::string>& expected_names) const;
+
+  const InputOptions& options() const { return options_; }
+
+ private:
+  InputFile() = default;
+
+  std::string path_;
+  InputOptions options_;
+  // The copy of a pipe. Other files are opened for each reader, so that thousands of them need few
+  // file descriptors.
+  std::shared_ptr<arrow::io::RandomAccessFile> temporary_copy_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,103 @@
+#include "client/json_reader.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include <arrow/api.h>
+#include <arrow/compute/api_vector.h>
+#include <arrow/compute/cast.h>
+#include <arrow/json/parser.h>
+
+#include "client/text_buffer.h"
+
+namespace buftree {
+namespace {
+
+using arrow::json::Kind;
+
+// Drives Arrow's parser directly, because its readers convert numbers to int64 or float64.
+Result<std::shared_ptr<arrow::StructArray>> ParseObjects(std::string_view lines) {
+  std::unique_ptr<arrow::json::BlockParser> parser;
+  ARROW_RETURN_NOT_OK(
+      arrow::json::BlockParser::Make(arrow::json::ParseOptions::Defaults(), &parser));
+  ARROW_RETURN_NOT_OK(parser->ReserveScalarStorage(std::ssize(lines)));
+  ARROW_RETURN_NOT_OK(parser->Parse(std::make_shared<arrow::Buffer>(lines)));
+  std::shared_ptr<arrow::Array> objects;
+  ARROW_RETURN_NOT_OK(parser->Finish(&objects));
+  return std::static_pointer_cast<arrow::StructArray>(objects);
+}
+
+Result<FileColumn> MakeColumn(const arrow::Field& field, std::shared_ptr<arrow::Array> values) {
+  const Kind::type kind = Kind::FromTag(field.metadata());
+  if (kind == Kind::kArray || kind == Kind::kObject) return FileColumn{field.name(), values};
+  if (values->type_id() == arrow::Type::DICTIONARY) {
+    const auto& encoded = static_cast<const arrow::DictionaryArray&>(*values);
+    ARROW_ASSIGN_OR_RAISE(values, arrow::compute::Take(*encoded.dictionary(), *encoded.indices()));
+  } else {
+    ARROW_ASSIGN_OR_RAISE(values, arrow::compute::Cast(*values, arrow::utf8()));
+  }
+  return FileColumn{field.name(), std::move(values),
+                    kind == Kind::kString ? ColumnSource::kJsonString : ColumnSource::kText};
+}
+
+class JsonReader final : public BlockReader {
+ public:
+  explicit JsonReader(std::shared_ptr<arrow::io::InputStream> stream)
+      : buffer_(std::move(stream)) {}
+
+  Result<std::optional<FileBlock>> ReadBlock() override {
+    while (!buffer_.text().contains('\n')) {
+      if (buffer_.is_at_end()) return std::nullopt;
+      if (buffer_.text().size() > TextBuffer::kMaxRowBytes) {
+        return Status::Invalid("row ", row_count_, " is longer than 8 MiB");
+      }
+      ARROW_RETURN_NOT_OK(buffer_.ReadMore());
+    }
+    ARROW_ASSIGN_OR_RAISE(const auto objects, ParseLines());
+    FileBlock block{.row_count = objects->length()};
+    for (int index = 0; index < objects->num_fields(); ++index) {
+      ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(),
+                            MakeColumn(*objects->type()->field(index), objects->field(index)));
+    }
+    row_count_ += block.row_count;
+    return block;
+  }
+
+  bool HasFixedColumns() const override { return false; }
+
+ private:
+  // Parses the buffered lines, or fewer if they fail together. That isolates a malformed line, and
+  // also lets a field change between number and string, which the parser rejects within a block.
+  Result<std::shared_ptr<arrow::StructArray>> ParseLines() {
+    const std::string_view text = buffer_.text();
+    const size_t first_line_size = text.find('\n') + 1;
+    while (true) {
+      const size_t size = text.rfind('\n', std::max(block_bytes_, first_line_size) - 1) + 1;
+      auto objects = ParseObjects(text.substr(0, size));
+      if (objects.ok()) {
+        buffer_.Consume(size);
+        block_bytes_ = std::min(2 * std::max(size, block_bytes_), kMiB);
+        return objects;
+      }
+      if (size == first_line_size) {
+        const std::string& message = objects.status().message();
+        return Status::Invalid("row ", row_count_, " is not one JSON object on one line: ",
+                               message.substr(0, message.rfind(" in row ")));
+      }
+      block_bytes_ = size / 2;
+    }
+  }
+
+  TextBuffer buffer_;
+  size_t block_bytes_ = kMiB;
+  int64_t row_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<BlockReader> OpenJsonReader(std::shared_ptr<arrow::io::InputStream> stream) {
+  return std::make_unique<JsonReader>(std::move(stream));
+}
+
+}  // namespace buftree

@@ -1,0 +1,77 @@
+#include "client/local_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <format>
+#include <random>
+#include <string>
+#include <system_error>
+
+namespace buftree {
+
+Status MakeFileError(const char* operation, const std::filesystem::path& path) {
+  const std::string cause = std::generic_category().message(errno);
+  return Status::IOError("cannot ", operation, " '", path.string(), "': ", cause);
+}
+
+Status PrepareOutputDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) {
+    return Status::Invalid("cannot create directory '", directory.string(), "': ", error.message());
+  }
+  if (access(directory.c_str(), W_OK | X_OK) != 0) {
+    return Status::Invalid(MakeFileError("write to directory", directory).message());
+  }
+  return Status::OK();
+}
+
+Status SyncDirectory(const std::filesystem::path& directory) {
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError("open", directory);
+  Status status = fsync(descriptor) == 0 ? Status::OK() : MakeFileError("sync", directory);
+  close(descriptor);
+  return status;
+}
+
+Result<AnonymousFile> AnonymousFile::Create(const std::filesystem::path& directory) {
+  std::string path = directory / ".buftree-XXXXXX";
+  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError("create a temporary file in", directory);
+  unlink(path.c_str());
+  AnonymousFile file;
+  ARROW_ASSIGN_OR_RAISE(file.output, arrow::io::FileOutputStream::Open(descriptor));
+  ARROW_ASSIGN_OR_RAISE(file.input,
+                        arrow::io::ReadableFile::Open(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)));
+  return file;
+}
+
+Result<std::unique_ptr<AtomicFile>> AtomicFile::Create(const std::filesystem::path& path) {
+  std::unique_ptr<AtomicFile> file(new AtomicFile());
+  file->path_ = std::filesystem::absolute(path);
+  file->temporary_path_ =
+      file->path_.parent_path() /
+      std::format(".{}.{:08x}.tmp", path.filename().string(), std::random_device()());
+  ARROW_ASSIGN_OR_RAISE(file->output_, arrow::io::FileOutputStream::Open(file->temporary_path_));
+  return file;
+}
+
+AtomicFile::~AtomicFile() {
+  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+}
+
+Status AtomicFile::Commit() {
+  if (fsync(output_->file_descriptor()) != 0) return MakeFileError("sync", temporary_path_);
+  ARROW_RETURN_NOT_OK(output_->Close());
+  if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return MakeFileError("rename a file to", path_);
+  }
+  temporary_path_.clear();
+  return SyncDirectory(path_.parent_path());
+}
+
+}  // namespace buftree

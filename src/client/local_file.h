@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include <arrow/io/file.h>
+
+#include "base/status.h"
+
+namespace buftree {
+
+// Returns an IOError that names `path` and the current errno.
+Status MakeFileError(const char* operation, const std::filesystem::path& path);
+
+// Creates `directory` and its parents if necessary, and checks that it is writable. Returns Invalid
+// otherwise.
+Status PrepareOutputDirectory(const std::filesystem::path& directory);
+
+// Makes renames and removals in `directory` durable.
+Status SyncDirectory(const std::filesystem::path& directory);
+
+// A file without a name, which disappears when both of its handles are destroyed.
+struct AnonymousFile {
+  static Result<AnonymousFile> Create(const std::filesystem::path& directory);
+
+  std::shared_ptr<arrow::io::FileOutputStream> output;
+  // Only ReadAt may be used, because both handles share one file position.
+  std::shared_ptr<arrow::io::ReadableFile> input;
+};
+
+// A file that is either complete or absent: it has a hidden temporary name until Commit, and is
+// removed if it is destroyed before. Not thread-safe.
+class AtomicFile {
+ public:
+  static Result<std::unique_ptr<AtomicFile>> Create(const std::filesystem::path& path);
+
+  AtomicFile(const AtomicFile&) = delete;
+  AtomicFile& operator=(const AtomicFile&) = delete;
+  ~AtomicFile();
+
+  const std::shared_ptr<arrow::io::FileOutputStream>& output() const { return output_; }
+
+  // Syncs and closes the file, renames it over `path`, and syncs the directory.
+  Status Commit();
+
+ private:
+  AtomicFile() = default;
+
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  std::shared_ptr<arrow::io::FileOutputStream> output_;
+};
+
+}  // namespace buftree

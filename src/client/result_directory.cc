@@ -1,0 +1,78 @@
+#include "client/result_directory.h"
+
+#include <algorithm>
+#include <format>
+#include <functional>
+#include <utility>
+
+#include "client/local_file.h"
+#include "client/parquet_writer.h"
+
+namespace buftree {
+
+Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& client,
+                                                               const std::string& table,
+                                                               const TableSchema& schema,
+                                                               Options options) {
+  ARROW_RETURN_NOT_OK(PrepareOutputDirectory(options.directory));
+  std::unique_ptr<ResultDirectory> results(new ResultDirectory());
+  results->sorter_ =
+      ResultSorter::Make(schema.GetKeyIndices(), {.spill_directory = options.directory});
+  results->options_ = std::move(options);
+  ARROW_ASSIGN_OR_RAISE(results->file_schema_,
+                        schema.GetArrowSchema()->AddField(
+                            0, arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false)));
+
+  ResultHandlers handlers;
+  handlers.handle_rows = [self = results.get()](const std::shared_ptr<arrow::RecordBatch>& rows) {
+    const arrow::FieldVector& actual = rows->schema()->fields();
+    const arrow::FieldVector& expected = self->file_schema_->fields();
+    const auto has_same_type = [](const auto& left, const auto& right) {
+      return left->type()->Equals(right->type());
+    };
+    if (!std::equal(actual.begin() + kResultFirstTableColumn, actual.end(), expected.begin() + 1,
+                    expected.end(), has_same_type)) {
+      return Status::IOError("the table was replaced by one with other columns");
+    }
+    return self->sorter_->AddRows(rows);
+  };
+  handlers.handle_completion = std::bind_front(&ResultDirectory::HandleCompletion, results.get());
+  ARROW_ASSIGN_OR_RAISE(results->stream_, ResultStream::Open(client, table, std::move(handlers)));
+  return results;
+}
+
+void ResultDirectory::FetchResult(uint64_t sequence) { ARROW_UNUSED(stream_->Subscribe(sequence)); }
+
+Status ResultDirectory::WaitForResults() {
+  ARROW_RETURN_NOT_OK(stream_->WaitForResults());
+  return first_batch_error_;
+}
+
+std::filesystem::path ResultDirectory::GetPath(uint64_t sequence) const {
+  return options_.directory / std::format("{}.parquet", sequence);
+}
+
+Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcome) {
+  std::error_code ignored_error;
+  if (outcome.ok()) {
+    ARROW_RETURN_NOT_OK(WriteResultFile(sequence));
+    stream_->Confirm(sequence);
+  } else if (!outcome.IsInvalid() || !options_.accepts_existing_files ||
+             !std::filesystem::exists(GetPath(sequence), ignored_error)) {
+    first_batch_error_ &= outcome.WithMessage("sequence ", sequence, ": ", outcome.message());
+    return Status::OK();
+  }
+  ++file_count_;
+  return Status::OK();
+}
+
+Status ResultDirectory::WriteResultFile(uint64_t sequence) {
+  ARROW_ASSIGN_OR_RAISE(const auto writer, ParquetWriter::Create(GetPath(sequence), file_schema_));
+  ARROW_RETURN_NOT_OK(sorter_->FinishBatch(sequence, [&](const auto& rows) {
+    return writer->WriteRows(
+        *arrow::RecordBatch::Make(file_schema_, rows->num_rows(), rows->column_data()));
+  }));
+  return writer->Commit();
+}
+
+}  // namespace buftree

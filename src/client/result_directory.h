@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "client/client.h"
+#include "client/result_sorter.h"
+#include "client/result_stream.h"
+#include "record/schema.h"
+
+namespace buftree {
+
+// Fetches results of one table into DIRECTORY/<sequence>.parquet. Each file is complete or absent,
+// and its batch is confirmed only once it is durable. Thread-safe.
+class ResultDirectory {
+ public:
+  struct Options {
+    std::filesystem::path directory;
+    // Whether a result that the cluster no longer has counts as fetched if its file exists, as it
+    // does when a session is repeated.
+    bool accepts_existing_files = false;
+  };
+
+  // Creates the directory if necessary.
+  static Result<std::unique_ptr<ResultDirectory>> Open(const Client& client,
+                                                       const std::string& table,
+                                                       const TableSchema& schema, Options options);
+
+  // Does not block. Errors are reported by WaitForResults.
+  void FetchResult(uint64_t sequence);
+
+  // Waits for every requested result and returns the first error, which is Invalid if the cluster
+  // no longer has a result.
+  Status WaitForResults();
+
+  std::filesystem::path GetPath(uint64_t sequence) const;
+  uint64_t file_count() const { return file_count_; }
+
+ private:
+  ResultDirectory() = default;
+
+  Status HandleCompletion(uint64_t sequence, const Status& outcome);
+  Status WriteResultFile(uint64_t sequence);
+
+  Options options_;
+  std::shared_ptr<arrow::Schema> file_schema_;
+  std::atomic<uint64_t> file_count_ = 0;
+  // Used by the stream's handlers.
+  std::unique_ptr<ResultSorter> sorter_;
+  Status first_batch_error_;
+  // Last, so that no handler outlives the other members.
+  std::unique_ptr<ResultStream> stream_;
+};
+
+}  // namespace buftree

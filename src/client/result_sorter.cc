@@ -1,0 +1,307 @@
+#include "client/result_sorter.h"
+
+#include <algorithm>
+#include <deque>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <unordered_set>
+#include <utility>
+
+#include <arrow/api.h>
+#include <arrow/util/byte_size.h>
+
+#include "client/result_stream.h"
+#include "client/spill_file.h"
+#include "record/key_codec.h"
+#include "record/schema.h"
+
+namespace buftree {
+namespace {
+
+using RowHandler = ResultSorter::RowHandler;
+
+constexpr size_t kMaxMergeWidth = 64;
+// A merge holds one block per run, and its output retains up to as many again.
+constexpr size_t kBlocksPerBudget = 4 * kMaxMergeWidth;
+// For each column of a chunk: its ArrayData, buffers and span.
+constexpr size_t kColumnOverheadBytes = 640;
+
+// A record batch of raw rows, with their sort keys.
+struct Chunk {
+  std::shared_ptr<arrow::RecordBatch> rows;
+  // op_index followed by the table's key.
+  std::shared_ptr<arrow::BinaryArray> keys;
+  std::vector<arrow::ArraySpan> columns;
+  std::vector<uint32_t> row_sizes;
+};
+
+using ChunkPointer = std::shared_ptr<const Chunk>;
+
+struct Row {
+  std::string_view key;
+  const Chunk* chunk = nullptr;
+  int64_t index = 0;
+};
+
+// Sorted rows of one batch.
+using Run = std::deque<SpilledBlock>;
+
+std::vector<uint32_t> ComputeRowSizes(const std::vector<arrow::ArraySpan>& columns) {
+  std::vector<uint32_t> sizes(columns.front().length);
+  for (const arrow::ArraySpan& column : columns) {
+    if (const size_t width = GetFixedWidth(*column.type); width > 0) {
+      for (uint32_t& size : sizes) size += width;
+      continue;
+    }
+    const auto* offsets = column.GetValues<int32_t>(1);
+    for (size_t row = 0; row < sizes.size(); ++row) {
+      sizes[row] += sizeof(int32_t) + offsets[row + 1] - offsets[row];
+    }
+  }
+  return sizes;
+}
+
+// Takes rows in sort order, drops duplicates and those beyond their limit, and copies the others
+// into record batches. Doing this to a subset of a batch's rows drops none that the result needs.
+class RowCollector {
+ public:
+  RowCollector(size_t block_bytes, RowHandler handle_rows)
+      : block_bytes_(block_bytes), handle_rows_(std::move(handle_rows)) {}
+
+  // The row's chunk must exist until the next Flush.
+  Status AddRow(const Row& row) {
+    if (row.key == previous_key_) return Status::OK();
+    const bool is_same_query = previous_key_.starts_with(row.key.substr(0, sizeof(uint64_t)));
+    previous_key_ = row.key;
+    rank_ = is_same_query ? rank_ + 1 : 0;
+    const arrow::ArraySpan& limits = row.chunk->columns[kResultLimitColumn];
+    if (limits.IsValid(row.index) && rank_ >= limits.GetValues<uint64_t>(1)[row.index]) {
+      return Status::OK();
+    }
+    if (!slices_.empty() && slices_.back().chunk == row.chunk &&
+        slices_.back().offset + slices_.back().length == row.index) {
+      ++slices_.back().length;
+    } else {
+      slices_.push_back({row.chunk, row.index, 1});
+    }
+    ++row_count_;
+    byte_count_ += row.chunk->row_sizes[row.index];
+    return byte_count_ >= block_bytes_ ? Flush() : Status::OK();
+  }
+
+  // Keeps `chunk` for as long as collected rows refer to it.
+  Status RetainChunk(ChunkPointer chunk) {
+    retained_chunks_.push_back(std::move(chunk));
+    return retained_chunks_.size() >= kMaxMergeWidth ? Flush() : Status::OK();
+  }
+
+  Status Flush() {
+    std::shared_ptr<arrow::RecordBatch> rows;
+    if (!slices_.empty()) {
+      ARROW_ASSIGN_OR_RAISE(rows, CopySlices());
+    }
+    slices_.clear();
+    retained_chunks_.clear();
+    row_count_ = 0;
+    byte_count_ = 0;
+    return rows == nullptr ? Status::OK() : handle_rows_(rows);
+  }
+
+ private:
+  struct Slice {
+    const Chunk* chunk;
+    int64_t offset;
+    int64_t length;
+  };
+
+  Result<std::shared_ptr<arrow::RecordBatch>> CopySlices() const {
+    const auto& schema = slices_.front().chunk->rows->schema();
+    arrow::ArrayVector columns;
+    for (int column = 0; column < schema->num_fields(); ++column) {
+      ARROW_ASSIGN_OR_RAISE(const auto builder, arrow::MakeBuilder(schema->field(column)->type()));
+      ARROW_RETURN_NOT_OK(builder->Reserve(row_count_));
+      for (const Slice& slice : slices_) {
+        ARROW_RETURN_NOT_OK(
+            builder->AppendArraySlice(slice.chunk->columns[column], slice.offset, slice.length));
+      }
+      ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), builder->Finish());
+    }
+    return arrow::RecordBatch::Make(schema, row_count_, std::move(columns));
+  }
+
+  const size_t block_bytes_;
+  const RowHandler handle_rows_;
+  std::string previous_key_;
+  // Of the previous row among the distinct rows of its query.
+  uint64_t rank_ = 0;
+  std::vector<Slice> slices_;
+  std::vector<ChunkPointer> retained_chunks_;
+  int64_t row_count_ = 0;
+  size_t byte_count_ = 0;
+};
+
+// Rows stay in the record batches that they arrived in, which many batches share. When those exceed
+// the budget, every open batch's rows are sorted and spilled as one run.
+class ExternalResultSorter final : public ResultSorter {
+ public:
+  ExternalResultSorter(std::vector<int> key_indices, ResultSorterOptions options)
+      : key_indices_(std::move(key_indices)),
+        memory_limit_bytes_(options.memory_bytes),
+        spill_file_(std::move(options.spill_directory)) {}
+
+  Status AddRows(const std::shared_ptr<arrow::RecordBatch>& raw_rows) override {
+    ARROW_ASSIGN_OR_RAISE(const ChunkPointer chunk, MakeChunk(raw_rows));
+    const auto* sequences = chunk->columns[kResultSequenceColumn].GetValues<uint64_t>(1);
+    for (int64_t index = 0, end = 0; index < raw_rows->num_rows(); index = end) {
+      while (end < raw_rows->num_rows() && sequences[end] == sequences[index]) ++end;
+      if (finished_sequences_.contains(sequences[index])) continue;
+      OpenBatch& batch = open_batches_[sequences[index]];
+      if (batch.chunks.empty() || batch.chunks.back() != chunk) batch.chunks.push_back(chunk);
+      for (int64_t row = index; row < end; ++row) {
+        batch.rows.push_back({chunk->keys->GetView(row), chunk.get(), row});
+      }
+    }
+    if (memory_bytes_ <= memory_limit_bytes_) return Status::OK();
+    for (auto& [sequence, batch] : open_batches_) ARROW_RETURN_NOT_OK(SpillRows(batch));
+    return Status::OK();
+  }
+
+  Status FinishBatch(uint64_t sequence, const RowHandler& handle_rows) override {
+    finished_sequences_.insert(sequence);
+    auto entry = open_batches_.extract(sequence);
+    if (entry.empty()) return Status::OK();
+    OpenBatch& batch = entry.mapped();
+    const auto handle_raw_rows = [&](const std::shared_ptr<arrow::RecordBatch>& raw_rows) {
+      ARROW_ASSIGN_OR_RAISE(auto rows, raw_rows->RemoveColumn(kResultLimitColumn));
+      ARROW_ASSIGN_OR_RAISE(rows, rows->RemoveColumn(kResultSequenceColumn));
+      return handle_rows(rows);
+    };
+    if (batch.runs.empty()) return SortRows(batch, handle_raw_rows);
+    ARROW_RETURN_NOT_OK(SpillRows(batch));
+    while (batch.runs.size() > kMaxMergeWidth) {
+      Run merged_run;
+      ARROW_RETURN_NOT_OK(MergeRuns(batch.runs, MakeRunWriter(merged_run)));
+      batch.runs.push_back(std::move(merged_run));
+    }
+    return MergeRuns(batch.runs, handle_raw_rows);
+  }
+
+ private:
+  struct OpenBatch {
+    std::vector<ChunkPointer> chunks;
+    std::vector<Row> rows;
+    std::deque<Run> runs;
+  };
+
+  struct Cursor {
+    Run remaining_blocks;
+    ChunkPointer chunk;
+    Row row;
+  };
+
+  // The chunk counts toward memory_bytes_ for as long as it exists.
+  Result<ChunkPointer> MakeChunk(const std::shared_ptr<arrow::RecordBatch>& rows) {
+    arrow::ArrayVector key_columns = {rows->column(kResultOpIndexColumn)};
+    for (const int index : key_indices_) {
+      key_columns.push_back(rows->column(kResultFirstTableColumn + index));
+    }
+    auto chunk = std::make_unique<Chunk>(rows);
+    ARROW_ASSIGN_OR_RAISE(chunk->keys, EncodeKeys(key_columns));
+    for (const auto& column : rows->column_data()) chunk->columns.emplace_back(*column);
+    chunk->row_sizes = ComputeRowSizes(chunk->columns);
+    const size_t byte_count = arrow::util::TotalBufferSize(*rows) +
+                              arrow::util::TotalBufferSize(*chunk->keys) +
+                              rows->num_rows() * (2 * sizeof(Row) + sizeof(uint32_t)) +
+                              rows->num_columns() * kColumnOverheadBytes;
+    memory_bytes_ += byte_count;
+    return ChunkPointer(chunk.release(), [this, byte_count](const Chunk* released_chunk) {
+      memory_bytes_ -= byte_count;
+      delete released_chunk;
+    });
+  }
+
+  RowCollector MakeCollector(const RowHandler& handle_rows) const {
+    return {memory_limit_bytes_ / kBlocksPerBudget, handle_rows};
+  }
+
+  RowHandler MakeRunWriter(Run& run) {
+    return [this, &run](const std::shared_ptr<arrow::RecordBatch>& rows) {
+      return spill_file_.WriteBlock(*rows).Value(&run.emplace_back());
+    };
+  }
+
+  // Consumes the rows that are in memory.
+  Status SortRows(OpenBatch& batch, const RowHandler& handle_rows) {
+    const std::vector<ChunkPointer> chunks = std::exchange(batch.chunks, {});
+    std::vector<Row> rows = std::exchange(batch.rows, {});
+    std::ranges::sort(rows, {}, &Row::key);
+    RowCollector collector = MakeCollector(handle_rows);
+    for (const Row& row : rows) ARROW_RETURN_NOT_OK(collector.AddRow(row));
+    return collector.Flush();
+  }
+
+  Status SpillRows(OpenBatch& batch) {
+    if (batch.rows.empty()) return Status::OK();
+    return SortRows(batch, MakeRunWriter(batch.runs.emplace_back()));
+  }
+
+  // Moves to the first row of the next block. Returns false at the end of the run.
+  Result<bool> LoadNextBlock(Cursor& cursor) {
+    if (cursor.remaining_blocks.empty()) return false;
+    ARROW_ASSIGN_OR_RAISE(const auto rows, spill_file_.TakeBlock(cursor.remaining_blocks.front()));
+    cursor.remaining_blocks.pop_front();
+    ARROW_ASSIGN_OR_RAISE(cursor.chunk, MakeChunk(rows));
+    cursor.row = {cursor.chunk->keys->GetView(0), cursor.chunk.get(), 0};
+    return true;
+  }
+
+  // Consumes up to kMaxMergeWidth runs from the front of `runs`.
+  Status MergeRuns(std::deque<Run>& runs, const RowHandler& handle_rows) {
+    std::vector<Cursor> cursors(std::min(runs.size(), kMaxMergeWidth));
+    std::vector<Cursor*> heap;
+    for (Cursor& cursor : cursors) {
+      cursor.remaining_blocks = std::move(runs.front());
+      runs.pop_front();
+      ARROW_ASSIGN_OR_RAISE(const bool has_rows, LoadNextBlock(cursor));
+      if (has_rows) heap.push_back(&cursor);
+    }
+    const auto get_key = [](const Cursor* cursor) { return cursor->row.key; };
+    std::ranges::make_heap(heap, std::greater(), get_key);
+    RowCollector collector = MakeCollector(handle_rows);
+    while (!heap.empty()) {
+      std::ranges::pop_heap(heap, std::greater(), get_key);
+      Cursor& cursor = *heap.back();
+      ARROW_RETURN_NOT_OK(collector.AddRow(cursor.row));
+      bool has_rows = ++cursor.row.index < cursor.chunk->rows->num_rows();
+      if (has_rows) {
+        cursor.row.key = cursor.chunk->keys->GetView(cursor.row.index);
+      } else {
+        ARROW_RETURN_NOT_OK(collector.RetainChunk(std::move(cursor.chunk)));
+        ARROW_ASSIGN_OR_RAISE(has_rows, LoadNextBlock(cursor));
+      }
+      if (has_rows) {
+        std::ranges::push_heap(heap, std::greater(), get_key);
+      } else {
+        heap.pop_back();
+      }
+    }
+    return collector.Flush();
+  }
+
+  const std::vector<int> key_indices_;
+  const size_t memory_limit_bytes_;
+  size_t memory_bytes_ = 0;
+  SpillFile spill_file_;
+  std::unordered_set<uint64_t> finished_sequences_;
+  std::unordered_map<uint64_t, OpenBatch> open_batches_;
+};
+
+}  // namespace
+
+std::unique_ptr<ResultSorter> ResultSorter::Make(std::vector<int> key_indices,
+                                                 ResultSorterOptions options) {
+  return std::make_unique<ExternalResultSorter>(std::move(key_indices), std::move(options));
+}
+
+}  // namespace buftree

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include <arrow/record_batch.h>
+
+#include "base/status.h"
+#include "client/local_file.h"
+
+namespace buftree {
+
+// The location of one record batch in a SpillFile.
+struct SpilledBlock {
+  int64_t offset = 0;
+  int64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+// Holds record batches of one schema in an anonymous file, which is created on first use. Not
+// thread-safe.
+class SpillFile {
+ public:
+  explicit SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  Result<SpilledBlock> WriteBlock(const arrow::RecordBatch& rows);
+
+  // Reads a block and frees its disk space, so each block can be taken only once.
+  Result<std::shared_ptr<arrow::RecordBatch>> TakeBlock(const SpilledBlock& block);
+
+ private:
+  std::filesystem::path directory_;
+  std::optional<AnonymousFile> file_;
+  std::shared_ptr<arrow::Schema> schema_;
+  int64_t size_ = 0;
+};
+
+}  // namespace buftree

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include <arrow/type_fwd.h>
+
+#include "base/status.h"
+#include "client/block_reader.h"
+#include "client/input_options.h"
+#include "client/text_spelling.h"
+
+namespace buftree {
+
+// Finds a table type that holds every value of a text column exactly, with room for the values of
+// later files. docs/cli.md has the rules.
+class TextTypeInference {
+ public:
+  explicit TextTypeInference(const InputOptions& options)
+      : date_order_(options.date_order), number_rewriter_(options.decimal_separator) {}
+
+  // REQUIRES: column.source is not kTyped.
+  void AddValues(const FileColumn& column, int64_t first_row_index);
+
+  // Returns Invalid if the column holds numbers or dates of which one is ambiguous.
+  Result<std::shared_ptr<arrow::DataType>> GetType(bool is_key) const;
+
+ private:
+  Spelling AddNumber(std::string_view text);
+  Spelling AddDateTime(std::string_view text);
+  std::shared_ptr<arrow::DataType> GetNumberType(bool is_key) const;
+
+  DateOrder date_order_;
+  NumberRewriter number_rewriter_;
+  std::string scratch_;
+
+  bool has_value_ = false;
+  bool has_null_word_ = false;
+  bool may_be_bool_ = true;
+  bool may_be_number_ = true;
+  bool may_be_date_ = true;
+  Status ambiguity_error_;
+
+  // An exponent, NaN or infinity.
+  bool has_float_syntax_ = false;
+  bool fits_int64_ = true;
+  bool fits_uint64_ = true;
+  bool fits_float64_ = true;
+  size_t max_integer_digits_ = 0;
+  size_t max_fraction_digits_ = 0;
+
+  bool has_time_ = false;
+  size_t max_second_fraction_digits_ = 0;
+};
+
+}  // namespace buftree
