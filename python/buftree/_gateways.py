@@ -37,6 +37,7 @@ _CHANNEL_OPTIONS = [
     # Despite its name, this is the timeout of a connection attempt.
     ("grpc.min_reconnect_backoff_ms", _PING_TIMEOUT_MILLISECONDS),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.enable_http_proxy", 0),
 ]
 
 
