@@ -98,8 +98,9 @@ Status RunDemoCommand(const std::filesystem::path& parent_directory) {
       .result_delay_bound = std::chrono::seconds(10),
       .measured_seconds = 10,
       .warmup_seconds = 0,
-      .search_seconds = 12};
-  ARROW_ASSIGN_OR_RAISE(const BenchmarkOptions options, ResolveArguments(arguments));
+      .search_seconds = 10};
+  ARROW_ASSIGN_OR_RAISE(BenchmarkOptions options, ResolveArguments(arguments));
+  options.flood.max_drain_seconds = 6;
   std::println(
       "Starting {} nodes with {} of memory each and loading {} card transactions, {} times\n"
       "their memory. Then flooding them with inserts, deletes, overwrites, lookups and ranges,\n"
@@ -108,7 +109,10 @@ Status RunDemoCommand(const std::filesystem::path& parent_directory) {
       kMemoryMultiple);
   std::fflush(stdout);
   ARROW_ASSIGN_OR_RAISE(const Report report, RunBenchmark(options));
-  std::println("{}\nThe cluster is stopped and its files are removed.", FormatReport(report));
+  std::println(
+      "{}\nThe cluster is stopped and its files are removed. A flood this short mostly fills\n"
+      "buffers; `buftree bench flood` measures the sustained rate.",
+      FormatReport(report));
   return CheckNoMismatch(report);
 }
 

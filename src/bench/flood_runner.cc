@@ -189,8 +189,9 @@ class FloodRunner {
     PhaseProgress phase("search");
     run_.search = StartWindow(options_.search_seconds);
     RateSearch search(kMinRatePerNode * monitor_.GetSnapshot().node_count);
-    // A shorter last tick would lower the estimate.
-    while (GetTime() + 1 <= run_.search.end) {
+    while (GetTime() < run_.search.end || !search.HasSeenOverload()) {
+      // Every tick lasts a whole second.
+      run_.search.end = std::max(run_.search.end, GetTime() + 1);
       SetRate(search.rate());
       ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, run_.search));
       search.AddSecond(tick.acknowledged_operation_count, tick.is_overloaded);

@@ -23,12 +23,12 @@ double RateSearch::GetRecentThroughput(size_t second_count) const {
 
 void RateSearch::AddSecond(double acknowledged_operation_count, bool is_overloaded) {
   throughputs_.push_back(acknowledged_operation_count);
-  if (average_rate_ == 0 && !is_overloaded) {
+  if (!HasSeenOverload() && !is_overloaded) {
     ++growth_second_count_;
     rate_ *= kGrowthFactor;
     return;
   }
-  if (average_rate_ == 0) {
+  if (!HasSeenOverload()) {
     average_rate_ = GetRecentThroughput(kThroughputSeconds);
   } else {
     average_rate_ += (rate_ - average_rate_) / kAverageSeconds;

@@ -12,11 +12,13 @@ namespace buftree::bench {
 // near the signal's threshold, so its mean throughput is its capacity however late the signal is.
 class RateSearch {
  public:
-  // Rates are in operations per second. The rate starts at `min_rate`.
-  explicit RateSearch(double min_rate) : min_rate_(min_rate), rate_(min_rate) {}
+  // Rates are in operations per second. The rate starts at 5 times `min_rate`.
+  explicit RateSearch(double min_rate) : min_rate_(min_rate), rate_(5 * min_rate) {}
 
   // The rate to offer during the next second.
   [[nodiscard]] double rate() const { return rate_; }
+
+  [[nodiscard]] bool HasSeenOverload() const { return average_rate_ > 0; }
 
   void AddSecond(double acknowledged_operation_count, bool is_overloaded);
 
