@@ -25,11 +25,9 @@ dependencies:
   - python-duckdb
   - etcd=3.4.16
   - asio=1.36
-  - openssl=3
   - zstd
   - lz4-c
   - xxhash
-  - liburing
   - cli11
   - spdlog=1.17  # unpinned, the solver picks spdlog 1.10 with fmt 12.2
   - fmt=12.1
@@ -39,4 +37,3 @@ dependencies:
   - clang-22  # builtin headers (stddef.h, intrinsics) for clang-tidy
   - ruff
   - mypy
-  - indicators
