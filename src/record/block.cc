@@ -72,6 +72,15 @@ void ResizeUninitialized(std::string& buffer, size_t size) {
   buffer.resize_and_overwrite(size, [size](char*, size_t) { return size; });
 }
 
+// Discards the contents. A merge holds hundreds of decoders, so their capacity must not double.
+void ResizeTightly(std::string& buffer, size_t size) {
+  if (size > buffer.capacity()) {
+    std::string().swap(buffer);
+    buffer.reserve(size + (size / 16));
+  }
+  ResizeUninitialized(buffer, size);
+}
+
 void AppendSuffixes(std::string_view suffixes, std::string& output) {
   if (suffixes.size() >= kMinCompressedSuffixBytes) {
     thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(
@@ -296,8 +305,8 @@ Status BlockDecoder::ComputeOffsets() {
   if ((headers_.size() * sizeof(EntryHeader)) + key_bytes + value_bytes != packed_bytes_) {
     return MakeCorruption("block's entry sizes differ from its packed size ", packed_bytes_);
   }
-  ResizeUninitialized(keys_, key_bytes);
-  ResizeUninitialized(values_, value_bytes);
+  ResizeTightly(keys_, key_bytes);
+  ResizeTightly(values_, value_bytes);
   return Status::OK();
 }
 

@@ -12,7 +12,8 @@ namespace {
 // Holding the mean at kTargetMeanRatio spreads the ratios evenly between 0 and twice that, so that
 // merges are due one at a time.
 constexpr double kTargetMeanRatio = 0.5;
-constexpr double kSweepMergeRatio = 0.75;
+// A sweep merges from this ratio on, whatever the mean.
+constexpr double kSweepMergeRatio = 0.9;
 // A merge is due whatever the mean, and does not wait for a sweep.
 constexpr double kOverdueRatio = 1.4;
 constexpr double kMaxMeanRatio = 1.5;
@@ -72,12 +73,11 @@ bool MergePolicy::IsSwept(const TreeNode& node) const {
   return swept_ranges_.Overlaps(node.range.lower, node.range.upper);
 }
 
-double MergePolicy::ComputeMeanRatio(bool includes_swept_nodes) const {
+double MergePolicy::ComputeMeanRatio(std::optional<bool> is_swept, double extra_cost) const {
   double weight = 0;
-  // Without this term, one flush would put a small tree into debt.
-  double cost = includes_swept_nodes ? 2.0 * context_.limits.update_bytes : 1;
+  double cost = extra_cost;
   store_.nodes().VisitNodes([&](const TreeNode& node) {
-    if (!node.IsLeafParent() || (!includes_swept_nodes && IsSwept(node))) return;
+    if (!node.IsLeafParent() || (is_swept && *is_swept != IsSwept(node))) return;
     weight += GetReclaimableWeight(node);
     cost += GetRewriteCost(node);
   });
@@ -85,7 +85,8 @@ double MergePolicy::ComputeMeanRatio(bool includes_swept_nodes) const {
 }
 
 double MergePolicy::ComputeDebt() const {
-  double debt = ComputeMeanRatio(true) / kMaxMeanRatio;
+  // Without the extra cost, one flush would put a small tree into debt.
+  double debt = ComputeMeanRatio(std::nullopt, 2.0 * context_.limits.update_bytes) / kMaxMeanRatio;
   store_.nodes().VisitNodes(
       [&](const TreeNode& node) { debt = std::max(debt, GetFullness(node) / kMaxFullness); });
   return debt;
@@ -151,7 +152,9 @@ std::optional<MergePlan> MergePolicy::PlanMostUrgentMerge() const {
 
 std::optional<MergePlan> MergePolicy::PlanSweepMerge(const KeyRange& range) const {
   const TreeNode& node = store_.nodes().FindLeafParent(range.lower);
-  if (node.range != range || GetRatio(node) < kSweepMergeRatio ||
+  const double due_ratio =
+      ComputeMeanRatio(true) >= kTargetMeanRatio ? kTargetMeanRatio : kSweepMergeRatio;
+  if (node.range != range || GetRatio(node) < due_ratio ||
       store_.damaged_ranges().Overlaps(range.lower, range.upper)) {
     return std::nullopt;
   }

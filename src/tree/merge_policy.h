@@ -47,7 +47,8 @@ class MergePolicy {
   double GetRewriteCost(const TreeNode& node) const;
   double GetRatio(const TreeNode& node) const;
   bool IsSwept(const TreeNode& node) const;
-  double ComputeMeanRatio(bool includes_swept_nodes) const;
+  // Covers the leaf-parents for which IsSwept is `is_swept`, or all. Adds `extra_cost` to theirs.
+  double ComputeMeanRatio(std::optional<bool> is_swept, double extra_cost = 1) const;
   std::optional<Candidate> EvaluateNode(const TreeNode& node, double due_ratio) const;
   std::optional<MergePlan> PlanLeafMerge(const KeyRange& range, Stamp end_stamp) const;
   std::optional<MergePlan> PlanBufferMerge(const TreeNode& node) const;

@@ -30,6 +30,7 @@ class MergingCursor {
   // The following require IsValid(), and are described in RunCursor.
   bool IsPlaceholder() const { return GetWinner().IsPlaceholder(); }
   const Entry& entry() const { return GetWinner().entry(); }
+  const KeyPrefix& GetKeyPrefix() const { return prefixes_[winner_]; }
   size_t GetSourceIndex() const { return winner_; }
   bool LoadValue() { return cursors_[winner_].LoadValue(); }
 
@@ -39,6 +40,12 @@ class MergingCursor {
   }
 
   void Seek(std::string_view key);
+
+  // Compares the current keys of two cursors, as string_view::compare does.
+  int CompareKeys(const MergingCursor& other) const {
+    if (GetKeyPrefix() == other.GetKeyPrefix()) return entry().key.compare(other.entry().key);
+    return GetKeyPrefix() < other.GetKeyPrefix() ? -1 : 1;
+  }
 
   // Skips placeholders and loads the value. Returns IsValid().
   bool LoadEntry() {

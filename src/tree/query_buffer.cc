@@ -25,11 +25,12 @@ bool QueryBuffer::CanAddQueries() const {
   const size_t max_run_count = context_.limits.query_run_count;
   if (runs_.size() - resident_count_ < max_run_count) return true;
   // Runs that only wait for a repair need no cursor.
-  return std::cmp_less(
-      std::ranges::count_if(
-          runs_,
-          [this](const QueryRun& item) { return !item.is_resident && FindNextKey(item.run, {}); }),
-      max_run_count);
+  return std::cmp_less(std::ranges::count_if(runs_,
+                                             [this](const QueryRun& item) {
+                                               return !item.is_resident &&
+                                                      (!item.is_blocked || FindNextKey(item, {}));
+                                             }),
+                       max_run_count);
 }
 
 void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed) {
@@ -51,30 +52,31 @@ void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_vie
   context_.NotifyChange();
 }
 
-void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time,
-                                RangeSet dropped_ranges) {
+void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges,
+                                bool is_blocked) {
   if (packed.empty()) return;
-  AddResidentRun(packed, arrival_time, std::move(dropped_ranges));
+  QueryRun& item = AddResidentRun(packed, arrival_time);
+  item.dropped_ranges = std::move(dropped_ranges);
+  item.is_blocked = is_blocked;
   context_.NotifyChange();
 }
 
 void QueryBuffer::SealQueries() {
   if (std::exchange(unsealed_count_, 0) == 0) return;
-  AddResidentRun(unsealed_, unsealed_time_, {});
+  AddResidentRun(unsealed_, unsealed_time_);
   unsealed_.clear();
 }
 
-void QueryBuffer::AddResidentRun(std::string_view packed, Time arrival_time,
-                                 RangeSet dropped_ranges) {
+QueryBuffer::QueryRun& QueryBuffer::AddResidentRun(std::string_view packed, Time arrival_time) {
   QueryRun& item = runs_.emplace_back(
       QueryRun{.run = Run(BuildResidentExtents(packed, context_.limits.resident_block_bytes)),
-               .arrival_time = arrival_time,
-               .dropped_ranges = std::move(dropped_ranges)});
+               .arrival_time = arrival_time});
   item.initial_bytes = item.run.GetBytes();
   for (const Entry entry : EntryRange(packed)) {
     item.min_round = std::min(item.min_round, StoredQuery::FromEntry(entry).origin.round);
   }
   RecountRuns();
+  return item;
 }
 
 void QueryBuffer::RecountRuns() {
@@ -102,10 +104,12 @@ void QueryBuffer::DiscardQueries() {
   RecountRuns();
 }
 
-std::optional<std::string> QueryBuffer::FindNextKey(const Run& run,
+std::optional<std::string> QueryBuffer::FindNextKey(const QueryRun& item,
                                                     std::string_view position) const {
-  for (const KeyRange& range : RangeSet({std::string(position)}).Subtract(damaged_ranges_)) {
-    const std::span<const ExtentPtr> extents = run.Select(range);
+  RangeSet ranges({std::string(position)});
+  if (item.is_blocked) ranges = ranges.Subtract(damaged_ranges_);
+  for (const KeyRange& range : ranges) {
+    const std::span<const ExtentPtr> extents = item.run.Select(range);
     if (!extents.empty()) return std::max(extents.front()->range().lower, range.lower);
   }
   return std::nullopt;
@@ -115,7 +119,7 @@ std::optional<std::string> QueryBuffer::FindNextKey(std::string_view position) {
   SealQueries();
   std::optional<std::string> next_key;
   for (const QueryRun& item : runs_) {
-    std::optional<std::string> key = FindNextKey(item.run, position);
+    std::optional<std::string> key = FindNextKey(item, position);
     if (key && (!next_key || *key < *next_key)) next_key = std::move(key);
   }
   return next_key;
@@ -123,7 +127,9 @@ std::optional<std::string> QueryBuffer::FindNextKey(std::string_view position) {
 
 QueryBatch QueryBuffer::TakeQueries(const KeyRange& range) {
   QueryBatch batch{.range = range};
+  const bool is_damaged = damaged_ranges_.Contains(range.lower);
   for (QueryRun& item : runs_) {
+    if (item.is_blocked && is_damaged) continue;
     ExtentList extents = item.run.Remove(range);
     if (extents.empty()) continue;
     batch.sources.push_back(std::move(extents));
@@ -131,7 +137,7 @@ QueryBatch QueryBuffer::TakeQueries(const KeyRange& range) {
     batch.min_round = std::min(batch.min_round, item.min_round);
     batch.arrival_time = std::min(batch.arrival_time, item.arrival_time);
   }
-  if (spill_) spill_->taken_ranges.Add(range);
+  if (spill_ && !(spill_->output.is_blocked && is_damaged)) spill_->taken_ranges.Add(range);
   RecountRuns();
   return batch;
 }
@@ -153,8 +159,7 @@ std::optional<QueryBuffer::Progress> QueryBuffer::GetOldestProgress() const {
   std::optional<Progress> oldest;
   if (unsealed_count_ != 0) oldest = {unsealed_time_, 1};
   for (const QueryRun& item : runs_) {
-    if ((oldest && oldest->arrival_time < item.arrival_time) || !FindNextKey(item.run, {}))
-      continue;
+    if ((oldest && oldest->arrival_time < item.arrival_time) || !FindNextKey(item, {})) continue;
     oldest = {item.arrival_time, static_cast<double>(item.run.GetBytes()) / item.initial_bytes};
   }
   return oldest;
@@ -179,8 +184,12 @@ Task<> QueryBuffer::SpillRuns() {
   std::vector<ExtentList> sources;
   for (QueryRun& item : runs_) {
     if (!item.is_resident) continue;
-    if (sources.empty()) result.dropped_ranges = item.dropped_ranges;
-    if (item.dropped_ranges != result.dropped_ranges) continue;
+    if (sources.empty()) {
+      result.dropped_ranges = item.dropped_ranges;
+      result.is_blocked = item.is_blocked;
+    }
+    if (item.dropped_ranges != result.dropped_ranges || item.is_blocked != result.is_blocked)
+      continue;
     item.is_spilling = true;
     sources.push_back(item.run.extents());
     result.min_round = std::min(result.min_round, item.min_round);

@@ -38,13 +38,16 @@ class QueryBuffer {
   void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed);
 
   // Takes back stored queries that a sweep could not finish. `dropped_ranges` applies to them.
-  void ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges);
+  // Blocked queries are not offered again while their keys are damaged.
+  void ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges,
+                     bool is_blocked);
 
   void DropRange(const KeyRange& range);
   void DiscardQueries();
 
-  // Returns a lower bound of the first undamaged key, from `position` on, at which a query starts.
+  // Returns a lower bound of the first key, from `position` on, at which a query starts.
   std::optional<std::string> FindNextKey(std::string_view position);
+  // REQUIRES: `range` is damaged as a whole or not at all.
   QueryBatch TakeQueries(const KeyRange& range);
 
   std::optional<uint64_t> GetOldestRound() const;
@@ -65,6 +68,7 @@ class QueryBuffer {
     // Dropped queries are removed when they are read, because a range may be dropped in part.
     RangeSet dropped_ranges;
     uint64_t initial_bytes = 0;
+    bool is_blocked = false;
     bool is_resident = true;
     bool is_spilling = false;
   };
@@ -75,9 +79,9 @@ class QueryBuffer {
     RangeSet taken_ranges;
   };
 
-  std::optional<std::string> FindNextKey(const Run& run, std::string_view position) const;
+  std::optional<std::string> FindNextKey(const QueryRun& item, std::string_view position) const;
   void SealQueries();
-  void AddResidentRun(std::string_view packed, Time arrival_time, RangeSet dropped_ranges);
+  QueryRun& AddResidentRun(std::string_view packed, Time arrival_time);
   void RecountRuns();
   bool IsSpillDue() const;
   Task<> RunSpills();

@@ -47,10 +47,14 @@ class QueryJoin {
     return (active_ranges_.empty() && !IsQueryBefore(versions)) || MatchQueries(versions);
   }
 
-  // Returns a key below which no query needs any further version.
-  std::string_view GetNeededKey() const {
-    if (!active_ranges_.empty()) return {};
-    return has_query_ ? queries_.entry().key : kEndKey;
+  // Moves the cursor to the next version that a query can need.
+  // REQUIRES: MatchVersion has succeeded.
+  void SkipVersions(MergingCursor& versions) const {
+    if (!active_ranges_.empty() || (has_query_ && queries_.CompareKeys(versions) == 0)) {
+      versions.Next();
+    } else {
+      versions.Seek(has_query_ ? queries_.entry().key : kEndKey);
+    }
   }
 
   // Ends the join once the versions are exhausted, no longer needed, or unreadable. Returns false
@@ -75,10 +79,9 @@ class QueryJoin {
   // A placeholder's stamp is only a bound, so it lets no query with its key pass.
   bool IsQueryBefore(const MergingCursor& versions) const {
     if (!has_query_) return false;
-    const Entry& query = queries_.entry();
-    const int order = query.key.compare(versions.entry().key);
-    return order < 0 ||
-           (order == 0 && !versions.IsPlaceholder() && query.stamp > versions.entry().stamp);
+    const int order = queries_.CompareKeys(versions);
+    return order < 0 || (order == 0 && !versions.IsPlaceholder() &&
+                         queries_.entry().stamp > versions.entry().stamp);
   }
 
   bool IsOutputFull() const { return output_bytes_ >= max_output_bytes_; }

@@ -30,10 +30,8 @@ bool RunStep(MergingCursor& versions, QueryJoin& join, MergeOutput* output) {
       }
       if (versions.IsValid()) versions.Next();
       if (output->writer().HasExtents()) return true;
-    } else if (const std::string_view key = join.GetNeededKey(); key > versions.entry().key) {
-      versions.Seek(key);
     } else {
-      versions.Next();
+      join.SkipVersions(versions);
     }
   }
   if (output != nullptr && versions.status().ok()) output->writer().Finish();
@@ -114,14 +112,16 @@ Task<> Sweeper::RunSweeps() {
 }
 
 KeyRange Sweeper::FindPassRange(const std::string& key) const {
+  const RangeSet& damaged = store_.damaged_ranges();
   const RangeSet ranges =
-      RangeSet(store_.nodes().FindLeafParent(key).range).Subtract(store_.damaged_ranges());
+      damaged.Contains(key) ? damaged
+                            : RangeSet(store_.nodes().FindLeafParent(key).range).Subtract(damaged);
   return *std::ranges::find_if(ranges, [&](const KeyRange& range) { return range.Contains(key); });
 }
 
 Task<> Sweeper::SweepRange(KeyRange range) {
   QueryBatch batch = queries_.TakeQueries(range);
-  pass_ = {batch.min_round, batch.arrival_time};
+  pass_ = {batch.min_round, batch.arrival_time, {}, store_.damaged_ranges().Contains(range.lower)};
   context_.NotifyChange();
   Run data = FindLargestRun(store_, range);
   Result<ReadPlan> plan =
@@ -133,12 +133,12 @@ Task<> Sweeper::SweepRange(KeyRange range) {
     co_await std::suspend_always();
   }
   if (!plan->needed_ranges.IsEmpty()) {
-    const bool is_dense = plan->density >= kMinMergeDensity;
+    const bool is_dense = plan->density >= kMinMergeDensity && !pass_->is_damaged;
     merger_.RecordSweep(range, is_dense);
     // The versions in a dropped range are gone, so its queries must not be answered from them.
     for (RangeSet& dropped : batch.dropped_ranges) dropped.Add(pass_->dropped_ranges);
     pass_->dropped_ranges = {};
-    Merge* merge = is_dense && !context_.is_sweep_late ? merger_.BeginSweepMerge(range) : nullptr;
+    Merge* merge = is_dense ? merger_.BeginSweepMerge(range) : nullptr;
     co_await JoinQueries(std::move(batch), std::move(*plan), merge);
   }
   pass_.reset();
@@ -150,7 +150,9 @@ Task<> Sweeper::JoinQueries(QueryBatch batch, ReadPlan plan, Merge* merge) {
   const KeyRange range = batch.range;
   const Stamp horizon = store_.horizon();
   const uint64_t drop_count = store_.GetDropCount();
-  RangeSnapshot snapshot = store_.TakeSnapshot(range);
+  // A pass over damage reads no versions. It only sets aside the queries that start there.
+  const bool is_damaged = pass_->is_damaged;
+  RangeSnapshot snapshot = is_damaged ? RangeSnapshot() : store_.TakeSnapshot(range);
   std::optional<MergeOutput> output;
   if (merge != nullptr) output.emplace(context_, store_, merger_, *merge, range, snapshot);
 
@@ -164,7 +166,7 @@ Task<> Sweeper::JoinQueries(QueryBatch batch, ReadPlan plan, Merge* merge) {
         versions.emplace(snapshot.TakeSources(limits), range, limits.sweep_read_bytes, limits);
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);
       }
-      return RunStep(*versions, *join, active_output);
+      return is_damaged ? !join->FinishQueries(false) : RunStep(*versions, *join, active_output);
     });
     if (!join->status().ok()) {
       context_.runtime.Crash(join->status());
@@ -198,7 +200,8 @@ void Sweeper::PublishOutput(QueryJoin::Output output) {
     result_bytes_ += packed.capacity() + sizeof(PendingResult);
     results_.push_back({{stream_id, std::move(packed)}, pass_->round});
   }
-  queries_.ReturnQueries(output.deferred_queries, pass_->arrival_time, pass_->dropped_ranges);
+  queries_.ReturnQueries(output.deferred_queries, pass_->arrival_time, pass_->dropped_ranges,
+                         pass_->is_damaged);
   if (!output.rows_by_stream.empty()) context_.NotifyChange();
 }
 

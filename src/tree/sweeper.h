@@ -31,6 +31,7 @@ class Sweeper {
     uint64_t round;
     Time arrival_time;
     RangeSet dropped_ranges;  // Since the pass began.
+    bool is_damaged = false;
     bool is_discarded = false;
   };
 

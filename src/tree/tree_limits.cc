@@ -21,12 +21,12 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   merge_count = std::max<size_t>(1, std::min(options.thread_count, memory / (256 * kMiB)));
   scan_reader_count = std::max<size_t>(2, merge_count);
 
-  update_bytes = 32 * percent;
+  update_bytes = 30 * percent;
   query_bytes = 5 * percent;
   sweep_read_bytes = 16 * percent;
   query_read_bytes = 2 * percent;
   merge_read_bytes = 16 * percent / merge_count;
-  scan_read_bytes = 12 * percent / scan_reader_count;
+  scan_read_bytes = 10 * percent / scan_reader_count;
   index_bytes = 6 * percent;
   result_bytes = 2 * percent;
   active_range_bytes = percent;

@@ -23,12 +23,13 @@ class VersionWriter : public RunWriter {
   // Takes the cursor's entry, without moving it. REQUIRES: it is valid and at no placeholder.
   void AddVersion(MergingCursor& cursor) {
     Entry entry = cursor.entry();
-    const bool is_overwritten = has_previous_ && entry.key == previous_key_;
+    const bool is_overwritten =
+        cursor.GetKeyPrefix() == previous_prefix_ && entry.key == previous_key_;
     if (is_overwritten) {
       if (previous_stamp_ < horizon_ || previous_stamp_ == entry.stamp) return;
     } else {
       previous_key_ = entry.key;
-      has_previous_ = true;
+      previous_prefix_ = cursor.GetKeyPrefix();
     }
     previous_stamp_ = entry.stamp;
     const bool is_tombstone = entry.kind == EntryKind::kDelete;
@@ -54,8 +55,8 @@ class VersionWriter : public RunWriter {
  private:
   const Stamp horizon_;
   const Stamp purge_stamp_;
-  bool has_previous_ = false;
-  std::string previous_key_;
+  KeyPrefix previous_prefix_{kEndKey};
+  std::string previous_key_{kEndKey};
   Stamp previous_stamp_ = 0;
 };
 

@@ -1,0 +1,113 @@
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "tree/tree_harness.h"
+
+namespace buftree {
+namespace {
+
+class TreeScanTest : public testing::Test {
+ protected:
+  TreeHarness harness{1, MakeOptions(256 * kKiB)};
+};
+
+TEST_F(TreeScanTest, HistoryHasEveryVersionOnceAndResumes) {
+  std::vector<TreeHarness::Update> updates;
+  for (uint64_t index = 0; index < 6000; ++index) {
+    harness.Write(MakeKey(index % 1000),
+                  index % 7 == 0 ? std::nullopt : std::optional(harness.MakeValue(50)));
+  }
+  updates = harness.unsent_updates;
+  harness.SendUpdates();
+  harness.unsent_updates = updates;
+  harness.SendUpdates();
+
+  const ScanRequest request{{MakeKey(10)}, 5001, true, 2011};
+  std::string expected;
+  for (uint64_t number = 10; number < 1000; ++number) {
+    for (uint64_t generation = number == 10 ? 2 : 5; generation-- > 0;) {
+      const TreeHarness::Update& update = updates[(generation * 1000) + number];
+      AppendEntry({update.key, update.value.value_or(""), update.stamp,
+                   update.value ? EntryKind::kInsert : EntryKind::kDelete},
+                  expected);
+    }
+  }
+  EXPECT_TRUE(harness.ScanEntries(request).ValueOrDie() == expected);
+}
+
+TEST_F(TreeScanTest, ManyInterleavedScansKeepTheirSnapshots) {
+  harness.WriteRecords(0, 3000, 100);
+  const Stamp end_stamp = harness.next_stamp;
+  harness.tree().AdvanceHorizon(end_stamp);
+  struct Progress {
+    std::unique_ptr<TreeScan> scan;
+    std::string packed;
+    bool is_reading = false;
+  };
+  std::vector<Progress> scans(10);
+  for (Progress& progress : scans) progress.scan = harness.tree().OpenScan({{}, end_stamp});
+  for (size_t finished_count = 0; finished_count < scans.size();) {
+    for (Progress& progress : scans) {
+      if (!progress.scan || std::exchange(progress.is_reading, true)) continue;
+      progress.scan->ReadChunk(8 * kKiB, [&](Result<ScanChunk> chunk) {
+        progress.packed += chunk.ValueOrDie().packed;
+        progress.is_reading = false;
+        if (!chunk->is_last) return;
+        progress.scan.reset();
+        ++finished_count;
+      });
+    }
+    const uint64_t number = harness.DrawBelow(3000);
+    harness.WriteRecords(number, number + 20, 100);
+    harness.simulator.RunFor(std::chrono::milliseconds(20));
+  }
+  for (const Progress& progress : scans) {
+    EXPECT_TRUE(TreeHarness::ToRows(progress.packed) ==
+                harness.model.Read("", std::string(kEndKey), end_stamp));
+  }
+}
+
+TEST_F(TreeScanTest, FailsAfterDropOrHorizon) {
+  harness.WriteRecords(0, 1000, 100);
+  const auto lower_scan = harness.tree().OpenScan({{"", MakeKey(500)}, harness.next_stamp});
+  const auto upper_scan = harness.tree().OpenScan({{MakeKey(500)}, harness.next_stamp});
+  harness.DropRange({MakeKey(900), MakeKey(901)});
+  EXPECT_FALSE(harness.ReadChunk(*upper_scan, 100).ok());
+  EXPECT_TRUE(harness.ReadChunk(*lower_scan, 100).ok());
+  harness.tree().AdvanceHorizon(harness.next_stamp + 1);
+  EXPECT_FALSE(harness.ReadChunk(*lower_scan, 100).ok());
+}
+
+TEST_F(TreeScanTest, EstimatesBytesAndSplitKeys) {
+  EXPECT_FALSE(harness.tree().FindSplitKey({}, 100));
+  harness.WriteRecords(0, 20000, 100);
+  harness.Checkpoint("loaded");
+  const KeyRange range{MakeKey(4000), MakeKey(14000)};
+  const uint64_t bytes = harness.tree().EstimateBytes(range);
+  EXPECT_NEAR(bytes, harness.tree().EstimateBytes({}) / 2, bytes / 10);
+  const std::optional<std::string> key = harness.tree().FindSplitKey(range, bytes / 4);
+  ASSERT_TRUE(key);
+  EXPECT_GT(*key, MakeKey(6000));
+  EXPECT_LT(*key, MakeKey(7000));
+  EXPECT_LT(harness.tree().FindSplitKey(range, 2 * bytes).value(), range.upper);
+  EXPECT_GT(harness.tree().FindSplitKey(range, 0).value(), range.lower);
+}
+
+TEST_F(TreeScanTest, DropReturnsSpaceWithoutRewriting) {
+  harness.WriteRecords(0, 20000, 100);
+  harness.Settle();
+  const uint64_t used_bytes = harness.file_system.GetUsedBytes();
+  const uint64_t written_bytes = harness.file_system.GetCounters().written_bytes;
+  harness.DropRange({MakeKey(1000), MakeKey(19000)});
+  harness.Settle();
+  EXPECT_LT(harness.file_system.GetUsedBytes(), used_bytes / 5);
+  EXPECT_LT(harness.file_system.GetCounters().written_bytes - written_bytes, used_bytes / 10);
+  harness.ExpectScanMatchesModel({}, harness.next_stamp);
+}
+
+}  // namespace
+}  // namespace buftree
