@@ -19,7 +19,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("BUFTREE_BINARY", REPOSITORY / "build/release/buftree")).resolve()
 MIB = 1 << 20
 # Only a hang reaches this, also on two slow cores.
-TIMEOUT_SECONDS = 300
+TIMEOUT_SECONDS = int(os.environ.get("BUFTREE_TEST_TIMEOUT_SECONDS", "300"))
 
 with_and_without_routing = pytest.mark.parametrize("routing", ["direct", "routed"])
 

@@ -32,7 +32,9 @@ class Upload:
 
     def read_acknowledgement(self) -> dict[str, Any]:
         with self.writer:
-            replies = [decode_metadata(buffer) for buffer in iter(self.reader.read, None)]
+            replies = []
+            while (buffer := self.reader.read()) is not None:
+                replies.append(decode_metadata(buffer))
         assert all(reply == {"pending": True} for reply in replies[:-1])
         return replies[-1]
 

@@ -5,7 +5,10 @@ import json
 import pytest
 from local_cluster import MIB, LocalCluster, run_buftree, with_and_without_routing
 
-_SHORT_RUN_OPTIONS = ("--profile", "none", "--records-per-node", 50_000, "--seconds", 3, "--json")
+_SHORT_RUN_OPTIONS = (
+    *("--profile", "none", "--records-per-node", 50_000, "--seconds", 3),
+    *("--rate", 30_000, "--batch-size", 5000, "--check-export", "--json"),
+)
 
 
 @with_and_without_routing
