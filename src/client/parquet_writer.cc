@@ -1,7 +1,9 @@
 #include "client/parquet_writer.h"
 
+#include <limits>
 #include <utility>
 
+#include <arrow/array.h>
 #include <arrow/type.h>
 #include <arrow/util/byte_size.h>
 #include <parquet/properties.h>
@@ -27,6 +29,22 @@ std::shared_ptr<parquet::WriterProperties> MakeWriterProperties(const arrow::Sch
   return builder.build();
 }
 
+// The Parquet library converts seconds to milliseconds without checking for overflow.
+Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows) {
+  constexpr int64_t kMaxSeconds = std::numeric_limits<int64_t>::max() / 1000;
+  for (int index = 0; index < rows.num_columns(); ++index) {
+    const auto* type = dynamic_cast<const arrow::TimestampType*>(rows.column(index)->type().get());
+    if (type == nullptr || type->unit() != arrow::TimeUnit::SECOND) continue;
+    for (const auto seconds : arrow::TimestampArray(rows.column_data(index))) {
+      if (seconds && (*seconds > kMaxSeconds || *seconds < -kMaxSeconds)) {
+        return Status::Invalid("column '", rows.column_name(index), "': ", *seconds,
+                               " seconds overflow Parquet's milliseconds");
+      }
+    }
+  }
+  return Status::OK();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ParquetWriter>> ParquetWriter::Create(
@@ -42,6 +60,7 @@ Result<std::unique_ptr<ParquetWriter>> ParquetWriter::Create(
 }
 
 Status ParquetWriter::WriteRows(const arrow::RecordBatch& rows) {
+  ARROW_RETURN_NOT_OK(AddPathToError(CheckSecondsFitMilliseconds(rows)));
   if (row_group_bytes_ >= kRowGroupBytes) {
     ARROW_RETURN_NOT_OK(AddPathToError(writer_->NewBufferedRowGroup()));
     row_group_bytes_ = 0;

@@ -123,10 +123,10 @@ class PipelinedSession final : public Session {
       // Sending an invalid batch again would end the attempt under its predecessors.
       state_changed_.wait(lock, [&] {
         return head_counter_ == batch.counter ||
-               (!outcome.is_permanent_error && resume_attempt_number_ > attempt_number);
+               (!outcome.IsPermanentError() && resume_attempt_number_ > attempt_number);
       });
       if (!error_.ok()) break;
-      if (!outcome.is_permanent_error && attempt_number != attempt_number_) continue;
+      if (!outcome.IsPermanentError() && attempt_number != attempt_number_) continue;
       ARROW_RETURN_NOT_OK(PrepareRetry(batch, outcome, lock));
     }
     if (batch.counter < saved_batch_count_ || (batch.may_be_saved && IsUnknownOutcome(error_))) {
@@ -158,12 +158,16 @@ class PipelinedSession final : public Session {
   Status PrepareRetry(Batch& head, const UploadOutcome& outcome, Lock& lock) {
     const Status& error = outcome.acknowledgement.status();
     lock.unlock();
-    const bool should_retry = !outcome.is_permanent_error && head.retry_policy.WaitForRetry(error);
+    const bool should_retry = !outcome.IsPermanentError() && head.retry_policy.WaitForRetry(error);
     const Result<Attempt> attempt = StartAttempt(client_.gateways(), options_.name);
     lock.lock();
     if (attempt.ok()) {
       saved_batch_count_ = attempt->next_counter;
       head.may_be_saved &= head.counter < saved_batch_count_;
+    }
+    if (outcome.is_source_error && head.counter < saved_batch_count_) {
+      return MakeUnknownOutcome(error.message(), "; the session has already saved its batch ",
+                                head.counter);
     }
     if (!should_retry || !attempt.ok()) {
       return ClassifyFinalError(head, should_retry ? attempt.status() : error);

@@ -26,7 +26,7 @@ class Upload {
     const Status source_status = WriteRows(reader, is_obsolete);
     if (!source_status.ok()) {
       ARROW_UNUSED(call_.writer->Close());
-      return {.acknowledgement = MarkAsNotApplied(source_status), .is_permanent_error = true};
+      return {.acknowledgement = MarkAsNotApplied(source_status), .is_source_error = true};
     }
     if (!flight_status_.ok()) return CloseWithError(/*has_commit_marker=*/false);
     if (is_obsolete()) {
@@ -86,8 +86,7 @@ class Upload {
     Status error = gateway_.TranslateError(flight_status_.ok() ? close_status : flight_status_);
     if (error.ok()) error = MakeUnknownOutcome("the gateway sent no acknowledgement");
     return {.acknowledgement = error,
-            .may_be_saved = has_commit_marker && !error.IsInvalid() && !IsRefusal(error),
-            .is_permanent_error = error.IsInvalid()};
+            .may_be_saved = has_commit_marker && !error.IsInvalid() && !IsRefusal(error)};
   }
 
   GatewayConnection& gateway_;
@@ -102,7 +101,7 @@ UploadOutcome UploadBatch(GatewayPool& gateways, const RetryPolicy& retry_policy
                           const std::function<bool()>& is_obsolete) {
   const auto reader = source();
   if (!reader.ok()) {
-    return {.acknowledgement = MarkAsNotApplied(reader.status()), .is_permanent_error = true};
+    return {.acknowledgement = MarkAsNotApplied(reader.status()), .is_source_error = true};
   }
   const auto descriptor = flight::FlightDescriptor::Command(SerializeJson(command));
   // A gateway that does not accept the call has no part of the batch, so another one can take it in
@@ -113,7 +112,7 @@ UploadOutcome UploadBatch(GatewayPool& gateways, const RetryPolicy& retry_policy
         gateway.flight_client().DoPut(GetStreamCallOptions(), descriptor, (*reader)->schema()));
     if (call.ok()) return Upload(gateway, *std::move(call)).Run(**reader, is_obsolete);
     if (!gateway.HasFailedRecently() || call.status().IsInvalid() || try_count == 2) {
-      return {.acknowledgement = call.status(), .is_permanent_error = call.status().IsInvalid()};
+      return {.acknowledgement = call.status()};
     }
   }
 }

@@ -15,8 +15,11 @@ struct UploadOutcome {
   Result<Acknowledgement> acknowledgement;
   // The commit marker was written, and no answer rules out that the batch is saved.
   bool may_be_saved = false;
-  // Repeating the upload would fail in the same way.
-  bool is_permanent_error = false;
+  // The error is the BatchSource's.
+  bool is_source_error = false;
+
+  // Whether repeating the upload would fail in the same way.
+  bool IsPermanentError() const { return is_source_error || acknowledgement.status().IsInvalid(); }
 };
 
 // Sends a batch once, as a DoPut call with the descriptor `command`. Ends without committing as

@@ -1,0 +1,1 @@
+add_buftree_test(client buftree_client)
