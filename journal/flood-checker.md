@@ -83,3 +83,23 @@ Counting the batches completed in the window is imprecise. If a sweep completes 
 once, a 600 s window holds 3 or 4 such bursts: -20% or +7%. The benchmark counts acknowledged
 operations instead, continues the flood until their results are delivered, and falls back to the
 completed count if either delay is rising.
+
+## On a real cluster
+
+| Run | Outcome |
+|---|---|
+| 8 nodes, `hdd`, 2M records per node, 20 s bound | 146M rows of 108M operations checked, no mismatch, 100.2 rows per range |
+| 4 nodes, a node and a gateway killed and restarted during the flood | 186,009 repeated rows, no mismatch |
+
+Three wrong guesses:
+
+- The rate search first ended after a fixed time. A 12 s search was then still in its growth phase
+  and underestimated the rate. It now continues until the first overload.
+- The demo first cut the drain short to save time. On 2 cores the load's merge debt was then still
+  at 111%, the search took that for overload, and the flood ran at its minimum rate.
+- With the drain restored, the demo's 8 s search ended while the queues were still absorbing its
+  growth: it offered 258,000 operations/s and got 117,500. The demo now derives its rate from the
+  load's.
+
+In the first run above, the search proposed 734,000 operations/s, and three repeated warm-ups
+lowered that to 451,000. The search lasted 40 s and began with empty buffers, so it saw few merges.

@@ -85,22 +85,22 @@ Status RunFloodCommand(const FloodArguments& arguments) {
 }
 
 Status RunDemoCommand(const std::filesystem::path& parent_directory) {
-  constexpr uint32_t kNodeCount = 4;
+  constexpr uint32_t kNodeCount = 3;
   constexpr uint64_t kMemoryBytes = 64 * kMiB;
   constexpr uint64_t kMemoryMultiple = 3;
   FloodArguments arguments{
       .benchmark = {.flood = {.records_per_node = kMemoryMultiple * kMemoryBytes / sizeof(Record),
-                              .batch_size = 20'000},
+                              .batch_size = 20'000,
+                              .load_rate_fraction = 0.4},
                     .local_cluster = {.node_count = kNodeCount, .memory_bytes = kMemoryBytes},
                     .parent_directory = parent_directory,
                     .checks_export = true},
       .profile = "none",
-      .result_delay_bound = std::chrono::seconds(10),
-      .measured_seconds = 10,
-      .warmup_seconds = 0,
-      .search_seconds = 10};
+      .result_delay_bound = std::chrono::seconds(20),
+      .measured_seconds = 12,
+      .warmup_seconds = 2};
   ARROW_ASSIGN_OR_RAISE(BenchmarkOptions options, ResolveArguments(arguments));
-  options.flood.max_drain_seconds = 6;
+  options.flood.max_drain_seconds = 30;
   std::println(
       "Starting {} nodes with {} of memory each and loading {} card transactions, {} times\n"
       "their memory. Then flooding them with inserts, deletes, overwrites, lookups and ranges,\n"
@@ -110,8 +110,8 @@ Status RunDemoCommand(const std::filesystem::path& parent_directory) {
   std::fflush(stdout);
   ARROW_ASSIGN_OR_RAISE(const Report report, RunBenchmark(options));
   std::println(
-      "{}\nThe cluster is stopped and its files are removed. A flood this short mostly fills\n"
-      "buffers; `buftree bench flood` measures the sustained rate.",
+      "{}\nThe cluster is stopped and its files are removed. This flood was short and had a\n"
+      "moderate fixed rate; `buftree bench flood` finds the highest sustainable one.",
       FormatReport(report));
   return CheckNoMismatch(report);
 }

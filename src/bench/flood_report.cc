@@ -240,8 +240,7 @@ Report MakeReport(const FloodRun& run) {
                    {"load_seconds", run.load.GetSeconds()},
                    {"drain_seconds", run.drain.GetSeconds()},
                    {"is_load_drained", run.is_drained},
-                   {"load_records_per_second",
-                    Divide(options.workload.record_count, run.drain.end - run.load.begin)},
+                   {"load_records_per_second", run.GetLoadRate()},
                    {"search_seconds", run.search.GetSeconds()},
                    {"warmup_seconds", options.warmup_seconds},
                    {"measured_seconds", options.measured_seconds}};

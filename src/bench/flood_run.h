@@ -23,8 +23,10 @@ struct FloodOptions {
   uint64_t batch_size = 100'000;
   size_t result_stream_count = 4;
   double result_delay_bound_seconds = 200;
-  // Operations per second over the whole cluster. If unset, a search finds it.
+  // Operations per second over the whole cluster. If both are unset, a search finds it.
   std::optional<double> rate;
+  // The rate as a fraction of the load's records per second, for runs too short for a search.
+  std::optional<double> load_rate_fraction;
   double max_drain_seconds = 0;
   double search_seconds = 0;
   double warmup_seconds = 0;
@@ -58,6 +60,11 @@ struct FloodRun {
   ClusterSnapshot after_measurement;
   ClusterSnapshot after_run;
   CheckTally tally;
+
+  // Records per second, including the drain.
+  [[nodiscard]] double GetLoadRate() const {
+    return drain.end > load.begin ? options.workload.record_count / (drain.end - load.begin) : 0;
+  }
 };
 
 }  // namespace buftree::bench

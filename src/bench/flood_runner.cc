@@ -82,7 +82,7 @@ class FloodRunner {
         driver_, FloodDriver::Start(
                      client_, {options_.table, options_.batch_size, options_.result_stream_count},
                      workload_, log_));
-    ARROW_RETURN_NOT_OK(options_.rate ? WarmUp(*options_.rate).status() : FindRateAndWarmUp());
+    ARROW_RETURN_NOT_OK(FindRateAndWarmUp());
     ARROW_RETURN_NOT_OK(Measure());
     ARROW_RETURN_NOT_OK(CollectLastResults());
     if (!options_.export_directory) return Status::OK();
@@ -214,6 +214,10 @@ class FloodRunner {
   }
 
   Status FindRateAndWarmUp() {
+    if (options_.rate) return WarmUp(*options_.rate).status();
+    if (options_.load_rate_fraction) {
+      return WarmUp(*options_.load_rate_fraction * run_.GetLoadRate()).status();
+    }
     ARROW_ASSIGN_OR_RAISE(double rate, SearchRate());
     for (int count = 0; count < kMaxWarmupCount; ++count, rate *= kRateReduction) {
       run_.search.end = GetTime();
