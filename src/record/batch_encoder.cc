@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <numeric>
 #include <vector>
 
 #include <arrow/api.h>
@@ -19,6 +18,9 @@ namespace {
 
 // The entries of one step stay in the L2 cache while their columns are written.
 constexpr int64_t kMaxStepRows = 2048;
+// Columns can share buffers, so one row can be far larger than its message. Such a row is rejected
+// before its conversion copies it.
+constexpr size_t kMaxConvertedRowBytes = 20 * kMiB;
 
 // Returns `data` with a type of the same layout whose every value is valid.
 std::shared_ptr<arrow::ArrayData> EraseValueConstraints(const arrow::ArrayData& data) {
@@ -279,31 +281,40 @@ BatchEncoder::HashState BatchEncoder::CreateHashState() {
   return state;
 }
 
-std::shared_ptr<arrow::RecordBatch> BatchEncoder::SliceStep(const arrow::RecordBatch& rows,
-                                                            int64_t begin_row) const {
+size_t BatchEncoder::BoundPackedBytes(const arrow::RecordBatch& rows, int64_t begin_row,
+                                      int64_t row_count) const {
   // A key column may be escaped, and may be part of both bounds of a range.
   constexpr size_t kKeyExpansion = 4;
-  int64_t row_count = std::min(kMaxStepRows, rows.num_rows() - begin_row);
-  while (row_count > 1) {
-    size_t max_bytes = row_count * fixed_row_bytes_;
-    for (int index = 0; index < rows.num_columns(); ++index) {
-      const std::string& name = rows.column_name(index);
-      const auto field = table_->GetArrowSchema()->GetFieldByName(name);
-      const bool is_key = field != nullptr ? !field->nullable() : name != kOpColumn;
-      max_bytes += CountStringBytes(*rows.column(index), begin_row, begin_row + row_count) *
-                   (is_key ? kKeyExpansion : 1);
-    }
-    if (max_bytes <= step_bytes_) break;
-    row_count = std::max<int64_t>(1, row_count * (step_bytes_ * 7 / 8) / max_bytes);
+  size_t max_bytes = row_count * fixed_row_bytes_;
+  for (int index = 0; index < rows.num_columns(); ++index) {
+    const std::string& name = rows.column_name(index);
+    const auto field = table_->GetArrowSchema()->GetFieldByName(name);
+    const bool is_key = field != nullptr ? !field->nullable() : name != kOpColumn;
+    max_bytes += CountStringBytes(*rows.column(index), begin_row, begin_row + row_count) *
+                 (is_key ? kKeyExpansion : 1);
   }
-  return rows.Slice(begin_row, row_count);
+  return max_bytes;
+}
+
+Result<int64_t> BatchEncoder::ChooseRowCount(const arrow::RecordBatch& rows,
+                                             int64_t begin_row) const {
+  int64_t row_count = std::min(kMaxStepRows, rows.num_rows() - begin_row);
+  size_t max_bytes = BoundPackedBytes(rows, begin_row, row_count);
+  while (row_count > 1 && max_bytes > step_bytes_) {
+    row_count = std::max<int64_t>(1, row_count * (step_bytes_ * 7 / 8) / max_bytes);
+    max_bytes = BoundPackedBytes(rows, begin_row, row_count);
+  }
+  if (max_bytes <= kMaxConvertedRowBytes) return row_count;
+  return Status::Invalid("row ", operation_count_, " far exceeds the limits of ", kMaxKeyBytes,
+                         " bytes per key and ", kMaxRecordBytes, " bytes per record");
 }
 
 Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row,
                                          PackedOperations& output) {
-  const std::shared_ptr<arrow::RecordBatch> step = SliceStep(rows, begin_row);
-  ARROW_ASSIGN_OR_RAISE(const OperationRows operations,
-                        ReadOperationRows(*table_, *step, operation_count_));
+  ARROW_ASSIGN_OR_RAISE(const int64_t row_count, ChooseRowCount(rows, begin_row));
+  ARROW_ASSIGN_OR_RAISE(
+      const OperationRows operations,
+      ReadOperationRows(*table_, *rows.Slice(begin_row, row_count), operation_count_));
   const size_t update_offset = output.updates.size();
   const size_t query_offset = output.queries.size();
   EntryWriter(operations, table_prefix_, operation_count_).WriteEntries(output);
@@ -312,9 +323,9 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
                      output.updates.size() - update_offset);
   XXH3_64bits_update(query_hash_.get(), output.queries.data() + query_offset,
                      output.queries.size() - query_offset);
-  operation_count_ += step->num_rows();
+  operation_count_ += row_count;
   has_queries_ = has_queries_ || std::ranges::max(operations.kinds) >= EntryKind::kLookup;
-  return begin_row + step->num_rows();
+  return begin_row + row_count;
 }
 
 uint64_t BatchEncoder::ComputeDigest() const {

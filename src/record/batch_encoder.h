@@ -59,8 +59,9 @@ class BatchEncoder {
   using HashState = std::unique_ptr<XXH3_state_s, HashDeleter>;
 
   static HashState CreateHashState();
-  std::shared_ptr<arrow::RecordBatch> SliceStep(const arrow::RecordBatch& rows,
-                                                int64_t begin_row) const;
+  size_t BoundPackedBytes(const arrow::RecordBatch& rows, int64_t begin_row,
+                          int64_t row_count) const;
+  Result<int64_t> ChooseRowCount(const arrow::RecordBatch& rows, int64_t begin_row) const;
 
   std::string table_prefix_;
   std::shared_ptr<const TableSchema> table_;

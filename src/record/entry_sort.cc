@@ -5,6 +5,7 @@
 #include <cstring>
 #include <memory>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 #include "record/entry.h"
@@ -13,8 +14,10 @@ namespace buftree {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr size_t kMaxInsertionSortItems = 24;
-constexpr int kMaxRadixBits = 12;
+constexpr size_t kTableIdBytes = sizeof(uint32_t);
+constexpr size_t kPrefetchBytes = 2048;
+constexpr size_t kMaxInsertionSortItems = 16;
+constexpr int kMaxRadixBits = 14;
 
 struct Item {
   uint64_t word;  // Key bytes from the group's depth, big-endian and padded with zeros.
@@ -34,35 +37,56 @@ class RadixSorter {
  public:
   explicit RadixSorter(std::string_view packed) : packed_(packed) {}
 
-  void Sort(std::span<Item> items) {
+  std::vector<uint32_t> Sort() {
+    std::vector<Item> items;
+    const size_t depth = CollectItems(items);
+    // A stable sort of the reversed input leaves equal keys in descending stamp order.
+    std::ranges::reverse(items);
     scratch_ = std::make_unique_for_overwrite<Item[]>(items.size());
-    LoadWords(items, 0);
-    // Skipping the common prefix, such as the table id, fits more of each key into its word.
-    const auto [lowest, highest] = FindWordRange(items);
-    const size_t depth = std::countl_zero(lowest ^ highest) / 8;
-    LoadWords(items, depth);
     pending_.push_back({items, depth});
     while (!pending_.empty()) {
       const Group group = pending_.back();
       pending_.pop_back();
       SortGroup(group);
     }
+    return std::ranges::to<std::vector>(std::views::transform(items, &Item::offset));
   }
 
  private:
-  std::string_view GetKey(const Item& item) const {
-    return {packed_.data() + item.offset + sizeof(EntryHeader), item.key_size};
+  // Loads the first words in the only pass over all entries, and returns their depth. The table id
+  // is skipped if all keys have the same one.
+  size_t CollectItems(std::vector<Item>& items) const {
+    const std::string_view first_key = ReadEntry(packed_.data()).key;
+    bool has_one_table = first_key.size() >= kTableIdBytes;
+    for (size_t offset = 0; offset < packed_.size();) {
+      // Each entry's address depends on the previous header.
+      __builtin_prefetch(packed_.data() + std::min(offset + kPrefetchBytes, packed_.size()));
+      const Entry entry = ReadEntry(packed_.data() + offset);
+      has_one_table = has_one_table && entry.key.size() >= kTableIdBytes &&
+                      std::memcmp(entry.key.data(), first_key.data(), kTableIdBytes) == 0;
+      items.push_back({LoadWord(entry.key, kTableIdBytes), static_cast<uint32_t>(offset),
+                       static_cast<uint32_t>(entry.key.size())});
+      offset += GetPackedSize(entry);
+    }
+    if (has_one_table) return kTableIdBytes;
+    LoadWords(items, 0);
+    return 0;
+  }
+
+  static uint64_t LoadWord(std::string_view key, size_t depth) {
+    uint64_t word = 0;
+    if (key.size() >= depth + kWordBytes) {
+      std::memcpy(&word, key.data() + depth, kWordBytes);
+    } else if (key.size() > depth) {
+      std::memcpy(&word, key.data() + depth, key.size() - depth);
+    }
+    return std::byteswap(word);
   }
 
   void LoadWords(std::span<Item> items, size_t depth) const {
     for (Item& item : items) {
-      uint64_t word = 0;
-      if (item.key_size >= depth + kWordBytes) {
-        std::memcpy(&word, GetKey(item).data() + depth, kWordBytes);
-      } else if (item.key_size > depth) {
-        std::memcpy(&word, GetKey(item).data() + depth, item.key_size - depth);
-      }
-      item.word = std::byteswap(word);
+      item.word =
+          LoadWord({packed_.data() + item.offset + sizeof(EntryHeader), item.key_size}, depth);
     }
   }
 
@@ -76,30 +100,39 @@ class RadixSorter {
     return {lowest, highest};
   }
 
-  void SortByInsertion(std::span<Item> items) const {
+  // Sorts by word, and leaves each run of equal words to the next depth.
+  void SortByInsertion(std::span<Item> items, size_t depth) {
     for (size_t end = 1; end < items.size(); ++end) {
       const Item item = items[end];
       size_t index = end;
-      for (; index > 0 && item.word <= items[index - 1].word; --index) {
-        if (item.word == items[index - 1].word && GetKey(item) >= GetKey(items[index - 1])) break;
+      for (; index > 0 && item.word < items[index - 1].word; --index)
         items[index] = items[index - 1];
-      }
       items[index] = item;
+    }
+    for (size_t begin = 0, end = 1; begin < items.size(); begin = end++) {
+      while (end < items.size() && items[end].word == items[begin].word) ++end;
+      if (end - begin > 1) AdvanceDepth(items.subspan(begin, end - begin), depth);
+    }
+  }
+
+  // REQUIRES: the words of `items` are equal.
+  void AdvanceDepth(std::span<Item> items, size_t depth) {
+    depth += kWordBytes;
+    if (std::ranges::any_of(items, [&](const Item& item) { return item.key_size > depth; })) {
+      LoadWords(items, depth);
+      pending_.push_back({items, depth});
+    } else if (!std::ranges::is_sorted(items, {}, &Item::key_size)) {
+      // The keys differ only in trailing zeros.
+      std::ranges::stable_sort(items, {}, &Item::key_size);
     }
   }
 
   void SortGroup(const Group& group) {
+    if (group.items.size() <= kMaxInsertionSortItems)
+      return SortByInsertion(group.items, group.depth);
     const auto [lowest, highest] = FindWordRange(group.items);
-    const size_t next_depth = group.depth + kWordBytes;
-    if (lowest != highest) {
-      Distribute(group, lowest, highest);
-    } else if (std::ranges::max(group.items, {}, &Item::key_size).key_size > next_depth) {
-      LoadWords(group.items, next_depth);
-      pending_.push_back({group.items, next_depth});
-    } else {
-      // The keys differ at most in trailing zeros.
-      std::ranges::stable_sort(group.items, {}, &Item::key_size);
-    }
+    if (lowest == highest) return AdvanceDepth(group.items, group.depth);
+    Distribute(group, lowest, highest);
   }
 
   void Distribute(const Group& group, uint64_t lowest, uint64_t highest) {
@@ -118,13 +151,13 @@ class RadixSorter {
     size_t begin = 0;
     for (const size_t end : bucket_offsets_) {
       if (end - begin > kMaxInsertionSortItems) {
-        SortByInsertion(group.items.subspan(run_begin, begin - run_begin));
+        SortByInsertion(group.items.subspan(run_begin, begin - run_begin), group.depth);
         pending_.push_back({group.items.subspan(begin, end - begin), group.depth});
         run_begin = end;
       }
       begin = end;
     }
-    SortByInsertion(group.items.subspan(run_begin));
+    SortByInsertion(group.items.subspan(run_begin), group.depth);
   }
 
   const std::string_view packed_;
@@ -136,21 +169,8 @@ class RadixSorter {
 }  // namespace
 
 std::vector<uint32_t> SortEntryOffsets(std::string_view packed) {
-  std::vector<uint32_t> offsets;
-  for (const Entry entry : EntryRange(packed)) {
-    offsets.push_back(entry.key.data() - sizeof(EntryHeader) - packed.data());
-  }
-  if (offsets.empty()) return offsets;
-  // A stable sort of the reversed input leaves equal keys in descending stamp order.
-  std::vector<Item> items;
-  items.reserve(offsets.size());
-  for (auto offset = offsets.rbegin(); offset != offsets.rend(); ++offset) {
-    const auto key_size = static_cast<uint32_t>(ReadEntry(packed.data() + *offset).key.size());
-    items.push_back({.word = 0, .offset = *offset, .key_size = key_size});
-  }
-  RadixSorter(packed).Sort(items);
-  std::ranges::transform(items, offsets.begin(), &Item::offset);
-  return offsets;
+  if (packed.empty()) return {};
+  return RadixSorter(packed).Sort();
 }
 
 }  // namespace buftree

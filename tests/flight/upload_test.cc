@@ -1,11 +1,56 @@
+#include <atomic>
 #include <format>
 
 #include <arrow/util/compression.h>
+#include <asio/co_spawn.hpp>
+#include <asio/detached.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/write.hpp>
 
 #include "flight/flight_fixture.h"
 
 namespace buftree {
 namespace {
+
+// Forwards one loopback connection, but no more than `limit_bytes` from its client.
+class StallingProxy {
+ public:
+  StallingProxy(int server_port, size_t limit_bytes) {
+    asio::co_spawn(context_, Serve(server_port, limit_bytes), asio::detached);
+    thread_ = std::jthread([this] { context_.run(); });
+  }
+  ~StallingProxy() { context_.stop(); }
+
+  int GetPort() const { return port_; }
+  bool IsStalled() const { return is_stalled_; }
+
+ private:
+  using Socket = asio::ip::tcp::socket;
+
+  static asio::awaitable<void> Forward(Socket& input, Socket& output, size_t limit_bytes) {
+    std::vector<char> buffer(16 * kKiB);
+    for (size_t total_bytes = 0; total_bytes < limit_bytes;) {
+      const size_t size = co_await input.async_read_some(asio::buffer(buffer));
+      total_bytes += co_await asio::async_write(output, asio::buffer(buffer, size));
+    }
+  }
+
+  asio::awaitable<void> Serve(int server_port, size_t limit_bytes) {
+    co_await acceptor_.async_accept(client_);
+    server_.connect({asio::ip::address_v4::loopback(), static_cast<uint16_t>(server_port)});
+    asio::co_spawn(context_, Forward(server_, client_, SIZE_MAX), asio::detached);
+    co_await Forward(client_, server_, limit_bytes);
+    is_stalled_ = true;
+  }
+
+  asio::io_context context_;
+  asio::ip::tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
+  const int port_ = acceptor_.local_endpoint().port();
+  Socket client_{context_};
+  Socket server_{context_};
+  std::atomic<bool> is_stalled_ = false;
+  std::jthread thread_;
+};
 
 class UploadTest : public FlightFixture {
  protected:
@@ -163,6 +208,24 @@ TEST_F(UploadTest, IdleClientsAndWaitingSuccessorsHoldNoMemory) {
     CheckOk(WriteMarker(upload));
     EXPECT_EQ((*ReadAcknowledgement(upload))["operations"], 9'000);
   }
+}
+
+TEST_F(UploadTest, ClientThatStallsInsideAMessageLosesItsMemory) {
+  const auto rows = MakeNotes(0, 30'000, 100);  // Two such messages exceed the budget.
+  std::optional<StallingProxy> proxy(std::in_place, server_->GetPort(), kMiB);
+  const auto stalled_client = *arrow::flight::FlightClient::Connect(
+      *arrow::flight::Location::ForGrpcTcp("127.0.0.1", proxy->GetPort()));
+  const Upload upload = *stalled_client->DoPut(
+      arrow::flight::FlightDescriptor::Command(R"({"table": "notes"})"), rows->schema());
+  const std::jthread writer([&] {
+    std::ignore = upload.writer->WriteRecordBatch(*rows);
+    EXPECT_FALSE(upload.writer->Close().ok());
+  });
+  WaitUntil([&] { return proxy->IsStalled(); });
+
+  EXPECT_EQ((*Submit({rows}))["operations"], 30'000);
+  WaitUntil([&] { return gateway_.aborted.size() == 1; });
+  proxy.reset();
 }
 
 TEST_F(UploadTest, ConcurrentUploadsOfEqualRowsHaveEqualDigests) {

@@ -263,6 +263,11 @@ TEST_F(OperationTest, BoundsTheExpansionOfDictionaries) {
                               {"c", zeros},
                               {"v", *arrow::DictionaryArray::FromArrays(zeros, text)}});
   EXPECT_GT(EncodeBatch(table_, *rows)->packed.updates.size(), kRowCount * 300'000);
+
+  const ArrayPointer huge =
+      *arrow::MakeArrayFromScalar(arrow::StringScalar(std::string(21 * kMiB, 'x')), 1);
+  EXPECT_THAT(EncodeBatch(table_, *MakeRows({{"v", huge}})).status(),
+              IsInvalidWith("row 0 far exceeds"));
 }
 
 }  // namespace
