@@ -54,6 +54,11 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Result<SessionInfo>> OpenSession(std::string session) override {
+    constexpr size_t kMaxSessionNameBytes = 256;
+    if (session.empty() || session.size() > kMaxSessionNameBytes) {
+      co_return Status::Invalid("the session name has ", session.size(),
+                                " bytes, but must have 1 to ", kMaxSessionNameBytes);
+    }
     wire::ClientRequest request;
     request.set_open_session(std::move(session));
     BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
