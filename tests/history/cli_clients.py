@@ -1,0 +1,172 @@
+"""Clients that run `buftree submit` and `buftree export`, and kill some of these processes."""
+
+import itertools
+import json
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from client_context import RETRY_DELAY_SECONDS, ClientContext
+from events import Anomaly, Batch, Export, Outcome
+from table_format import TABLE, concatenate_records, decode_records, decode_result, encode_batch
+
+EXIT_REFUSED = 3
+
+_OUTCOMES = {0: Outcome.ACKNOWLEDGED, 2: Outcome.INVALID, EXIT_REFUSED: Outcome.REFUSED}
+_PERMITTED_EXIT_CODES = {0, 1, 2, 3, 4, -signal.SIGKILL}
+_KILL_PROBABILITY = 0.4
+_EXPORT_INTERVAL_SECONDS = 6
+
+
+class CommandLineClient:
+    def __init__(self, context: ClientContext, name: str, binary: Path) -> None:
+        self._context = context
+        self._name = name
+        self._binary = binary
+
+    def run_submissions(self) -> None:
+        context, workload = self._context, self._context.workload
+        for index in itertools.count():
+            batches = [workload.generate_mixed_batch() for _ in range(5)]
+            batches.insert(context.random.randrange(5), workload.generate_bulk_batch())
+            self.submit_files(f"{self._name}-{index}", batches, max_kill_delay=0.4)
+            if context.stopping.wait(0.7):
+                return
+
+    def run_exports(self) -> None:
+        context = self._context
+        while not context.stopping.wait(context.random.uniform(0, 2 * _EXPORT_INTERVAL_SECONDS)):
+            self.export_table(max_kill_delay=1.5)
+
+    def submit_files(
+        self, session: str, batches: list[Batch], max_kill_delay: float | None = None
+    ) -> int:
+        """Repeats the command until all is saved, or the rest is certainly refused.
+
+        Returns the last exit code.
+        """
+        context = self._context
+        directory = context.directory / session
+        results_directory = directory / "results"
+        directory.mkdir()
+        files = {}
+        for counter, batch in enumerate(batches):
+            path = directory / f"{counter}.parquet"
+            pq.write_table(encode_batch(batch), path)
+            files[str(path)] = context.record_batch(batch, session, counter)
+
+        options = ["--session", session, "--results", str(results_directory), "--json"]
+        was_unknown = False
+        while True:
+            started_at = time.monotonic()
+            process = self._run_command(["submit", TABLE, *files, *options], max_kill_delay)
+            outcome = _OUTCOMES.get(process.returncode, Outcome.UNKNOWN)
+            unread_sequences = self._record_submissions(process, files, started_at, outcome)
+            for path in results_directory.glob("[0-9]*.parquet"):
+                table = pq.read_table(path)
+                context.record_result(decode_result(self._name, int(path.stem), table))
+                unread_sequences.discard(int(path.stem))
+            was_unknown |= outcome == Outcome.UNKNOWN
+            is_final = outcome in (Outcome.ACKNOWLEDGED, Outcome.INVALID) or not was_unknown
+            if is_final or context.aborted.wait(RETRY_DELAY_SECONDS):
+                break
+        if outcome == Outcome.REFUSED:
+            for sequence in unread_sequences:
+                context.schedule_result(sequence)
+        shutil.rmtree(directory)
+        return process.returncode
+
+    def export_table(self, max_kill_delay: float | None = None) -> int:
+        """Returns the exit code."""
+        context = self._context
+        directory = context.directory / f"{self._name}-export"
+        manifest_path = directory / "_manifest.json"
+        started_at = time.monotonic()
+        process = self._run_command(["export", TABLE, "--output", str(directory)], max_kill_delay)
+        exit_code = process.returncode
+        if exit_code >= 0 and manifest_path.exists() != (exit_code == 0):
+            message = f"export exited with {exit_code}; manifest exists: {manifest_path.exists()}"
+            context.history.append_event(Anomaly(message))
+        if manifest_path.exists():
+            context.history.append_event(self._read_export(manifest_path, started_at))
+        elif exit_code > 0:
+            context.record_note("exports failed", process.stderr)
+        shutil.rmtree(directory, ignore_errors=True)
+        return exit_code
+
+    def _read_export(self, manifest_path: Path, started_at: float) -> Export:
+        manifest = json.loads(manifest_path.read_text())
+        paths = sorted(manifest_path.parent.glob("*.parquet"))
+        if [path.name for path in paths] != [part["file"] for part in manifest["parts"]]:
+            self._context.history.append_event(Anomaly(f"{manifest} does not list {paths}"))
+        parts = [
+            decode_records(pa.table(part))
+            for path in paths
+            for part in pq.ParquetFile(path).iter_batches()
+        ]
+        records, row_count = concatenate_records(parts), manifest["row_count"]
+        return Export(self._name, started_at, None, manifest["sequence"], records, row_count)
+
+    def _record_submissions(
+        self,
+        process: subprocess.CompletedProcess[str],
+        files: dict[str, Batch],
+        started_at: float,
+        outcome: Outcome,
+    ) -> set[int]:
+        """Returns the sequence numbers of the acknowledged batches with queries."""
+        context = self._context
+        query_sequences = set()
+        unacknowledged = dict(files)
+        for line in process.stdout.splitlines():
+            reply = json.loads(line)
+            if "sequence" in reply:
+                batch = unacknowledged.pop(reply["file"])
+                sequence, operation_count = reply["sequence"], reply["operations"]
+                context.record_acknowledgement(batch, started_at, sequence, operation_count)
+                if batch.has_queries:
+                    query_sequences.add(sequence)
+        for path, batch in unacknowledged.items():
+            if outcome == Outcome.ACKNOWLEDGED:
+                context.history.append_event(Anomaly(f"submit exited with 0, but omitted {path}"))
+            else:
+                context.record_failure(batch, started_at, outcome, process.stderr)
+        return query_sequences
+
+    def _run_command(
+        self, arguments: list[str], max_kill_delay: float | None
+    ) -> subprocess.CompletedProcess[str]:
+        context = self._context
+        kill_time = float("inf")
+        if max_kill_delay is not None and context.random.random() < _KILL_PROBABILITY:
+            kill_time = time.monotonic() + context.random.uniform(0, max_kill_delay)
+        command = [
+            str(self._binary),
+            *arguments,
+            "--cluster",
+            ",".join(context.shuffle_addresses()),
+        ]
+        with subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as process:
+            while True:
+                try:
+                    stdout, stderr = process.communicate(timeout=0.02)
+                    break
+                except subprocess.TimeoutExpired:
+                    if time.monotonic() > kill_time or context.aborted.is_set():
+                        process.kill()
+        if process.returncode == -signal.SIGKILL:
+            context.record_note(f"{arguments[0]} commands killed")
+        if process.returncode not in _PERMITTED_EXIT_CODES:
+            message = f"{arguments[0]} exited with {process.returncode}: {stderr[-2000:]}"
+            context.history.append_event(Anomaly(message))
+        return subprocess.CompletedProcess(command, process.returncode, stdout, stderr)

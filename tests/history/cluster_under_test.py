@@ -1,0 +1,169 @@
+"""A local cluster with a load generator, and the controls that faults need."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from load_generator import LoadGenerator
+from local_cluster import BINARY, MIB, LocalCluster, wait_until
+
+import buftree
+
+_OPTIONS = ("--memory", "64MiB", "--gateways", 3, "--flush-interval", "2s")
+_REPAIR_COUNTERS = (
+    "underreplicated_shard_count",
+    "underreplicated_segment_count",
+    "unreachable_shard_count",
+)
+_PROGRESS_BATCH_COUNT = 30
+_MIN_STORED_BYTES = 8 * MIB
+
+
+@dataclass(frozen=True)
+class Process:
+    role: str
+    host: str
+    state: str
+    pid: int
+    directory: Path
+
+    def __str__(self) -> str:
+        return f"{self.directory.name}{'/etcd' if self.role == 'etcd' else ''}"
+
+
+class ClusterUnderTest:
+    def __init__(self, cluster: LocalCluster, node_count: int, load: LoadGenerator) -> None:
+        self.load = load
+        self.context = load.context
+        self._cluster = cluster
+        self._node_count = node_count
+
+    def get_status(self) -> dict[str, Any]:
+        return self._cluster.get_status()
+
+    def list_processes(self, *roles: str) -> list[Process]:
+        """Lists the processes of `roles`, or of all. The role "etcd" is a coordinator's child."""
+        processes = []
+        for item in self._cluster.get_processes():
+            role, host, pid = item["role"], item["host"], item["pid"]
+            directory = Path(item["data_directory"])
+            processes.append(Process(role, host, item["state"], pid, directory))
+            if role == "coordinator":
+                children = _list_child_pids(pid)
+                processes += [Process("etcd", host, "up", child, directory) for child in children]
+        return [process for process in processes if not roles or process.role in roles]
+
+    def kill_processes(self, processes: Sequence[Process]) -> None:
+        self._cluster.kill_processes([process.pid for process in processes])
+
+    @contextlib.contextmanager
+    def pause_processes(self, processes: Sequence[Process]) -> Iterator[None]:
+        _send_signal(processes, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            _send_signal(processes, signal.SIGCONT)
+
+    def restart_processes(self) -> None:
+        """Fails if a process has exited that no fault killed."""
+        self._cluster.assert_healthy()
+        self._cluster.start(self._node_count)
+
+    def has_data_on_every_node(self) -> bool:
+        """Implies that ranges have been flushed, split and moved."""
+        return min(self._cluster.get_node_counters("stored_bytes")) >= _MIN_STORED_BYTES
+
+    def wait_for_data(self) -> None:
+        wait_until(self.has_data_on_every_node, self.get_status)
+
+    def wait_until_down(self, processes: Sequence[Process]) -> None:
+        """Waits until `status` reports exactly `processes` as not up."""
+        self._wait_for_status(processes, zero_counters=())
+
+    def wait_for_repair(self, down_processes: Sequence[Process] = ()) -> None:
+        """Waits until exactly `down_processes` are not up, and all data has all its copies."""
+        self._wait_for_status(down_processes, _REPAIR_COUNTERS)
+
+    def _wait_for_status(
+        self, down_processes: Sequence[Process], zero_counters: Sequence[str]
+    ) -> None:
+        expected = {str(process.directory) for process in down_processes}
+
+        def has_expected_status() -> bool:
+            self._cluster.assert_healthy()
+            try:
+                status = self.get_status()
+            except buftree.BuftreeError:
+                return False
+            down = {
+                process["data_directory"]
+                for process in status["processes"]
+                if process["state"] in ("down", "joining")
+            }
+            return down == expected and not any(status[name] for name in zero_counters)
+
+        wait_until(has_expected_status, self.get_status)
+
+    def wait_for_progress(self) -> None:
+        """Waits until new batches are saved and the result of one has arrived."""
+        context = self.context
+        sequence = context.max_sequence + _PROGRESS_BATCH_COUNT
+
+        def has_progressed() -> bool:
+            self._cluster.assert_healthy()
+            return context.max_result_sequence >= sequence
+
+        wait_until(has_progressed, lambda: (f"no result from {sequence} on", self.get_status()))
+
+
+def _list_child_pids(parent_pid: int) -> list[int]:
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            if int(path.read_text().rpartition(")")[2].split()[1]) == parent_pid:
+                pids.append(int(path.parent.name))
+    return pids
+
+
+def _send_signal(processes: Sequence[Process], signal_number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process.pid, signal_number)
+
+
+@contextlib.contextmanager
+def run_checked_cluster(
+    directory: Path, node_count: int, *options: object, seed: int = 0
+) -> Iterator[ClusterUnderTest]:
+    """Checks the history at the end. Leaves the history and the server logs in `directory`."""
+    cluster = LocalCluster(directory / "cluster")
+    with contextlib.ExitStack() as stack:
+        stack.callback(_remove_data_directories, cluster)
+        stack.callback(cluster.destroy)
+        try:
+            cluster.start(node_count, *_OPTIONS, *options)
+            load = LoadGenerator(cluster.get_gateway_addresses(), directory / "load", BINARY, seed)
+            stack.callback(load.abort)
+            yield ClusterUnderTest(cluster, node_count, load)
+            report = load.finish_and_check()
+            print(report.format())
+            assert not report.violations, report.format()
+            cluster.assert_healthy()
+        except Exception as error:
+            error.add_note(f"The history and logs are in {directory}\n{cluster.format_log_tails()}")
+            raise
+
+
+def _remove_data_directories(cluster: LocalCluster) -> None:
+    for path in [*cluster.directory.glob("node*"), *cluster.directory.glob("coordinator*")]:
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)

@@ -1,0 +1,146 @@
+"""The history: everything that clients sent and received, as an append-only file of events.
+
+A key is an integer below KEY_COUNT, in the table's key order. A version identifies the insert that
+wrote a record. Times are `time.monotonic()` of the one process that runs all clients.
+"""
+
+import enum
+import pickle
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+
+Integers = npt.NDArray[np.int64]
+
+KEY_COUNT = 1 << 21
+OP_INDEX_BITS = 20
+ABSENT = 0  # the version of a key without a record
+NO_LIMIT = -1
+
+
+class Op(enum.IntEnum):
+    INSERT = 0
+    DELETE = 1
+    LOOKUP = 2
+    RANGE = 3
+
+
+class Outcome(enum.Enum):
+    ACKNOWLEDGED = "acknowledged"
+    REFUSED = "refused"
+    INVALID = "invalid"
+    TRUNCATED = "truncated"  # the client sent no commit marker
+    UNKNOWN = "unknown"
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Row `i` is `ops[i]` on the keys from `keys[i]` up to, but excluding, `end_keys[i]`."""
+
+    batch_id: int  # positive
+    ops: Integers
+    keys: Integers
+    end_keys: Integers
+    limits: Integers
+    session: str | None = None
+    counter: int = 0
+    has_invalid_row: bool = False
+
+    @property
+    def has_queries(self) -> bool:
+        return bool((self.ops >= Op.LOOKUP).any())
+
+    @property
+    def versions(self) -> Integers:
+        """The version that each row writes. It is ABSENT for all rows but inserts."""
+        versions = (self.batch_id << OP_INDEX_BITS) + np.arange(len(self.ops))
+        return np.where(self.ops == Op.INSERT, versions, ABSENT)
+
+
+@dataclass(frozen=True)
+class Submission:
+    """One try to commit a batch."""
+
+    batch_id: int
+    started_at: float
+    finished_at: float
+    outcome: Outcome
+    sequence: int = 0
+    operation_count: int = 0
+    message: str = ""
+
+
+@dataclass(frozen=True)
+class SessionOpened:
+    """Follows the Submission events of all earlier attempts of the session."""
+
+    session: str
+    next_counter: int
+
+
+@dataclass(frozen=True)
+class Records:
+    keys: Integers
+    versions: Integers
+    corrupt_count: int = 0  # records whose payload is not that of their version
+
+
+@dataclass(frozen=True)
+class Result:
+    client: str
+    sequence: int
+    op_indexes: Integers
+    records: Records
+
+
+@dataclass(frozen=True)
+class Export:
+    client: str
+    started_at: float
+    requested_sequence: int | None
+    sequence: int
+    records: Records
+    declared_row_count: int | None = None
+
+
+@dataclass(frozen=True)
+class Anomaly:
+    """A violation that needs no model, such as a hang or the manifest of a failed export."""
+
+    message: str
+
+
+@dataclass(frozen=True)
+class Note:
+    """A fault or a permitted error. The checker only counts these, by `kind`."""
+
+    time: float
+    kind: str
+    message: str
+
+
+Event = Batch | Submission | SessionOpened | Result | Export | Anomaly | Note
+
+
+class HistoryWriter:
+    """Thread-safe."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        path.write_bytes(b"")
+
+    def append_event(self, event: Event) -> None:
+        data = pickle.dumps(event, protocol=pickle.HIGHEST_PROTOCOL)
+        with self._lock, self._path.open("ab") as file:
+            file.write(data)
+
+
+def read_history(path: Path) -> Iterator[Event]:
+    with path.open("rb") as file:
+        while file.peek(1):
+            yield pickle.load(file)

@@ -1,0 +1,149 @@
+"""Faults against the processes and directories of a local cluster.
+
+Each fault starts and ends with every process up and all data fully replicated.
+"""
+
+import contextlib
+import functools
+import os
+import random
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from cluster_under_test import ClusterUnderTest, Process, copy_directory
+
+# The cluster must go on saving and answering batches without one of these.
+_TOLERATED_TARGETS = ("node", "gateway", "active-coordinator", "etcd", "host")
+_TARGETS = (*_TOLERATED_TARGETS, "subset", "everything")
+_MAX_FAULT_SECONDS = 5
+_FLIPPED_BITS_PER_FILE = 20
+
+
+class FaultInjector:
+    def __init__(self, cluster: ClusterUnderTest, seed: int) -> None:
+        self._cluster = cluster
+        self._random = random.Random(seed)
+        # `status` does not show damage that is not yet found, so these hosts stay the only ones
+        # to lose data until they are wiped.
+        self._damaged_hosts: list[str] = []
+        self.faults: dict[str, Callable[[], None]] = {
+            **{f"kill-{name}": functools.partial(self._kill, name) for name in _TARGETS},
+            **{f"pause-{name}": functools.partial(self._pause, name) for name in _TARGETS},
+            "wipe-hosts": self._wipe_hosts,
+            "wipe-host-during-outage": functools.partial(self._wipe_hosts, is_outage=True),
+            "roll-back-hosts": self._roll_back_hosts,
+            "roll-back-host-during-outage": functools.partial(
+                self._roll_back_hosts, is_outage=True
+            ),
+            "flip-bits": self._flip_bits,
+        }
+
+    def inject_fault(self, name: str) -> None:
+        self._cluster.context.record_note(f"faults {name}")
+        self._log(name, [])
+        self.faults[name]()
+        self._cluster.wait_for_repair()
+        self._cluster.wait_for_progress()
+
+    def _log(self, action: str, processes: list[Process]) -> None:
+        print(time.strftime("%T"), action, *processes, flush=True)
+
+    def _select_processes(self, target: str) -> list[Process]:
+        processes = self._cluster.list_processes()
+        match target:
+            case "everything":
+                return processes
+            case "subset":
+                return self._random.sample(processes, self._random.randint(2, 6))
+            case "host":
+                host = self._random.choice(processes).host
+                return [process for process in processes if process.host == host]
+            case "active-coordinator":
+                return [process for process in processes if process.state == "active"]
+        return [self._random.choice([process for process in processes if process.role == target])]
+
+    def _hold_fault(self, target: str) -> None:
+        """Some faults end before a timeout detects them."""
+        seconds = self._random.uniform(0, _MAX_FAULT_SECONDS)
+        time.sleep(seconds)
+        if target in _TOLERATED_TARGETS and seconds > 1:
+            self._cluster.wait_for_progress()
+
+    def _kill(self, target: str) -> None:
+        processes = self._select_processes(target)
+        self._log("  SIGKILL", processes)
+        self._cluster.kill_processes(processes)
+        self._hold_fault(target)
+        self._cluster.restart_processes()
+
+    def _pause(self, target: str) -> None:
+        processes = self._select_processes(target)
+        self._log("  SIGSTOP", processes)
+        with self._cluster.pause_processes(processes):
+            self._hold_fault(target)
+
+    def _select_data_loss(self) -> tuple[list[Process], list[Path]]:
+        """Selects replication_factor - 1 hosts, and their directories with one coordinator's."""
+        processes = self._cluster.list_processes()
+        if not self._damaged_hosts:
+            hosts = sorted({process.host for process in processes})
+            count = self._cluster.get_status()["replication_factor"] - 1
+            self._damaged_hosts = self._random.sample(hosts, count)
+        processes = [process for process in processes if process.host in self._damaged_hosts]
+        nodes = [process.directory for process in processes if process.role == "node"]
+        coordinators = [process.directory for process in processes if process.role == "coordinator"]
+        return processes, nodes + coordinators[:1]
+
+    def _kill_hosts(self, processes: list[Process], is_outage: bool) -> None:
+        self._log("  loses data:", processes)
+        self._cluster.kill_processes(self._cluster.list_processes() if is_outage else processes)
+
+    def _wipe_hosts(self, is_outage: bool = False) -> None:
+        processes, directories = self._select_data_loss()
+        self._kill_hosts(processes, is_outage)
+        for directory in directories:
+            shutil.rmtree(directory)
+        self._damaged_hosts = []
+        self._hold_fault("subset")
+        self._cluster.restart_processes()
+
+    def _roll_back_hosts(self, is_outage: bool = False) -> None:
+        had_damage = bool(self._damaged_hosts)
+        processes, directories = self._select_data_loss()
+        with self._cluster.pause_processes(processes):
+            for directory in directories:
+                copy_directory(directory, directory.with_suffix(".old"))
+        self._hold_fault("host")
+        self._cluster.wait_for_repair()
+        self._kill_hosts(self._select_data_loss()[0], is_outage)
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.with_suffix(".old").rename(directory)
+        if not had_damage:
+            self._damaged_hosts = []
+        self._cluster.restart_processes()
+
+    def _flip_bits(self) -> None:
+        """Damages running nodes, and then restarts them, so that recovery reads damage too."""
+        nodes = [process for process in self._select_data_loss()[0] if process.role == "node"]
+        self._log("  damages:", nodes)
+        for node in nodes:
+            flip_bits(node.directory, self._random)
+        self._hold_fault("host")
+        self._cluster.kill_processes(nodes)
+        self._cluster.restart_processes()
+
+
+def flip_bits(directory: Path, generator: random.Random) -> None:
+    """Flips bits in the allocated parts of every file. Files may be removed meanwhile."""
+    for path in directory.rglob("*"):
+        with contextlib.suppress(OSError), path.open("r+b", buffering=0) as file:
+            size = os.fstat(file.fileno()).st_size
+            for _ in range(_FLIPPED_BITS_PER_FILE if size else 0):
+                offset = file.seek(generator.randrange(size), os.SEEK_DATA)
+                if byte := file.read(1):
+                    file.seek(offset)
+                    file.write(bytes([byte[0] ^ (1 << generator.randrange(8))]))
+            os.fsync(file.fileno())

@@ -1,0 +1,47 @@
+"""Runs random faults against a new local cluster under load, and checks the history.
+
+The seed selects the cluster's configuration, the faults and the workload.
+"""
+
+import argparse
+import random
+from collections.abc import Sequence
+from pathlib import Path
+
+from cluster_under_test import run_checked_cluster
+from faults import FaultInjector
+
+
+def run_campaign(directory: Path, seed: int, fault_count: int, names: Sequence[str]) -> None:
+    generator = random.Random(seed)
+    node_count = generator.choice([4, 5, 8])
+    options = {
+        "--replication-factor": generator.choice([2, 3]),
+        "--group-size": generator.choice([0, 2, 3]),
+        "--repair-delay": generator.choice(["1s", "30s"]),
+        "--node-timeout": generator.choice(["1s", "3s"]),
+        "--scrub-interval": generator.choice(["10s", "24h"]),
+    }
+    print(f"--nodes {node_count}", options, flush=True)
+    arguments = [argument for option in options.items() for argument in option]
+    with run_checked_cluster(directory, node_count, *arguments, seed=seed) as cluster:
+        injector = FaultInjector(cluster, seed)
+        cluster.load.start_clients()
+        cluster.wait_for_progress()
+        for name in generator.choices(names or list(injector.faults), k=fault_count):
+            injector.inject_fault(name)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", required=True, type=Path, help="a new directory")
+    parser.add_argument("--seed", required=True, type=int)
+    parser.add_argument("--fault-count", type=int, default=30)
+    parser.add_argument("--faults", nargs="+", default=[], help="the names to draw from")
+    arguments = parser.parse_args()
+    directory = arguments.output.resolve()
+    run_campaign(directory, arguments.seed, arguments.fault_count, arguments.faults)
+
+
+if __name__ == "__main__":
+    main()

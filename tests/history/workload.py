@@ -1,0 +1,93 @@
+"""Generates batches whose keys conflict between clients. Thread-safe."""
+
+import collections
+import dataclasses
+import itertools
+import threading
+
+import numpy as np
+from events import KEY_COUNT, NO_LIMIT, Batch, Integers, Op
+from table_format import BUCKET_SIZE
+
+BULK_OPERATION_COUNT = 20_000
+
+_HOT_KEY_COUNT = 200
+_RECENT_KEY_COUNT = 256
+_SESSIONLESS_OPERATION_COUNT = 16
+_MIXED_OP_WEIGHTS = [0.45, 0.15, 0.3, 0.1]
+_BULK_OP_WEIGHTS = [0.8495, 0.15, 0.0005, 0]
+
+
+class Workload:
+    def __init__(self, seed: int) -> None:
+        self._lock = threading.Lock()
+        self._random = np.random.default_rng(seed)
+        self._batch_ids = itertools.count(1)
+        self._hot_keys = self._random.integers(0, KEY_COUNT, _HOT_KEY_COUNT)
+        self._unused_sessionless_keys = self._random.permutation(KEY_COUNT)
+        self._recent_keys = collections.deque(self._hot_keys.tolist(), _RECENT_KEY_COUNT)
+
+    def generate_mixed_batch(self) -> Batch:
+        """Uses hot keys, the keys of recent sessionless batches, and uniformly random keys."""
+        with self._lock:
+            count = int(self._random.integers(1, 60))
+            choices = [
+                self._random.choice(self._hot_keys, count),
+                self._random.choice(self._recent_keys, count),
+                self._random.integers(0, KEY_COUNT, count),
+            ]
+            keys = np.choose(self._random.integers(0, len(choices), count), choices)
+            return self._generate_batch(keys, _MIXED_OP_WEIGHTS)
+
+    def generate_bulk_batch(self) -> Batch:
+        """Covers either the whole table or a small part, so that ranges grow unevenly."""
+        with self._lock:
+            width = int(self._random.choice([KEY_COUNT, KEY_COUNT // 64]))
+            start = self._random.integers(0, KEY_COUNT - width + 1)
+            keys = start + self._random.integers(0, width, BULK_OPERATION_COUNT)
+            return self._generate_batch(keys, _BULK_OP_WEIGHTS)
+
+    def generate_sessionless_batch(self) -> Batch:
+        """No two sessionless batches share a key; see unknown_outcomes.py."""
+        with self._lock:
+            keys, self._unused_sessionless_keys = np.split(
+                self._unused_sessionless_keys, [_SESSIONLESS_OPERATION_COUNT]
+            )
+            self._recent_keys.extend(keys.tolist())
+            return self._generate_batch(keys, _MIXED_OP_WEIGHTS)
+
+    def generate_invalid_batch(self) -> Batch:
+        batch = self.generate_mixed_batch()
+        batch.ops[-1], batch.limits[-1] = Op.INSERT, NO_LIMIT
+        return dataclasses.replace(batch, has_invalid_row=True)
+
+    def generate_point_batch(self, operations: list[tuple[Op, Integers]]) -> Batch:
+        """Applies each op, which is not a range, to its keys."""
+        ops = np.concatenate([np.full(len(keys), op, np.int64) for op, keys in operations])
+        keys = np.concatenate([keys for _, keys in operations])
+        with self._lock:
+            return Batch(next(self._batch_ids), ops, keys, keys + 1, np.full(len(keys), NO_LIMIT))
+
+    def _generate_batch(self, keys: Integers, op_weights: list[float]) -> Batch:
+        ops = self._random.choice(len(Op), len(keys), p=op_weights)
+        keys, end_keys, limits = keys.copy(), keys + 1, np.full(len(keys), NO_LIMIT)
+        for index in np.flatnonzero(ops == Op.RANGE):
+            keys[index], end_keys[index], limits[index] = self._generate_range(int(keys[index]))
+        return Batch(next(self._batch_ids), ops, keys, end_keys, limits)
+
+    def _generate_range(self, key: int) -> tuple[int, int, int]:
+        limit = int(self._random.integers(0, 40))
+        offset = int(self._random.integers(0, 30))
+        bucket_start = key - key % BUCKET_SIZE
+        ranges = [
+            (0.45, (key - offset, key + 30, NO_LIMIT)),
+            (0.30, (key - offset, key + 2 * BUCKET_SIZE, limit)),
+            (0.10, (bucket_start, bucket_start + BUCKET_SIZE, limit)),
+            (0.03, (bucket_start, bucket_start + BUCKET_SIZE, NO_LIMIT)),
+            (0.07, (key, key + KEY_COUNT // 8, limit)),
+            (0.03, (key, key - offset, NO_LIMIT)),
+            (0.02, (0, KEY_COUNT, limit)),
+        ]
+        index = self._random.choice(len(ranges), p=[weight for weight, _ in ranges])
+        start, end, limit = ranges[index][1]
+        return max(start, 0), min(max(end, 0), KEY_COUNT), limit
