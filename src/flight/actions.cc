@@ -88,7 +88,7 @@ struct Action {
 };
 
 const std::map<std::string, Action>& GetActions() {
-  static const std::map<std::string, Action> kActions = {
+  static const std::map<std::string, Action> actions = {
       {"create_table", {CreateTable, {"table", "schema"}}},
       {"describe_table", {DescribeTable, {"table"}}},
       {"list_tables", {ListTables, {}}},
@@ -99,7 +99,7 @@ const std::map<std::string, Action>& GetActions() {
       {"confirm", {ConfirmResults, {"sequences"}}},
       {"end_export", {EndExport, {"export"}}},
       {"status", {GetStatus, {}}}};
-  return kActions;
+  return actions;
 }
 
 }  // namespace

@@ -61,9 +61,9 @@ Status ServeListActions(GrpcCall& call) {
 }
 
 Task<Status> ServeGetFlightInfo(ServerContext& context, GrpcCall& call) {
-  BUFTREE_CO_ASSIGN(auto descriptor,
+  BUFTREE_CO_ASSIGN(const auto descriptor,
                     co_await ReadRequest<arrow::flight::FlightDescriptor>(context, call));
-  BUFTREE_CO_ASSIGN(std::string info, co_await BeginExport(context, std::move(descriptor)));
+  BUFTREE_CO_ASSIGN(std::string info, co_await BeginExport(context, descriptor));
   std::vector<Bytes> message = {MakeBytes(std::move(info))};
   co_return co_await call.WriteMessage(std::move(message));
 }

@@ -53,9 +53,9 @@ Status JsonRequest::CheckFields(const std::vector<std::string_view>& names) cons
 }
 
 const Json& JsonRequest::GetField(const char* name) const {
-  static const Json kNull;
+  static const Json null_value;
   const auto field = object_.find(name);
-  return field == object_.end() ? kNull : *field;
+  return field == object_.end() ? null_value : *field;
 }
 
 bool JsonRequest::Has(const char* name) const { return !GetField(name).is_null(); }

@@ -251,7 +251,7 @@ Status ValidateLayout(const arrow::RecordBatch& rows) {
     columns.push_back(EraseValueConstraints(*column));
     fields.push_back(arrow::field("", columns.back()->type));
   }
-  const Status status =
+  Status status =
       arrow::RecordBatch::Make(arrow::schema(fields), rows.num_rows(), columns)->ValidateFull();
   if (status.ok() && rows.num_rows() >= 0) return status;
   return Status::Invalid("malformed record batch of ", rows.num_rows(),

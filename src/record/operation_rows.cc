@@ -21,7 +21,7 @@ constexpr std::array<std::string_view, 4> kOpNames = {"insert", "delete", "looku
 
 std::optional<EntryKind> ParseOpName(std::string_view name) {
   // Every name has 5 or 6 letters, so they are compared as integers, without a branch per name.
-  constexpr auto pack_lower_case = [](std::string_view text) {
+  const auto pack_lower_case = [](std::string_view text) {
     uint64_t word = text.size();
     for (size_t index = 0; index < 5; ++index) word = word << 8 | static_cast<uint8_t>(text[index]);
     return (word << 8 | static_cast<uint8_t>(text.back())) | 0x2020'2020'2020;

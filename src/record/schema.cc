@@ -17,7 +17,7 @@ using Json = nlohmann::json;
 using TypePointer = std::shared_ptr<arrow::DataType>;
 
 const std::vector<std::pair<std::string_view, TypePointer>>& GetPlainTypes() {
-  static const std::vector<std::pair<std::string_view, TypePointer>> kTypes = {
+  static const std::vector<std::pair<std::string_view, TypePointer>> types = {
       {"int8", arrow::int8()},
       {"int16", arrow::int16()},
       {"int32", arrow::int32()},
@@ -36,7 +36,7 @@ const std::vector<std::pair<std::string_view, TypePointer>>& GetPlainTypes() {
       {"timestamp[ns]", arrow::timestamp(arrow::TimeUnit::NANO, "UTC")},
       {"string", arrow::utf8()},
       {"binary", arrow::binary()}};
-  return kTypes;
+  return types;
 }
 
 // Parses `function`(a, b, ...) with integer arguments. Returns no arguments for any other text.
