@@ -1,5 +1,7 @@
 #include "record/block.h"
 
+// Inlining compiles the hash for this build's vector width.
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 #include <zstd.h>
 

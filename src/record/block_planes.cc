@@ -279,7 +279,8 @@ char* PackBits(uint8_t* values, size_t count, PlaneHeader header, char* output) 
   return output + GetBitPackedSize(count, header);
 }
 
-void UnpackBits(const char* input, size_t count, PlaneHeader header, uint8_t* values) {
+void UnpackBits(std::string_view packed, size_t count, PlaneHeader header, uint8_t* values) {
+  const char* input = packed.data();
   if (header.bit_width == 0) {
     std::memset(values, header.minimum, count);
   } else if (header.bit_width == 8) {
@@ -368,9 +369,9 @@ Status DecodePlanes(std::string_view& input, std::span<char* const> rows, size_t
       return MakeCorruption("block has an invalid header for byte plane ", column);
     }
     if (header.mask_number == 0) {
-      UnpackBits(input.data(), count, header, matrix.GetPlane(column));
+      UnpackBits(input, count, header, matrix.GetPlane(column));
     } else {
-      UnpackBits(input.data(), count, header, matrix.GetSparePlane());
+      UnpackBits(input, count, header, matrix.GetSparePlane());
       ExpandPlane(matrix.GetSparePlane(), masks[header.mask_number], matrix.GetPlane(column));
     }
     input.remove_prefix(size);

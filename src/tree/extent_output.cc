@@ -46,7 +46,7 @@ Status ExtentOutput::WriteExtents() {
 
 Task<bool> ExtentOutput::AwaitWrites() {
   while (is_writing_) co_await finished_.Wait();
-  co_return unwritten_.empty();
+  co_return status_.ok();
 }
 
 Task<> ExtentOutput::AwaitWritesWithRetry() {
@@ -65,13 +65,14 @@ ExtentList ExtentOutput::TakeCompleteExtents() {
 
 RunLayout ChooseRunLayout(const TreeContext& context, size_t block_bytes) {
   const TreeLimits& limits = context.limits;
-  // A read that is much smaller than seek_bytes saves nothing, so a finer index is useless.
-  size_t granule_bytes = limits.seek_bytes / 6;
-  // Beyond half of the index budget, each further sixteenth doubles the granule size.
+  // A read that is much smaller than seek_bytes saves little. Other runs than the leaves need a
+  // finer index, because every pass reads a granule too many at each end of each slice.
+  size_t granule_bytes = limits.seek_bytes / (block_bytes > limits.run_block_bytes ? 3 : 16);
+  // Beyond 3/4 of the index budget, each further sixteenth doubles the granule size.
   const size_t sixteenths = 16 * context.data_file->index_bytes() / limits.index_bytes;
-  if (sixteenths > 8) {
+  if (sixteenths > 12) {
     granule_bytes = std::max(granule_bytes, block_bytes / 4)
-                    << std::min<size_t>(sixteenths - 8, 16);
+                    << std::min<size_t>(sixteenths - 12, 16);
   }
   return {block_bytes, std::min(granule_bytes, 2 * limits.seek_bytes), limits.extent_bytes};
 }

@@ -14,6 +14,8 @@ namespace {
 constexpr double kTargetMeanRatio = 0.5;
 // A sweep merges from this ratio on, whatever the mean.
 constexpr double kSweepMergeRatio = 0.9;
+// From this fullness on, a buffer may be full of slices before the next sweep arrives.
+constexpr double kSweepMergeFullness = 0.8;
 // A merge is due whatever the mean, and does not wait for a sweep.
 constexpr double kOverdueRatio = 1.4;
 constexpr double kMaxMeanRatio = 1.5;
@@ -152,8 +154,9 @@ std::optional<MergePlan> MergePolicy::PlanMostUrgentMerge() const {
 
 std::optional<MergePlan> MergePolicy::PlanSweepMerge(const KeyRange& range) const {
   const TreeNode& node = store_.nodes().FindLeafParent(range.lower);
-  const double due_ratio =
-      ComputeMeanRatio(true) >= kTargetMeanRatio ? kTargetMeanRatio : kSweepMergeRatio;
+  const bool is_filling =
+      ComputeMeanRatio(true) >= kTargetMeanRatio || GetFullness(node) >= kSweepMergeFullness;
+  const double due_ratio = is_filling ? kTargetMeanRatio : kSweepMergeRatio;
   if (node.range != range || GetRatio(node) < due_ratio ||
       store_.damaged_ranges().Overlaps(range.lower, range.upper)) {
     return std::nullopt;

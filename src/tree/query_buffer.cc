@@ -180,7 +180,7 @@ Task<> QueryBuffer::RunSpills() {
 
 // The inputs stay available to the sweep until the output replaces what is left of them.
 Task<> QueryBuffer::SpillRuns() {
-  QueryRun& result = spill_.emplace().output;
+  QueryRun& result = spill_.emplace(Spill()).output;
   std::vector<ExtentList> sources;
   for (QueryRun& item : runs_) {
     if (!item.is_resident) continue;

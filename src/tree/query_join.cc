@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 namespace buftree::tree {
@@ -23,16 +24,37 @@ double ComputeDensity(const RangeSet& ranges, const Run& data, const KeyRange& b
   return static_cast<double>(needed_bytes) / std::max<uint64_t>(total_bytes, 1);
 }
 
+// Returns the latest sources, which are likely to be in memory, until they alone are dense.
+std::vector<ExtentList> SampleSources(const QueryBatch& batch, const Run& data) {
+  constexpr uint64_t kSampledQueriesPerExtent = 256;
+  const uint64_t sample_size = kSampledQueriesPerExtent * (data.extents().size() + 1);
+  std::vector<ExtentList> sample;
+  uint64_t query_count = 0;
+  for (const ExtentList& source : batch.sources | std::views::reverse) {
+    if (query_count >= sample_size) break;
+    sample.push_back(source);
+    // The count of a granule that the range cuts says nothing about the range.
+    for (const ExtentPtr& extent : source) {
+      const auto [first, end] = extent->index().FindGranules(batch.range);
+      const size_t inner_count = end - first - std::min<size_t>(end - first, 2);
+      query_count += extent->summary().entry_count * inner_count / extent->index().granules.size();
+    }
+  }
+  return sample;
+}
+
 }  // namespace
 
 Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits) {
-  MergingCursor queries(batch.sources, batch.range, limits.query_read_bytes, limits);
+  std::vector<ExtentList> sample = SampleSources(batch, data);
+  const bool is_sampled = sample.size() < batch.sources.size();
+  MergingCursor queries(std::move(sample), batch.range, limits.query_read_bytes, limits);
   ReadPlan plan;
   size_t list_bytes = 0;
   auto next_extent = data.extents().begin();
   std::optional<KeyRange> open_range;
   const auto is_gap_kept = [&](std::string_view key) {
-    if (list_bytes < limits.active_range_bytes / 2) return true;
+    if (!is_sampled && list_bytes < limits.active_range_bytes / 2) return true;
     while (next_extent != data.extents().end() &&
            (*next_extent)->range().lower < open_range->upper) {
       ++next_extent;
@@ -55,6 +77,7 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
   }
   ARROW_RETURN_NOT_OK(queries.status());
   if (open_range) plan.needed_ranges.Add(*open_range);
+  plan.has_queries = is_sampled || open_range;
   plan.density = ComputeDensity(plan.needed_ranges, data, batch.range);
   return plan;
 }

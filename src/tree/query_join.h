@@ -15,13 +15,14 @@ namespace buftree::tree {
 
 // What a batch of queries is expected to read.
 struct ReadPlan {
+  bool has_queries = false;
   RangeSet needed_ranges;
   // The fraction of the bytes in `data` that the ranges touch.
   double density = 0;
 };
 
-// Reads the batch once. `data` is the largest run in its range; when there are too many queries to
-// list, only gaps that span one of its extents are kept. Blocks.
+// Reads the batch, or a sample of it if it is dense. `data` is the largest run in its range; when
+// there are too many queries to list, only gaps that span one of its extents are kept. Blocks.
 Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits);
 
 // Answers a batch of queries from the versions in its range, as a merge join in entry order. Its

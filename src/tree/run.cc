@@ -66,9 +66,9 @@ ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs) {
 }
 
 const Run& GetRun(const RunMap& runs, RunId id) {
-  static const Run kEmptyRun;
+  static const Run empty_run;
   const auto run = runs.find(id);
-  return run == runs.end() ? kEmptyRun : run->second;
+  return run == runs.end() ? empty_run : run->second;
 }
 
 }  // namespace buftree::tree

@@ -132,7 +132,7 @@ Task<> Sweeper::SweepRange(KeyRange range) {
     context_.runtime.Crash(plan.status());
     co_await std::suspend_always();
   }
-  if (!plan->needed_ranges.IsEmpty()) {
+  if (plan->has_queries) {
     const bool is_dense = plan->density >= kMinMergeDensity && !pass_->is_damaged;
     merger_.RecordSweep(range, is_dense);
     // The versions in a dropped range are gone, so its queries must not be answered from them.

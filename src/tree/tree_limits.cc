@@ -26,8 +26,8 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   sweep_read_bytes = 16 * percent;
   query_read_bytes = 2 * percent;
   merge_read_bytes = 16 * percent / merge_count;
-  scan_read_bytes = 10 * percent / scan_reader_count;
-  index_bytes = 6 * percent;
+  scan_read_bytes = 8 * percent / scan_reader_count;
+  index_bytes = 8 * percent;
   result_bytes = 2 * percent;
   active_range_bytes = percent;
 
@@ -40,8 +40,9 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   leaf_block_bytes = seek_bytes >= 64 * kKiB ? 2 * run_block_bytes : run_block_bytes;
   resident_block_bytes = run_block_bytes / 2;
 
-  // A merge reads every slice of a full buffer in requests of at least seek_bytes.
-  const size_t cursor_bytes = seek_bytes + run_block_bytes;
+  // About half of a merge's bytes come from the leaves in large requests, so its average request is
+  // seek_bytes if the slices of a full buffer are read in half of that.
+  const size_t cursor_bytes = std::max(seek_bytes / 2, kIoAlignment) + (run_block_bytes * 3 / 2);
   leaf_parent_slice_count = std::clamp<size_t>(merge_read_bytes / cursor_bytes, 8, 256);
   internal_slice_count = std::max<size_t>(4, leaf_parent_slice_count / 4);
   max_fan_out = std::min<size_t>(leaf_parent_slice_count, 128);

@@ -159,6 +159,7 @@ void TreeNodes::SplitOverfullChildren(TreeNode& parent) {
 
 std::vector<TreeNode> TreeNodes::SplitNode(TreeNode node) {
   std::vector<std::string> lower_keys;
+  lower_keys.reserve(node.GetFanOut() + 1);
   for (const TreeNode& child : node.children) lower_keys.push_back(child.range.lower);
   if (node.IsLeafParent()) {
     std::string_view previous_upper;

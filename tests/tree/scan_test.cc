@@ -11,7 +11,7 @@ namespace buftree {
 namespace {
 
 class TreeScanTest : public testing::Test {
- protected:
+ public:
   TreeHarness harness{1, MakeOptions(256 * kKiB)};
 };
 
@@ -88,7 +88,7 @@ TEST_F(TreeScanTest, EstimatesBytesAndSplitKeys) {
   harness.Checkpoint("loaded");
   const KeyRange range{MakeKey(4000), MakeKey(14000)};
   const uint64_t bytes = harness.tree().EstimateBytes(range);
-  EXPECT_NEAR(bytes, harness.tree().EstimateBytes({}) / 2, bytes / 10);
+  EXPECT_NEAR(bytes, harness.tree().EstimateBytes({}) / 2.0, bytes / 10.0);
   const std::optional<std::string> key = harness.tree().FindSplitKey(range, bytes / 4);
   ASSERT_TRUE(key);
   EXPECT_GT(*key, MakeKey(6000));
