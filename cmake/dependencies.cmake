@@ -13,3 +13,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+add_library(cli11_definitions STATIC ${CMAKE_CURRENT_LIST_DIR}/cli11.cc)
+target_compile_definitions(cli11_definitions PUBLIC CLI11_COMPILE)
+target_link_libraries(CLI11::CLI11 INTERFACE cli11_definitions)
