@@ -83,7 +83,9 @@ Result<uint64_t> ParseSequence(std::string_view text) {
 
 Status AddFileName(const Status& status, const std::string& path) {
   if (status.ok()) return status;
-  return status.WithMessage(path == "-" ? "standard input" : path, ": ", status.message());
+  const bool names_row = status.message().starts_with("row ");
+  return status.WithMessage(path == "-" ? "standard input" : path, ": ", status.message(),
+                            names_row ? " (data rows count from 0)" : "");
 }
 
 }  // namespace buftree

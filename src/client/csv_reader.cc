@@ -46,6 +46,8 @@ struct HeaderCandidate {
   size_t nonempty_name_count = 0;
   // The most values that any line above it has.
   size_t widest_line_above = 0;
+  // The names after the first one that start with an unquoted space.
+  size_t padded_name_count = 0;
 
   auto GetScore() const { return std::tuple(expected_name_count, nonempty_name_count); }
 };
@@ -63,13 +65,16 @@ Result<HeaderCandidate> FindHeaderCandidate(std::string_view text, char delimite
     if (parser.num_rows() == 0) continue;
     line.widest_line_above = std::max(line.widest_line_above, line.nonempty_name_count);
     line.names.clear();
-    line.expected_name_count = line.nonempty_name_count = 0;
-    ARROW_RETURN_NOT_OK(parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool) {
-      const std::string& name = line.names.emplace_back(TrimSpace(ViewField(data, size)));
-      line.nonempty_name_count += name.empty() ? 0 : 1;
-      line.expected_name_count += !name.empty() && FindColumnName(name, expected_names) ? 1 : 0;
-      return Status::OK();
-    }));
+    line.expected_name_count = line.nonempty_name_count = line.padded_name_count = 0;
+    ARROW_RETURN_NOT_OK(
+        parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool is_quoted) {
+          const bool is_padded = !is_quoted && ViewField(data, size).starts_with(' ');
+          line.padded_name_count += is_padded && !line.names.empty() ? 1 : 0;
+          const std::string& name = line.names.emplace_back(TrimSpace(ViewField(data, size)));
+          line.nonempty_name_count += name.empty() ? 0 : 1;
+          line.expected_name_count += !name.empty() && FindColumnName(name, expected_names) ? 1 : 0;
+          return Status::OK();
+        }));
     if (line.expected_name_count > best.expected_name_count) best = line;
   }
   return best;
@@ -161,21 +166,58 @@ class CsvReader final : public BlockReader {
     return is_nonempty;
   }
 
+  // Whether every field is quoted, numbers included. Such a file cannot spell null but as "".
+  static Result<bool> DetectQuotingOfAllFields(const arrow::csv::BlockParser& parser) {
+    bool has_unquoted_field = false;
+    bool has_number = false;
+    const auto inspect_field = [&](const uint8_t* data, uint32_t size, bool is_quoted) {
+      has_unquoted_field |= !is_quoted;
+      has_number |= size > 0 && ViewField(data, size).find_first_not_of("0123456789.-") ==
+                                    std::string_view::npos;
+      return Status::OK();
+    };
+    for (int column = 0; column < parser.num_cols() && !has_unquoted_field; ++column) {
+      ARROW_RETURN_NOT_OK(parser.VisitColumn(column, inspect_field));
+    }
+    return has_number && !has_unquoted_field && parser.num_cols() > 1;
+  }
+
+  Result<FileColumn> BuildColumn(const arrow::csv::BlockParser& parser, int column,
+                                 const std::vector<bool>& is_nonempty) const {
+    const bool is_padded = column > 0 && header_.padded_name_count + 1 == header_.names.size();
+    arrow::StringBuilder builder;
+    ARROW_RETURN_NOT_OK(builder.Reserve(parser.num_rows()));
+    size_t row = 0;
+    Status padding_error;
+    const auto append_field = [&](const uint8_t* data, uint32_t size, bool is_quoted) {
+      if (!is_nonempty[row++]) return Status::OK();
+      std::string_view text = ViewField(data, size);
+      if (is_padded && !is_quoted && text.starts_with(' ')) {
+        text.remove_prefix(1);
+        if (text.starts_with('"') && padding_error.ok()) {
+          padding_error = Status::Invalid(
+              "row ", row_count_ + builder.length(), ", column '", header_.names[column],
+              "': value ", QuoteLineStart(text),
+              " has a space before its opening quote; remove the spaces after delimiters");
+        }
+      }
+      const bool is_null = text.empty() && (!is_quoted || quotes_all_fields_);
+      return is_null ? builder.AppendNull() : builder.Append(text);
+    };
+    ARROW_RETURN_NOT_OK(parser.VisitColumn(column, append_field));
+    ARROW_RETURN_NOT_OK(padding_error);
+    ARROW_ASSIGN_OR_RAISE(auto values, builder.Finish());
+    return FileColumn{header_.names[column], std::move(values), ColumnSource::kText};
+  }
+
   Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser) {
+    if (row_count_ == 0) {
+      ARROW_ASSIGN_OR_RAISE(quotes_all_fields_, DetectQuotingOfAllFields(parser));
+    }
     ARROW_ASSIGN_OR_RAISE(const std::vector<bool> is_nonempty, FindNonemptyRows(parser));
     FileBlock block{.row_count = std::ranges::count(is_nonempty, true)};
     for (int column = 0; column < parser.num_cols(); ++column) {
-      arrow::StringBuilder builder;
-      ARROW_RETURN_NOT_OK(builder.Reserve(block.row_count));
-      size_t row = 0;
-      ARROW_RETURN_NOT_OK(
-          parser.VisitColumn(column, [&](const uint8_t* data, uint32_t size, bool is_quoted) {
-            if (!is_nonempty[row++]) return Status::OK();
-            return size == 0 && !is_quoted ? builder.AppendNull()
-                                           : builder.Append(ViewField(data, size));
-          }));
-      ARROW_ASSIGN_OR_RAISE(auto values, builder.Finish());
-      block.columns.push_back({header_.names[column], std::move(values), ColumnSource::kText});
+      ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(), BuildColumn(parser, column, is_nonempty));
     }
     row_count_ += block.row_count;
     return block;
@@ -186,6 +228,7 @@ class CsvReader final : public BlockReader {
   int64_t row_count_ = 0;
   bool has_read_block_ = false;
   bool needs_more_text_ = false;
+  bool quotes_all_fields_ = false;
 };
 
 }  // namespace

@@ -13,7 +13,8 @@ namespace buftree {
 
 // Reads delimited text. The header, and with it the delimiter (comma, semicolon, tab or vertical
 // bar), is the line near the start that has most of `expected_names`; title lines above it and rows
-// without any value are skipped. An unquoted empty field is null, and "" is an empty string.
+// without any value are skipped. An unquoted empty field is null, and "" is an empty string unless
+// the file quotes every field. If the header has a space after each delimiter, values lose theirs.
 Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
                                                    const std::vector<std::string>& expected_names);
 

@@ -18,11 +18,10 @@ constexpr int64_t kRowGroupBytes = 32 * kMiB;
 // See journal/client-parquet-settings.md.
 std::shared_ptr<parquet::WriterProperties> MakeWriterProperties(const arrow::Schema& schema) {
   parquet::WriterProperties::Builder builder;
-  builder.compression(arrow::Compression::SNAPPY)
+  builder.compression(arrow::Compression::ZSTD)
+      ->compression_level(1)
       ->enable_page_checksum()
-      ->enable_store_decimal_as_integer()
-      ->disable_dictionary()
-      ->dictionary_pagesize_limit(64 * kKiB);
+      ->disable_dictionary();
   for (const auto& field : schema.fields()) {
     if (field->type()->id() == arrow::Type::STRING) builder.enable_dictionary(field->name());
   }

@@ -59,6 +59,9 @@ Result<std::vector<ScannedColumn>> ScanColumns(const InputFile& file,
   std::vector<ScannedColumn> columns;
   for (int64_t row_count = 0;;) {
     ARROW_ASSIGN_OR_RAISE(const auto block, reader->ReadBlock());
+    if (!block && row_count == 0) {
+      return Status::Invalid("the file has no rows to infer types from; pass --schema instead");
+    }
     if (!block) break;
     ARROW_RETURN_NOT_OK(ScanBlock(*block, row_count, file.options(), columns));
     if (reader->HasFixedColumns() && std::ranges::all_of(columns, [](const ScannedColumn& column) {

@@ -111,6 +111,12 @@ TEST_F(OperationReaderTest, SpreadsheetVariantsGiveTheCleanResult) {
       R"({"amount": "-0.25", "id": 7, "ts": "2020/01/31"})");
 }
 
+TEST_F(OperationReaderTest, QuotingEveryFieldOrPaddingDelimitersChangesNoValue) {
+  EXPECT_THAT(ReadColumn("id,shop name\n\"1\",\"\"\n", "shop name"), ElementsAre("null"));
+  EXPECT_THAT(ReadColumn("id, shop name\n1, a\n2, \n", "shop name"), ElementsAre("a", "null"));
+  EXPECT_THAT(ReadTable("id, shop name\n1, \"a\"\n"), IsInvalidWith("space before its opening"));
+}
+
 TEST_F(OperationReaderTest, EveryFormatGivesTheCleanResult) {
   const auto table = ReadTable(kCleanCsv).ValueOrDie();
   ExpectCleanResult(WriteParquet(*table));

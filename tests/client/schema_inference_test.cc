@@ -56,6 +56,7 @@ TEST_F(SchemaInferenceTest, ChoosesATypeThatLosesNothing) {
     EXPECT_EQ(InferLastType(std::format("id;v\n1;{}\n2;{}\n", first, second)), expected) << second;
   }
   EXPECT_THAT(InferLastType("id,v\n1,01/02/2020\n"), testing::HasSubstr("--date-order"));
+  EXPECT_THAT(InferLastType("id,v\n"), testing::HasSubstr("no rows"));
   EXPECT_EQ(InferLastType("id\n1\nNA\n"), "string");
   EXPECT_EQ(InferLastType("id\n1.5e+3\n"), "string");
   EXPECT_EQ(InferLastType(R"({"id": 1, "v": "123"})"), "string");
