@@ -65,6 +65,8 @@ void AddNodeTuningOptions(CLI::App& command, TreeOptions& options) {
 }
 
 void AddCoordinatorTuningOptions(CLI::App& command, CoordinatorOptions& options) {
+  AddInterval(command, "--history-retention", options.history_retention,
+              "Time for which `export --at` accepts a superseded sequence number");
   command.add_option("--round-window", options.round_window, "Rounds that may be open at once")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();

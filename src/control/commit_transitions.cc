@@ -72,7 +72,7 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   if (!touched_ranges.Intersect(state.directory->GetUnreachableRanges()).IsEmpty()) {
     return MakeRefusal("the batch touches a key range whose replicas are all unreachable");
   }
-  if (command.has_inserts() && state.cluster.is_disk_space_low()) {
+  if (command.has_inserts() && !state.HasDiskSpace(CountUpdateBytes(command.segments()))) {
     return MakeRefusal(kLowDiskSpaceMessage);
   }
   if (command.has_queries() && state.open_sequences.size() >= kMaxOpenResults) {

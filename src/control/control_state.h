@@ -71,6 +71,10 @@ struct ControlState {
   bool LacksHolders(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
   // Returns whether every query segment of `batch` has a holder that is not down.
   bool CanReadQueries(const wire::BatchRecord& batch) const;
+  // Returns whether the nodes can store `update_bytes` more, on top of everything committed.
+  bool HasDiskSpace(uint64_t update_bytes) const {
+    return cluster.committed_bytes() + update_bytes < cluster.insert_limit_bytes();
+  }
   // Returns the update bytes in the rounds up to `number`, or up to the durable round if later.
   uint64_t GetPlannedBytes(uint64_t number) const;
 

@@ -172,7 +172,7 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   cluster.set_time(previous_time + progress.elapsed_time());
   cluster.set_closed_round(std::max(cluster.closed_round(), progress.closed_round()));
   cluster.set_answered_round(progress.answered_round());
-  cluster.set_is_disk_space_low(progress.is_disk_space_low());
+  cluster.set_insert_limit_bytes(progress.insert_limit_bytes());
   TruncateRounds(state, progress.durable_round());
   CompleteSubscriptions(state, progress);
   ExpireResults(state, progress.result_retention());

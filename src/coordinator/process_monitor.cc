@@ -143,11 +143,8 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   uint64_t answered_round = state_.cluster.planned_round();
   std::map<uint64_t, uint64_t> floor_rounds;
   for (const auto& [node, record] : state_.nodes) {
-    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
-    if (!state_.IsDown(node) && report != nullptr && report->is_disk_space_low()) {
-      progress.set_is_disk_space_low(true);
-    }
     if (!state_.IsUp(node)) continue;
+    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
     answered_round = std::min(answered_round, report != nullptr ? report->answered_round() : 0);
     if (report == nullptr) continue;
     for (const wire::StreamFloor& floor : report->stream_floors()) {
@@ -163,6 +160,18 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
     floor->set_round(round);
   }
   return progress;
+}
+
+uint64_t ProcessMonitor::ComputeInsertLimit() const {
+  uint64_t limit_bytes = std::numeric_limits<uint64_t>::max();
+  for (const auto& [node, record] : state_.nodes) {
+    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+    if (report != nullptr && !state_.IsDown(node) &&
+        !state_.directory->GetRanges(Directory::Duty::kReplica, {node}).IsEmpty()) {
+      limit_bytes = std::min(limit_bytes, report->insert_limit_bytes());
+    }
+  }
+  return limit_bytes;
 }
 
 bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {

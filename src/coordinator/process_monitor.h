@@ -33,7 +33,9 @@ class ProcessMonitor {
   // Returns the round through which `node` has answered its queries and delivered the results.
   uint64_t GetDeliveredRound(NodeId node) const;
 
+  // Omits the fields that change too often to warrant an entry: the time and the insert limit.
   wire::RecordProgress ComputeProgress() const;
+  uint64_t ComputeInsertLimit() const;
 
   // Returns whether the window and every node's lag admit another round.
   bool CanPlanRound(uint64_t closed_round, Time now) const;

@@ -27,7 +27,10 @@ constexpr Duration kIdleEntryInterval = milliseconds(500);
 constexpr Duration kEntryIntervalPerNode = std::chrono::microseconds(50);
 constexpr Duration kRoundIntervalPerNode = std::chrono::microseconds(250);
 
-constexpr size_t kMaxProposedBytes = 256 * kKiB;
+// Together these keep an entry below the store's limit of 1 MiB. An entry takes no further command
+// once it has kMaxProposedBytes.
+constexpr size_t kMaxProposedBytes = 192 * kKiB;
+constexpr size_t kMaxCommandBytes = 512 * kKiB;
 constexpr int64_t kMinCheckpointIntervalBytes = 256 * kKiB;
 // What the store spends on an entry besides its contents.
 constexpr int64_t kEntryOverheadBytes = 128;
@@ -132,6 +135,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
                    !google::protobuf::util::MessageDifferencer::Equals(progress, last_progress_);
   last_progress_ = progress;
   progress.set_elapsed_time((now - last_entry_time_).count());
+  progress.set_insert_limit_bytes(monitor_.ComputeInsertLimit());
 
   wire::ControlEntry entry;
   *entry.add_commands()->mutable_record_progress() = std::move(progress);
@@ -212,7 +216,7 @@ void Sequencer::AddPlacement(const wire::Propose& request, wire::ControlEntry& e
     return;
   }
   std::vector<std::string> samples(request.key_samples().begin(), request.key_samples().end());
-  size_t byte_count = 0;
+  size_t byte_count = entry.ByteSizeLong();
   for (wire::SetReplicas& command : PlanPlacement(state_, table->id(), std::move(samples))) {
     byte_count += command.ByteSizeLong();
     if (byte_count > kMaxProposedBytes) break;
@@ -222,6 +226,10 @@ void Sequencer::AddPlacement(const wire::Propose& request, wire::ControlEntry& e
 
 Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request) {
   if (!is_active_) co_return Status::IOError("this coordinator is a standby");
+  if (request.command().ByteSizeLong() > kMaxCommandBytes) {
+    co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
+                                          " bytes; the limit is ", kMaxCommandBytes));
+  }
   const auto proposal = std::make_shared<Proposal>(std::move(request));
   waiting_proposals_.push_back(proposal);
   has_input_ = true;

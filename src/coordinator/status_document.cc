@@ -88,7 +88,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   const Json document = {
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
-      {"is_disk_space_low", cluster.is_disk_space_low()},
+      {"is_disk_space_low", !state.HasDiskSpace(0)},
       {"replication_factor", cluster.replication_factor()},
       {"sequence", cluster.last_sequence()},
       {"planned_round", cluster.planned_round()},

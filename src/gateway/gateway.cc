@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include <string_view>
 #include <utility>
 
 #include "control/transitions.h"
@@ -11,6 +12,14 @@
 
 namespace buftree {
 namespace {
+
+constexpr size_t kMaxNameBytes = 256;
+
+Status CheckName(std::string_view kind, const std::string& name) {
+  if (!name.empty() && name.size() <= kMaxNameBytes) return Status::OK();
+  return Status::Invalid("the ", kind, " name has ", name.size(), " bytes, but must have 1 to ",
+                         kMaxNameBytes);
+}
 
 TableInfo ToTableInfo(const wire::TableRecord& table) {
   return {table.id(), table.name(), table.schema()};
@@ -27,6 +36,7 @@ class GatewayProcess final : public Gateway {
         exporter_(rpc_, link_) {}
 
   Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) override {
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("table", name));
     wire::ClientRequest request;
     request.mutable_create_table()->set_name(name);
     request.mutable_create_table()->set_schema(std::move(schema));
@@ -54,11 +64,7 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Result<SessionInfo>> OpenSession(std::string session) override {
-    constexpr size_t kMaxSessionNameBytes = 256;
-    if (session.empty() || session.size() > kMaxSessionNameBytes) {
-      co_return Status::Invalid("the session name has ", session.size(),
-                                " bytes, but must have 1 to ", kMaxSessionNameBytes);
-    }
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("session", session));
     wire::ClientRequest request;
     request.set_open_session(std::move(session));
     BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));

@@ -70,7 +70,7 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
     co_return Status::Invalid("the batch is larger than the limit of ", kMaxBatchSegments,
                               " segments; submit it as several batches");
   }
-  if (segment.has_inserts && link_.state().cluster.is_disk_space_low()) {
+  if (segment.has_inserts && !link_.state().HasDiskSpace(segment.packed_bytes)) {
     co_return MakeRefusal(kLowDiskSpaceMessage);
   }
   wire::SegmentRecord& record = *upload.commit.add_segments();

@@ -1,6 +1,9 @@
 #include "node/local_replica.h"
 
 #include <algorithm>
+#include <string_view>
+#include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
@@ -10,6 +13,26 @@ namespace {
 constexpr uint32_t kCheckpointFormatVersion = 1;
 // The disk reserve is a tenth of the capacity, or this many memory budgets if that is less.
 constexpr uint64_t kReservedMemoryBudgets = 4;
+
+constexpr std::string_view kDamagedPrefix = "damaged-";
+
+// The files may hold the last copy of some keys, so they stay until the cluster accepts the reset.
+Status SetTreeAside(FileSystem& file_system) {
+  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
+  for (const std::string& name : names) {
+    if (!name.starts_with("tree-")) continue;
+    ARROW_RETURN_NOT_OK(file_system.RenameFile(name, std::string(kDamagedPrefix) + name));
+  }
+  return file_system.SyncDirectory();
+}
+
+Status RemoveDamagedFiles(FileSystem& file_system) {
+  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
+  for (const std::string& name : names) {
+    if (name.starts_with(kDamagedPrefix)) ARROW_RETURN_NOT_OK(file_system.RemoveFile(name));
+  }
+  return Status::OK();
+}
 
 }  // namespace
 
@@ -30,9 +53,17 @@ Result<std::unique_ptr<LocalReplica>> LocalReplica::Open(Runtime& runtime, FileS
   std::unique_ptr<LocalReplica> self(new LocalReplica(runtime, file_system, control, options));
   TreeOptions tree_options = options.tree;
   tree_options.memory_bytes = self->memory_.tree_bytes;
-  ARROW_ASSIGN_OR_RAISE(self->tree_,
-                        BufferTree::Open(runtime, file_system, tree_options,
-                                         [replica = self.get()] { replica->HandleChange(); }));
+  const auto open_tree = [&] {
+    return BufferTree::Open(runtime, file_system, tree_options,
+                            [replica = self.get()] { replica->HandleChange(); });
+  };
+  auto tree = open_tree();
+  if (IsCorruption(tree.status())) {
+    spdlog::error("{}; setting the tree aside and joining without it", tree.status().message());
+    ARROW_RETURN_NOT_OK(SetTreeAside(file_system));
+    tree = open_tree();
+  }
+  ARROW_ASSIGN_OR_RAISE(self->tree_, std::move(tree));
   ARROW_RETURN_NOT_OK(self->ReadDurableState());
   self->applied_ = self->durable_;
   self->scope_.Spawn(self->WatchControlState());
@@ -74,10 +105,20 @@ const RangeSet& LocalReplica::GetCompleteRanges() const {
   return state().directory->GetRanges(Directory::Duty::kCompleteReplica, {id_});
 }
 
-bool LocalReplica::IsDiskSpaceLow() const {
-  const Result<DiskSpace> space = file_system_.GetDiskSpace();
-  return space.ok() && space->available_bytes < std::min(space->capacity_bytes / 10,
-                                                         kReservedMemoryBudgets * memory_bytes_);
+uint64_t LocalReplica::GetSpareDiskBytes() const {
+  const DiskSpace space = file_system_.GetDiskSpace().ValueOr(DiskSpace());
+  const uint64_t reserved_bytes =
+      std::min(space.capacity_bytes / 10, kReservedMemoryBudgets * memory_bytes_);
+  return space.available_bytes - std::min(space.available_bytes, reserved_bytes);
+}
+
+uint64_t LocalReplica::ComputeInsertLimit() const {
+  // A committed batch cannot be refused any more, and deletes queue behind it, so it must fit. Each
+  // byte is stored in replication_factor logs and as many trees. Counting uncompressed bytes
+  // leaves a margin for skew.
+  const uint64_t copy_count = 2 * uint64_t{state().cluster.replication_factor()};
+  return state().GetPlannedBytes(GetDurableRound()) +
+         GetSpareDiskBytes() * state().nodes.size() / copy_count;
 }
 
 void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
@@ -95,6 +136,13 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
     applied_.set_end_stamp(record.registered_stamp());
     StartCheckpoint();
   }
+  runtime_.RunBlocking(
+      [this] {
+        if (const Status status = RemoveDamagedFiles(file_system_); !status.ok()) {
+          spdlog::warn("cannot remove a damaged tree: {}", status.message());
+        }
+      },
+      [] {});
   spdlog::info("registered as incarnation {} at round {}{}", record.incarnation(), applied_.round(),
                record.was_reset() ? ", with an empty tree" : "");
   changed_.NotifyAll();

@@ -18,7 +18,8 @@ namespace buftree {
 // registration. The node's duties share it.
 class LocalReplica {
  public:
-  // Recovers the tree and its checkpoint. Blocks.
+  // Recovers the tree and its checkpoint. If they are corrupt, starts as if the disk were empty.
+  // Blocks.
   static Result<std::unique_ptr<LocalReplica>> Open(Runtime& runtime, FileSystem& file_system,
                                                     ControlReplica& control,
                                                     const NodeOptions& options);
@@ -47,8 +48,11 @@ class LocalReplica {
 
   // Returns the keys for which the current directory counts on this node's copy.
   const RangeSet& GetCompleteRanges() const;
-  // Returns whether the disk is too full for more inserts. The rest is for merges and deletes.
-  bool IsDiskSpaceLow() const;
+  // Returns the free space above a reserve for merges and deletes.
+  uint64_t GetSpareDiskBytes() const;
+  bool IsDiskSpaceLow() const { return GetSpareDiskBytes() == 0; }
+  // Returns the cluster's committed bytes up to which this node has space for its share.
+  uint64_t ComputeInsertLimit() const;
 
   void AcceptRegistration(const wire::NodeRecord& record);
   void FinishRound(const wire::RoundPlan& plan);

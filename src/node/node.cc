@@ -114,6 +114,7 @@ class NodeProcess final : public Node {
   void BuildReport(wire::ProcessReport& report, bool includes_counters) {
     if (includes_counters) {
       is_disk_space_low_ = local_->IsDiskSpaceLow();
+      insert_limit_bytes_ = local_->ComputeInsertLimit();
       stored_bytes_ = 0;
       for (const KeyRange& range :
            state_.directory->GetRanges(Directory::Duty::kLastingReplica, {options_.id})) {
@@ -130,6 +131,7 @@ class NodeProcess final : public Node {
     report.set_has_checkpoint(local_->HasCheckpoint());
     report.set_stored_bytes(stored_bytes_);
     report.set_is_disk_space_low(is_disk_space_low_);
+    report.set_insert_limit_bytes(insert_limit_bytes_);
     outbox_.AddStreamFloors(report);
   }
 
@@ -166,6 +168,7 @@ class NodeProcess final : public Node {
   const uint64_t nonce_;
   // Measured with the counters.
   uint64_t stored_bytes_ = 0;
+  uint64_t insert_limit_bytes_ = 0;
   bool is_disk_space_low_ = false;
 
   const std::unique_ptr<LocalReplica> local_;

@@ -5,3 +5,5 @@ target_link_libraries(buftree_simulation PUBLIC buftree_sim_runtime buftree_coor
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE buftree_simulation CLI11::CLI11)
+
+add_buftree_test(simulation buftree_simulation)

@@ -71,7 +71,8 @@ std::vector<std::string> CheckHistory(const History& history) {
   check_exports();
   for (const auto& [sequence, operations] : history.batches) {
     if (sequence != ++last_sequence) {
-      violations.push_back(std::format("sequence {} was saved but not acknowledged", last_sequence));
+      violations.push_back(
+          std::format("sequence {} was saved but not acknowledged", last_sequence));
       return violations;
     }
     BatchResult expected = ApplyBatch(operations, table);

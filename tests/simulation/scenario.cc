@@ -68,7 +68,8 @@ class Scenario {
 
     ScenarioReport report{CheckHistory(history_), cluster_.simulator().GetTraceHash(),
                           injector_.fault_counts()};
-    for (const auto& [sequence, batch] : history_.batches) report.counts["operations"] += batch.size();
+    for (const auto& [sequence, batch] : history_.batches)
+      report.counts["operations"] += batch.size();
     report.counts["batches"] = history_.batches.size();
     report.counts["refused batches"] = refused_count_;
     report.counts["results"] = history_.results.size();
@@ -104,7 +105,8 @@ class Scenario {
     while (!is_stopping_) {
       std::vector<SimulatedClient::Batch> batches(random_.GenerateBetween(1, 3));
       for (SimulatedClient::Batch& batch : batches) {
-        const uint64_t max_count = random_.GenerateBool(0.05) ? 3000 : random_.GenerateBetween(1, 300);
+        const uint64_t max_count =
+            random_.GenerateBool(0.05) ? 3000 : random_.GenerateBetween(1, 300);
         batch = generator_.GenerateBatch(random_.GenerateBelow(max_count + 1));
       }
       const size_t acknowledged_count = co_await client.SubmitBatches(batches);
@@ -126,7 +128,8 @@ class Scenario {
       co_await Pause(seconds(12));
       std::optional<uint64_t> sequence;
       if (random_.GenerateBool(0.3)) {
-        sequence = history_.batches.size() - std::min(history_.batches.size(), random_.GenerateBelow(5));
+        sequence =
+            history_.batches.size() - std::min(history_.batches.size(), random_.GenerateBelow(5));
       }
       // An export may fail, but it may not be wrong.
       std::ignore = co_await client.ExportTable(sequence);
@@ -199,8 +202,10 @@ SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count
     } else {
       operation.type = Operation::Type::kRange;
       const bool is_wide = random_.GenerateBool(0.1);
-      operation.end_key = MakeKey(key_index + random_.GenerateBetween(1, is_wide ? key_count_ : 30));
-      if (random_.GenerateBool(is_wide ? 0.9 : 0.2)) operation.limit = random_.GenerateBetween(1, 10);
+      operation.end_key =
+          MakeKey(key_index + random_.GenerateBetween(1, is_wide ? key_count_ : 30));
+      if (random_.GenerateBool(is_wide ? 0.9 : 0.2))
+        operation.limit = random_.GenerateBetween(1, 10);
     }
   }
   return batch;

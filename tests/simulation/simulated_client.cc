@@ -60,7 +60,8 @@ Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
 Task<Result<uint64_t>> UploadBatch(Gateway& gateway, SimulatedClient::Batch batch, BatchId id) {
   BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(kTableName));
   BatchSummary summary{.operation_count = batch.size()};
-  if (const Status status = co_await StoreOperations(gateway, upload, batch, summary); !status.ok()) {
+  if (const Status status = co_await StoreOperations(gateway, upload, batch, summary);
+      !status.ok()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await gateway.AbortUpload(upload.id, id));
     co_return status;
   }
@@ -174,7 +175,8 @@ void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequenc
   }
   last_sequence_ = sequence;
   ++next_counter_;
-  if (std::ranges::any_of(batch, [](const auto& op) { return op.type >= Operation::Type::kLookup; })) {
+  if (std::ranges::any_of(batch,
+                          [](const auto& op) { return op.type >= Operation::Type::kLookup; })) {
     outstanding_sequences_.insert(sequence);
   }
 }
@@ -205,7 +207,8 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, std::vector<ui
   for (size_t remaining_count = sequences.size(); status.ok() && remaining_count > 0;) {
     const auto events = co_await gateway.ReadResults(stream_id, seconds(1));
     if (!events.ok()) break;
-    for (const BatchStamps& stamps : events->subscribed) collectors.emplace(stamps.sequence, stamps);
+    for (const BatchStamps& stamps : events->subscribed)
+      collectors.emplace(stamps.sequence, stamps);
     for (const Bytes& rows : events->rows) {
       for (const Entry row : EntryRange(ViewBytes(rows))) {
         for (auto& [sequence, collector] : collectors) {
@@ -226,12 +229,12 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, std::vector<ui
 
 Task<Status> SimulatedClient::ExportTable(std::optional<uint64_t> sequence) {
   const uint64_t earlier_sequence = history_.batches.empty() ? 0 : history_.batches.rbegin()->first;
-  BUFTREE_CO_ASSIGN(
-      const ExportInfo info,
-      co_await cluster_.CallGateway<ExportInfo>(
-          cluster_.PickProcess(Role::kGateway),
-          [sequence](Gateway& gateway) { return gateway.BeginExport(kTableName, sequence); },
-          kCallTimeout));
+  BUFTREE_CO_ASSIGN(const ExportInfo info, co_await cluster_.CallGateway<ExportInfo>(
+                                               cluster_.PickProcess(Role::kGateway),
+                                               [sequence](Gateway& gateway) {
+                                                 return gateway.BeginExport(kTableName, sequence);
+                                               },
+                                               kCallTimeout));
   if (sequence ? info.sequence != *sequence : info.sequence < earlier_sequence) {
     history_.violations.push_back(std::format("an export is as of sequence {}", info.sequence));
   }

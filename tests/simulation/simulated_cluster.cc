@@ -97,7 +97,6 @@ void SimulatedCluster::StartProcess(Process& process) {
       }
       spdlog::info("{} failed to start: {}", process.address, node.status().ToString());
       KillProcess(process);
-      if (IsCorruption(node.status())) process.disk.Wipe();
       simulator_.Schedule(std::chrono::seconds(1), [this, &process] { StartProcess(process); });
     }
   }
@@ -117,8 +116,8 @@ void SimulatedCluster::KillProcess(Process& process) {
 
 Task<Result<nlohmann::json>> SimulatedCluster::GetStatus() {
   BUFTREE_CO_ASSIGN(const std::string document,
-                    co_await CallGateway<std::string>(PickProcess(Role::kGateway),
-                                                      &Gateway::GetStatus, std::chrono::seconds(2)));
+                    co_await CallGateway<std::string>(
+                        PickProcess(Role::kGateway), &Gateway::GetStatus, std::chrono::seconds(2)));
   co_return nlohmann::json::parse(document);
 }
 

@@ -71,8 +71,8 @@ class SimulatedCluster {
   Process& GetProcess(Role role, uint32_t id);
   Process& PickProcess(Role role);
 
-  // Does nothing if the process is running. A node whose metadata is corrupt is wiped first, as an
-  // operator would do.
+  // Does nothing if the process is running. One that exits is started again, as a service manager
+  // would do.
   void StartProcess(Process& process);
   void KillProcess(Process& process);
   Process& AddNode();

@@ -1,0 +1,166 @@
+// Service continues, or is refused, while processes are away.
+
+#include <chrono>
+
+#include "simulation/cluster_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+class AvailabilityTest : public ClusterFixture {
+ protected:
+  Task<> SubmitInBackground(Batch batch, bool& is_saved) {
+    while (co_await client_->SubmitBatches({batch}) == 0) {
+    }
+    is_saved = true;
+  }
+
+  std::vector<std::string> ListOtherAddresses(const Process& excluded) {
+    std::vector<std::string> addresses;
+    for (const auto& process : cluster_->processes()) {
+      if (process.get() != &excluded) addresses.push_back(process->address);
+    }
+    return addresses;
+  }
+};
+
+TEST_F(AvailabilityTest, EveryProcessHasASubstituteWhileItIsPaused) {
+  for (const uint32_t group_size : {0, 3}) {
+    ClusterShape shape = MakeShape();
+    shape.node_count = 6;
+    shape.coordinator.group_size = group_size;
+    shape.coordinator.repair_delay = std::chrono::hours(1);
+    StartCluster(shape);
+    ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+    for (const auto& process : cluster_->processes()) {
+      process->runtime->Pause();
+      SubmitMixedBatches(3);
+      process->runtime->Resume();
+      SubmitMixedBatches(1);
+      WaitForStatus([](const Json& status) { return status["is_ready"] == true; });
+    }
+    CheckRecordedHistory();
+  }
+}
+
+TEST_F(AvailabilityTest, DeposedCoordinatorServesNoStaleExport) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  Process& deposed = GetActiveCoordinator();
+  deposed.runtime->Pause();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  EXPECT_NE(&GetActiveCoordinator(), &deposed);
+  deposed.runtime->Resume();
+  ReadTable();
+}
+
+TEST_F(AvailabilityTest, BatchAppliesOnceWheneverTheCoordinatorDiesDuringItsCommit) {
+  StartCluster();
+  for (Duration delay{}; delay < milliseconds(30); delay += milliseconds(1)) {
+    Process& coordinator = GetActiveCoordinator();
+    bool is_saved = false;
+    cluster_->Spawn(SubmitInBackground(generator_->GenerateBatch(20), is_saved));
+    RunFor(delay);
+    cluster_->KillProcess(coordinator);
+    ASSERT_TRUE(cluster_->simulator().RunUntil([&] { return is_saved; }, kTimeout));
+    cluster_->StartProcess(coordinator);
+  }
+  EXPECT_EQ(GetStatus()["sequence"], 30);
+  ReadTable();
+}
+
+TEST_F(AvailabilityTest, OnlyBatchesThatTouchAnUnreachableRangeAreRefused) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  WaitForRepair();
+  KillNodes(0);
+  KillNodes(1);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  ASSERT_GT(GetStatus()["unreachable_shard_count"], 0);
+
+  EXPECT_FALSE(Submit(MakeInserts(0, kKeyCount)));
+  size_t saved_count = 0;
+  constexpr size_t kBatchCount = 100;
+  for (uint64_t index = 0; index < kKeyCount; index += kKeyCount / kBatchCount) {
+    Batch batch = MakeInserts(index, index + 1);
+    batch.append_range(MakeBatch(Operation::Type::kLookup, index, index + 2));
+    saved_count += Submit(batch) ? 1 : 0;
+    FetchResults();
+  }
+  EXPECT_GT(saved_count, 0);
+  EXPECT_LT(saved_count, kBatchCount);
+  EXPECT_EQ(history_.results.size(), saved_count);
+
+  StartAllProcesses();
+  ReadTable();
+}
+
+TEST_F(AvailabilityTest, LostHostIsRepairedOverAllSurvivorsAndAnotherMayThenBeLost) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = 8;
+  StartCluster(shape);
+  ASSERT_TRUE(Submit(MakeInserts(0, 4 * kKeyCount)));
+  const Json before = WaitForRepair();
+  // Its queries stay in the log until after both losses.
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, 4 * kKeyCount)));
+  KillNodes(0);
+  const Json after = WaitForRepair();
+  for (const uint32_t id : {1, 2, 3, 5, 6, 7}) {
+    EXPECT_GT(GetNodeCounter(after, id, "stored_bytes"),
+              GetNodeCounter(before, id, "stored_bytes"));
+  }
+  KillNodes(1);
+  ReadTable();
+}
+
+TEST_F(AvailabilityTest, NodesJoinDuringAPartitionWithoutLosingABatch) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  for (const Process* isolated : {&GetActiveCoordinator(), &GetNode(0)}) {
+    const uint32_t new_id = cluster_->AddNode().id;
+    WaitForStatus([](const Json& status) { return status["backfilling_shard_count"] > 0; });
+    cluster_->network().Partition({isolated->address}, ListOtherAddresses(*isolated));
+    SubmitMixedBatches(10);
+    RunFor(seconds(15));
+    cluster_->network().Heal();
+    EXPECT_GT(GetNodeCounter(WaitForRepair(), new_id, "stored_bytes"), 0);
+  }
+  ReadEveryCopy();
+}
+
+TEST_F(AvailabilityTest, DeletesDuringSplitsAndBackfillsStayDeleted) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, 4 * kKeyCount)));
+  // Slow links keep each backfill open across many rounds, merges and further splits.
+  cluster_->network().SetConditions({.max_delay = milliseconds(30)});
+  int overlap_count = 0;
+  for (uint64_t index = 0; index < 3 * kKeyCount; index += 100) {
+    if (index % kKeyCount == 0) cluster_->AddNode();
+    SubmitUntilSaved(MakeBatch(Operation::Type::kDelete, index, index + 90));
+    overlap_count += GetStatus()["backfilling_shard_count"] > 0 ? 1 : 0;
+  }
+  EXPECT_GT(overlap_count, 5);
+  ReadEveryCopy();
+}
+
+TEST_F(AvailabilityTest, GrowingTableSpreadsOverAllNodes) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = 8;
+  StartCluster(shape);
+  for (uint64_t index = 0; index < 4 * kKeyCount; index += 100) {
+    ASSERT_TRUE(Submit(MakeInserts(index, index + 100)));
+  }
+  WaitForStatus([](const Json& status) {
+    const auto stored_bytes = std::views::iota(0, 8) | std::views::transform([&](int id) {
+                                return GetNodeCounter(status, id, "stored_bytes");
+                              });
+    return 2 * std::ranges::min(stored_bytes) > std::ranges::max(stored_bytes);
+  });
+  ReadTable();
+}
+
+}  // namespace
+}  // namespace buftree

@@ -1,0 +1,39 @@
+#include "simulation/scenario.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+namespace buftree {
+namespace {
+
+// Sanitizer builds are several times slower per seed.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr uint64_t kSeedCount = 6;
+#else
+constexpr uint64_t kSeedCount = 120;
+#endif
+
+class ScenarioTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  ScenarioTest() { spdlog::set_level(spdlog::level::critical); }
+};
+
+TEST_P(ScenarioTest, KeepsEveryPromise) {
+  ScenarioReport report = RunScenario(GetParam());
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["batches"], 0);
+  EXPECT_GT(report.counts["exports"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, kSeedCount));
+
+TEST(ScenarioReplayTest, SeedDeterminesEveryEvent) {
+  spdlog::set_level(spdlog::level::critical);
+  const uint64_t trace_hash = RunScenario(7).trace_hash;
+  EXPECT_EQ(RunScenario(7).trace_hash, trace_hash);
+  EXPECT_NE(RunScenario(8).trace_hash, trace_hash);
+}
+
+}  // namespace
+}  // namespace buftree
