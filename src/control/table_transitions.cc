@@ -14,7 +14,7 @@ constexpr size_t kMaxTables = 1000;
 constexpr Duration kExportLifetime = std::chrono::minutes(10);
 
 // A superseded sequence number stays exportable for kMinHistoryAge, and up to history_retention
-// while the old versions that this retains are few.
+// while the old versions that this retains are few and disks have room.
 constexpr Duration kMinHistoryAge = std::chrono::seconds(30);
 constexpr uint64_t kHistoryBytesPerNode = 64 * kMiB;
 constexpr size_t kMaxHistoryRecords = 16'384;
@@ -23,8 +23,10 @@ bool IsOldestHistoryExpired(const ControlState& state, Duration history_retentio
   if (state.history.size() == 1) return false;
   const Duration age(state.cluster.time() - state.history[1].commit_time());
   const uint64_t later_bytes = state.cluster.committed_bytes() - state.history[0].committed_bytes();
+  const uint64_t max_bytes = kHistoryBytesPerNode * state.nodes.size();
+  const bool is_costly = later_bytes > max_bytes || !state.HasDiskSpace(max_bytes);
   return age > history_retention || state.history.size() > kMaxHistoryRecords ||
-         (age > kMinHistoryAge && later_bytes > kHistoryBytesPerNode * state.nodes.size());
+         (age > kMinHistoryAge && is_costly);
 }
 
 }  // namespace

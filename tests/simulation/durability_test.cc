@@ -124,6 +124,7 @@ TEST_F(DurabilityTest, NodeWithCorruptMetadataIsRefilled) {
 TEST_F(DurabilityTest, FullDiskRefusesInsertsAndDeletesMakeRoom) {
   ClusterShape shape = MakeShape();
   shape.node_count = shape.host_count = 2;
+  shape.coordinator.history_retention = CoordinatorOptions().history_retention;
   StartCluster(shape);
   for (const uint32_t id : {0, 1}) GetNode(id).disk.SetCapacity(24 * kMiB);
   uint64_t end_index = 0;
