@@ -34,7 +34,7 @@ class CommandLineClient:
             batches = [workload.generate_mixed_batch() for _ in range(5)]
             batches.insert(context.random.randrange(5), workload.generate_bulk_batch())
             self.submit_files(f"{self._name}-{index}", batches, max_kill_delay=0.4)
-            if context.stopping.wait(0.7):
+            if not context.wait_for_results(0.7):
                 return
 
     def run_exports(self) -> None:

@@ -19,7 +19,8 @@ RETRY_DELAY_SECONDS = 0.2
 
 _LATE_RESULT_PROBABILITY = 0.05
 _MAX_RESULT_DELAY_SECONDS = 15
-_MAX_RESULTS_PER_STREAM = 64
+_MAX_RESULTS_PER_STREAM = 2048
+_MAX_RESULT_LAG = 300  # in sequence numbers
 
 
 class ClientContext:
@@ -47,6 +48,16 @@ class ClientContext:
 
     def shuffle_addresses(self) -> list[str]:
         return self.random.sample(self.addresses, len(self.addresses))
+
+    def wait_for_results(self, min_seconds: float) -> bool:
+        """Waits while results lag, so that the volume adapts to the speed of the cluster.
+
+        Returns False if the load is stopping.
+        """
+        while not self.stopping.wait(min_seconds):
+            if self.max_sequence - self.max_result_sequence <= _MAX_RESULT_LAG:
+                return True
+        return False
 
     def record_batch(self, batch: Batch, session: str | None = None, counter: int = 0) -> Batch:
         batch = dataclasses.replace(batch, session=session, counter=counter)

@@ -15,7 +15,16 @@ from local_cluster import BINARY, MIB, LocalCluster, wait_until
 
 import buftree
 
-_OPTIONS = ("--memory", "64MiB", "--gateways", 3, "--flush-interval", "2s")
+_OPTIONS = (
+    "--memory",
+    "64MiB",
+    "--gateways",
+    3,
+    "--flush-interval",
+    "2s",
+    "--result-deadline",
+    "2s",
+)
 _REPAIR_COUNTERS = (
     "underreplicated_shard_count",
     "underreplicated_segment_count",
@@ -28,13 +37,14 @@ _MIN_STORED_BYTES = 8 * MIB
 @dataclass(frozen=True)
 class Process:
     role: str
+    id: int
     host: str
     state: str
     pid: int
     directory: Path
 
     def __str__(self) -> str:
-        return f"{self.directory.name}{'/etcd' if self.role == 'etcd' else ''}"
+        return f"{self.role}{self.id}"
 
 
 class ClusterUnderTest:
@@ -51,12 +61,13 @@ class ClusterUnderTest:
         """Lists the processes of `roles`, or of all. The role "etcd" is a coordinator's child."""
         processes = []
         for item in self._cluster.get_processes():
-            role, host, pid = item["role"], item["host"], item["pid"]
+            fields = (item[name] for name in ("role", "id", "host", "state", "pid"))
+            role, process_id, host, state, pid = fields
             directory = Path(item["data_directory"])
-            processes.append(Process(role, host, item["state"], pid, directory))
+            processes.append(Process(role, process_id, host, state, pid, directory))
             if role == "coordinator":
-                children = _list_child_pids(pid)
-                processes += [Process("etcd", host, "up", child, directory) for child in children]
+                for etcd_pid in _list_child_pids(pid):
+                    processes.append(Process("etcd", process_id, host, "up", etcd_pid, directory))
         return [process for process in processes if not roles or process.role in roles]
 
     def kill_processes(self, processes: Sequence[Process]) -> None:
@@ -82,6 +93,10 @@ class ClusterUnderTest:
     def wait_for_data(self) -> None:
         wait_until(self.has_data_on_every_node, self.get_status)
 
+    def is_fully_replicated(self) -> bool:
+        status = self.get_status()
+        return not any(status[name] for name in _REPAIR_COUNTERS)
+
     def wait_until_down(self, processes: Sequence[Process]) -> None:
         """Waits until `status` reports exactly `processes` as not up."""
         self._wait_for_status(processes, zero_counters=())
@@ -93,7 +108,7 @@ class ClusterUnderTest:
     def _wait_for_status(
         self, down_processes: Sequence[Process], zero_counters: Sequence[str]
     ) -> None:
-        expected = {str(process.directory) for process in down_processes}
+        expected = {(item.role, item.id) for item in down_processes if item.role != "etcd"}
 
         def has_expected_status() -> bool:
             self._cluster.assert_healthy()
@@ -102,7 +117,7 @@ class ClusterUnderTest:
             except buftree.BuftreeError:
                 return False
             down = {
-                process["data_directory"]
+                (process["role"], process["id"])
                 for process in status["processes"]
                 if process["state"] in ("down", "joining")
             }

@@ -1,6 +1,7 @@
 """Faults against the processes and directories of a local cluster.
 
-Each fault starts and ends with every process up and all data fully replicated.
+Each fault starts and ends with every process up. Kills and pauses also hit a cluster that is still
+repairing, but a fault that destroys data first waits for full replication.
 """
 
 import contextlib
@@ -28,6 +29,7 @@ class FaultInjector:
         # `status` does not show damage that is not yet found, so these hosts stay the only ones
         # to lose data until they are wiped.
         self._damaged_hosts: list[str] = []
+        self._was_fully_replicated = True
         self.faults: dict[str, Callable[[], None]] = {
             **{f"kill-{name}": functools.partial(self._kill, name) for name in _TARGETS},
             **{f"pause-{name}": functools.partial(self._pause, name) for name in _TARGETS},
@@ -43,8 +45,11 @@ class FaultInjector:
     def inject_fault(self, name: str) -> None:
         self._cluster.context.record_note(f"faults {name}")
         self._log(name, [])
+        if not name.startswith(("kill", "pause")):
+            self._cluster.wait_for_repair()
+        self._was_fully_replicated = self._cluster.is_fully_replicated()
         self.faults[name]()
-        self._cluster.wait_for_repair()
+        self._cluster.wait_until_down([])
         self._cluster.wait_for_progress()
 
     def _log(self, action: str, processes: list[Process]) -> None:
@@ -68,7 +73,7 @@ class FaultInjector:
         """Some faults end before a timeout detects them."""
         seconds = self._random.uniform(0, _MAX_FAULT_SECONDS)
         time.sleep(seconds)
-        if target in _TOLERATED_TARGETS and seconds > 1:
+        if target in _TOLERATED_TARGETS and self._was_fully_replicated and seconds > 1:
             self._cluster.wait_for_progress()
 
     def _kill(self, target: str) -> None:

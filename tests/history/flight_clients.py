@@ -39,10 +39,10 @@ def _classify_error(error: Exception) -> Outcome:
 
 
 @contextlib.contextmanager
-def _connect(context: ClientContext) -> Iterator[flight.FlightClient]:
+def _connect(context: ClientContext, address: str | None = None) -> Iterator[flight.FlightClient]:
     # Without its own pool, a connection inherits the reconnection backoff of earlier ones.
     options = [("grpc.use_local_subchannel_pool", 1)]
-    address = context.random.choice(context.addresses)
+    address = address or context.random.choice(context.addresses)
     with flight.connect(f"grpc://{address}", generic_options=options) as client:
         yield client
 
@@ -51,11 +51,12 @@ def submit_once(
     context: ClientContext,
     batch: Batch,
     *,
+    address: str | None = None,
     timeout_seconds: float = _TIMEOUT_SECONDS,
     is_truncated: bool = False,
     **session_fields: object,
 ) -> tuple[Outcome, int]:
-    """Sends `batch` to a random gateway. Records and returns the outcome and sequence number."""
+    """Records and returns the outcome and sequence number. The default gateway is random."""
     table = encode_batch(batch)
     descriptor = flight.FlightDescriptor.for_command(_encode_json(table=TABLE, **session_fields))
     options = flight.FlightCallOptions(timeout=timeout_seconds)
@@ -64,7 +65,7 @@ def submit_once(
     outcome, message = Outcome.UNKNOWN, "the stream ended without an acknowledgement"
     reply: dict[str, Any] = {}
     try:
-        with _connect(context) as client:
+        with _connect(context, address) as client:
             writer, reader = client.do_put(descriptor, table.schema, options)
             with writer:
                 writer.write_table(table, max_chunksize=_ROWS_PER_MESSAGE)
@@ -87,10 +88,12 @@ def submit_once(
 
 
 def submit_sessionless(
-    context: ClientContext, batch: Batch, timeout_seconds: float = _TIMEOUT_SECONDS
+    context: ClientContext, batch: Batch, timeout_seconds: float, address: str | None = None
 ) -> Outcome:
     batch = context.record_batch(batch)
-    outcome, sequence = submit_once(context, batch, timeout_seconds=timeout_seconds)
+    outcome, sequence = submit_once(
+        context, batch, address=address, timeout_seconds=timeout_seconds
+    )
     if outcome == Outcome.ACKNOWLEDGED and batch.has_queries:
         context.schedule_result(sequence)
     return outcome
@@ -103,19 +106,23 @@ def _choose_timeout(context: ClientContext) -> float:
     return _TIMEOUT_SECONDS
 
 
-def run_sessionless_client(context: ClientContext, name: str) -> None:
-    """Never retries. Some batches have an invalid row or no commit marker."""
+def run_sessionless_client(context: ClientContext, name: str, address: str) -> None:
+    """Uses one gateway, so that both sides of a partition receive batches. Never retries.
+
+    Some batches have an invalid row or no commit marker.
+    """
     workload = context.workload
-    while not context.stopping.wait(0.04):
+    while not context.stopping.wait(0.05):
         choice = context.random.random()
         if choice < 0.03:
-            submit_once(context, context.record_batch(workload.generate_invalid_batch()))
+            batch = context.record_batch(workload.generate_invalid_batch())
+            submit_once(context, batch, address=address)
         elif choice < 0.06:
             batch = context.record_batch(workload.generate_mixed_batch())
-            submit_once(context, batch, is_truncated=True)
+            submit_once(context, batch, address=address, is_truncated=True)
         else:
             batch = workload.generate_sessionless_batch()
-            submit_sessionless(context, batch, _choose_timeout(context))
+            submit_sessionless(context, batch, _choose_timeout(context), address)
 
 
 class _SessionClient:

@@ -54,8 +54,6 @@ class LoadGenerator:
     def start_clients(self) -> None:
         create_client = self.create_command_line_client
         clients: dict[str, Callable[[ClientContext, str], None]] = {
-            "sessionless0": flight_clients.run_sessionless_client,
-            "sessionless1": flight_clients.run_sessionless_client,
             "flight-session0": flight_clients.run_flight_session_client,
             "flight-session1": flight_clients.run_flight_session_client,
             "early-reader": flight_clients.run_early_result_reader,
@@ -65,6 +63,9 @@ class LoadGenerator:
             "cli-submit": lambda _, name: create_client(name).run_submissions(),
             "cli-export": lambda _, name: create_client(name).run_exports(),
         }
+        for address in self.context.addresses:
+            run_client = functools.partial(flight_clients.run_sessionless_client, address=address)
+            clients[f"sessionless-{address}"] = run_client
         self._clients = [self._start_thread(name, run) for name, run in clients.items()]
 
     def finish_and_check(self) -> Report:

@@ -62,7 +62,7 @@ def _run_sessions(
     with context.connect() as client:
         for index in itertools.count():
             submit_in_session(context, client, f"{name}-{index}", generate_batches())
-            if context.stopping.wait(delay):
+            if not context.wait_for_results(delay):
                 return
 
 

@@ -15,9 +15,10 @@ from faults import FaultInjector
 def run_campaign(directory: Path, seed: int, fault_count: int, names: Sequence[str]) -> None:
     generator = random.Random(seed)
     node_count = generator.choice([4, 5, 8])
+    replication_factor = generator.choice([2, 3])
     options = {
-        "--replication-factor": generator.choice([2, 3]),
-        "--group-size": generator.choice([0, 2, 3]),
+        "--replication-factor": replication_factor,
+        "--group-size": generator.choice([0, replication_factor, 3]),
         "--repair-delay": generator.choice(["1s", "30s"]),
         "--node-timeout": generator.choice(["1s", "3s"]),
         "--scrub-interval": generator.choice(["10s", "24h"]),
@@ -30,6 +31,7 @@ def run_campaign(directory: Path, seed: int, fault_count: int, names: Sequence[s
         cluster.wait_for_progress()
         for name in generator.choices(names or list(injector.faults), k=fault_count):
             injector.inject_fault(name)
+        cluster.wait_for_repair()
 
 
 def main() -> None:

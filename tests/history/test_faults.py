@@ -9,11 +9,11 @@ from faults import FaultInjector
 # (replication factor, group size, faults). Together they have every fault of FaultInjector.
 SCHEDULES = {
     "kill": (2, 0, ["kill-node", "kill-active-coordinator", "kill-gateway", "kill-everything"]),
-    "kill-routed": (3, 2, ["kill-host", "kill-etcd", "kill-subset"]),
+    "kill-routed": (3, 3, ["kill-host", "kill-etcd", "kill-subset"]),
     "pause": (3, 0, ["pause-active-coordinator", "pause-node", "pause-everything"]),
     "pause-routed": (2, 2, ["pause-host", "pause-etcd", "pause-gateway", "pause-subset"]),
     "data-loss": (2, 0, ["roll-back-hosts", "flip-bits", "wipe-host-during-outage"]),
-    "data-loss-routed": (3, 2, ["wipe-hosts", "roll-back-host-during-outage"]),
+    "data-loss-routed": (3, 3, ["wipe-hosts", "roll-back-host-during-outage"]),
 }
 
 
@@ -22,9 +22,10 @@ def test_faults_under_load(tmp_path: Path, schedule: str) -> None:
     replication_factor, group_size, names = SCHEDULES[schedule]
     options = ("--replication-factor", replication_factor, "--group-size", group_size)
     seed = list(SCHEDULES).index(schedule)
-    with run_checked_cluster(tmp_path, 4, *options, seed=seed) as cluster:
+    with run_checked_cluster(tmp_path, max(4, 2 * group_size), *options, seed=seed) as cluster:
         injector = FaultInjector(cluster, seed)
         cluster.load.start_clients()
         cluster.wait_for_data()
         for name in names:
             injector.inject_fault(name)
+        cluster.wait_for_repair()
