@@ -73,7 +73,7 @@ class Submission {
     ARROW_ASSIGN_OR_RAISE(auto session,
                           Session::Open(client, {.name = options_.session_name,
                                                  .max_pending_batch_count = kMaxPendingFileCount}));
-    const Status status = PrepareTable(client);
+    Status status = PrepareTable(client);
     if (IsRefusal(status) && !options_.session_name.empty()) {
       return MakeUnknownOutcome(status.message());
     }
@@ -127,7 +127,7 @@ class Submission {
       }
       return Status::OK();
     }
-    const Status status = results_->WaitForResults();
+    Status status = results_->WaitForResults();
     if (status.ok()) return status;
     // The batches are applied, which the exit codes of Invalid and of a refusal would deny.
     return Status::IOError("the acknowledged files are saved, but results are missing: ",

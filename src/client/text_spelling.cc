@@ -104,7 +104,10 @@ std::optional<Date> TakeDate(std::string_view& text, DateOrder order) {
   std::array<std::string_view, 3> parts;
   std::string_view separator;
   for (size_t index = 0; index < parts.size(); ++index) {
-    if (index > 0 && (separator = TakeAnyOf(text, "-/., ")).empty()) return std::nullopt;
+    if (index > 0) {
+      separator = TakeAnyOf(text, "-/., ");
+      if (separator.empty()) return std::nullopt;
+    }
     parts[index] = TakeWhile(text, !text.empty() && IsDigit(text.front()) ? IsDigit : IsLetter);
     if (parts[index].empty()) return std::nullopt;
   }

@@ -41,6 +41,7 @@ class OperationReaderTest : public testing::Test {
     const auto table = ReadTable(contents, options);
     if (!table.ok()) return {table.status().ToString()};
     std::vector<std::string> values;
+    values.reserve((*table)->num_rows());
     for (int64_t row = 0; row < (*table)->num_rows(); ++row) {
       values.push_back((*table)->GetColumnByName(name)->GetScalar(row).ValueOrDie()->ToString());
     }
