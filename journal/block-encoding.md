@@ -37,8 +37,8 @@ Text does not line up in planes. If a section's strings differ in length, or pla
 28%, the encoder also tries Zstandard by row and keeps the smaller result. Such blocks cost up to two
 Zstandard passes; a schema hint would avoid one.
 
-Leaves use 64 KiB blocks where seeks are expensive, and 32 KiB elsewhere. Other runs use 32 KiB,
-because a merge holds one decoded block for each of a hundred runs.
+Leaves use 64 KiB blocks where seeks are expensive, and 32 KiB elsewhere. Other runs use 16 KiB,
+because a merge holds one decoded block for each of 150 runs, out of the memory for its reads.
 
 ## Not tried
 

@@ -23,7 +23,7 @@ size_t GetResidentBytes(const Run& run, const TreeLimits& limits) {
   if (run.IsEmpty()) return 0;
   // The last extent stands for all, so that the cost of this call is constant.
   return run.GetBytes() + (run.extents().size() * run.extents().back()->GetIndexBytes()) +
-         (2 * limits.resident_block_bytes);
+         (2 * limits.run_block_bytes);
 }
 
 void MemoryBuffer::AddEntries(std::string_view packed) {
@@ -39,7 +39,7 @@ void MemoryBuffer::AddEntries(std::string_view packed) {
 void MemoryBuffer::SealEntries() {
   const Stamp min_stamp = std::exchange(min_unsealed_stamp_, kMaxStamp);
   if (unsealed_.empty()) return;
-  Run run(BuildResidentExtents(unsealed_, limits_.resident_block_bytes));
+  Run run(BuildResidentExtents(unsealed_, limits_.run_block_bytes));
   run_bytes_ += GetResidentBytes(run, limits_);
   runs_.emplace(++last_run_id_, std::move(run));
   min_run_stamps_.emplace(last_run_id_, min_stamp);

@@ -18,13 +18,11 @@ std::vector<size_t> DivideMemory(const std::vector<ExtentList>& sources,
                                  const std::vector<uint64_t>& source_bytes, size_t memory_bytes,
                                  const TreeLimits& limits) {
   double total_weight = 0;
-  size_t block_bytes = 0;
   for (size_t index = 0; index < sources.size(); ++index) {
-    const bool is_on_disk = IsOnDisk(sources[index]);
-    if (is_on_disk) total_weight += std::sqrt(source_bytes[index]);
-    // A decoder needs about half as much again as the packed entries, for offsets and slack.
-    block_bytes += (is_on_disk ? limits.run_block_bytes : limits.resident_block_bytes) * 3 / 2;
+    if (IsOnDisk(sources[index])) total_weight += std::sqrt(source_bytes[index]);
   }
+  // A decoder needs about half as much again as the packed entries, for offsets and slack.
+  const size_t block_bytes = sources.size() * limits.run_block_bytes * 3 / 2;
   const size_t read_bytes = memory_bytes - std::min(memory_bytes, block_bytes);
   std::vector<size_t> shares;
   shares.reserve(sources.size());

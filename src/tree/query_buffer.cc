@@ -1,6 +1,7 @@
 #include "tree/query_buffer.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "tree/extent_output.h"
@@ -57,6 +58,7 @@ void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time, Rang
   if (packed.empty()) return;
   QueryRun& item = AddResidentRun(packed, arrival_time);
   item.dropped_ranges = std::move(dropped_ranges);
+  item.is_returned = true;
   item.is_blocked = is_blocked;
   context_.NotifyChange();
 }
@@ -69,7 +71,7 @@ void QueryBuffer::SealQueries() {
 
 QueryBuffer::QueryRun& QueryBuffer::AddResidentRun(std::string_view packed, Time arrival_time) {
   QueryRun& item = runs_.emplace_back(
-      QueryRun{.run = Run(BuildResidentExtents(packed, context_.limits.resident_block_bytes)),
+      QueryRun{.run = Run(BuildResidentExtents(packed, context_.limits.run_block_bytes)),
                .arrival_time = arrival_time});
   item.initial_bytes = item.run.GetBytes();
   for (const Entry entry : EntryRange(packed)) {
@@ -181,15 +183,15 @@ Task<> QueryBuffer::RunSpills() {
 // The inputs stay available to the sweep until the output replaces what is left of them.
 Task<> QueryBuffer::SpillRuns() {
   QueryRun& result = spill_.emplace(Spill()).output;
+  // Only runs that agree in these fields can be merged.
+  const auto get_class = [](QueryRun& item) {
+    return std::tie(item.dropped_ranges, item.is_returned, item.is_blocked);
+  };
   std::vector<ExtentList> sources;
   for (QueryRun& item : runs_) {
     if (!item.is_resident) continue;
-    if (sources.empty()) {
-      result.dropped_ranges = item.dropped_ranges;
-      result.is_blocked = item.is_blocked;
-    }
-    if (item.dropped_ranges != result.dropped_ranges || item.is_blocked != result.is_blocked)
-      continue;
+    if (sources.empty()) get_class(result) = get_class(item);
+    if (get_class(item) != get_class(result)) continue;
     item.is_spilling = true;
     sources.push_back(item.run.extents());
     result.min_round = std::min(result.min_round, item.min_round);
@@ -197,7 +199,7 @@ Task<> QueryBuffer::SpillRuns() {
   }
   const TreeLimits& limits = context_.limits;
   MergingCursor cursor(std::move(sources), {}, 0, limits);
-  RunWriter writer(ChooseRunLayout(context_, limits.resident_block_bytes));
+  RunWriter writer(ChooseRunLayout(context_, limits.run_block_bytes));
   ExtentOutput output(context_);
   const auto copy_queries = [&] {
     for (; cursor.LoadEntry(); cursor.Next()) {

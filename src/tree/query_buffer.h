@@ -68,6 +68,9 @@ class QueryBuffer {
     // Dropped queries are removed when they are read, because a range may be dropped in part.
     RangeSet dropped_ranges;
     uint64_t initial_bytes = 0;
+    // Returned queries are a cycle older than new ones. Sharing a run with those would delay the
+    // report of their round by another cycle.
+    bool is_returned = false;
     bool is_blocked = false;
     bool is_resident = true;
     bool is_spilling = false;

@@ -23,9 +23,9 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
 
   update_bytes = 30 * percent;
   query_bytes = 5 * percent;
-  sweep_read_bytes = 16 * percent;
-  query_read_bytes = 2 * percent;
-  merge_read_bytes = 16 * percent / merge_count;
+  sweep_read_bytes = 20 * percent;
+  query_read_bytes = 3 * percent;
+  merge_read_bytes = 15 * percent / merge_count;
   scan_read_bytes = 8 * percent / scan_reader_count;
   index_bytes = 8 * percent;
   result_bytes = 2 * percent;
@@ -36,18 +36,18 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
                             memory >= 4 * kGiB ? 4 * kMiB : kMaxIoRequestBytes);
   seek_bytes = std::max(
       kIoAlignment, std::min({ComputeSeekBytes(options), extent_bytes / 2, merge_read_bytes / 32}));
-  run_block_bytes = std::clamp(std::bit_floor(memory / 512), kKiB, 32 * kKiB);
-  leaf_block_bytes = seek_bytes >= 64 * kKiB ? 2 * run_block_bytes : run_block_bytes;
-  resident_block_bytes = run_block_bytes / 2;
+  run_block_bytes = std::clamp(std::bit_floor(memory / 1024), kKiB, 16 * kKiB);
+  leaf_block_bytes = (seek_bytes >= 64 * kKiB ? 4 : 2) * run_block_bytes;
 
-  // About half of a merge's bytes come from the leaves in large requests, so its average request is
-  // seek_bytes if the slices of a full buffer are read in half of that.
-  const size_t cursor_bytes = std::max(seek_bytes / 2, kIoAlignment) + (run_block_bytes * 3 / 2);
+  // About half of a merge's bytes come from the leaves in large requests, so its average request
+  // exceeds seek_bytes even if the slices of a full buffer are read in two thirds of that.
+  const size_t cursor_bytes =
+      std::max(seek_bytes * 2 / 3, kIoAlignment) + (run_block_bytes * 3 / 2);
   leaf_parent_slice_count = std::clamp<size_t>(merge_read_bytes / cursor_bytes, 8, 256);
   internal_slice_count = std::max<size_t>(4, leaf_parent_slice_count / 4);
   max_fan_out = std::min<size_t>(leaf_parent_slice_count, 128);
   min_fan_out = std::max<size_t>(3, max_fan_out / 4);
-  query_run_count = std::clamp<size_t>(query_read_bytes / (2 * resident_block_bytes), 4, 1024);
+  query_run_count = std::clamp<size_t>(query_read_bytes / (2 * run_block_bytes), 4, 1024);
 }
 
 }  // namespace buftree::tree

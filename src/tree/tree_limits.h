@@ -23,10 +23,9 @@ struct TreeLimits {
 
   // Uncompressed entries are sorted and compressed in batches of this size.
   size_t staging_bytes;
-  // Packed bytes in a block of a leaf, of another run on disk, and of a run in memory.
+  // Packed bytes in a block of a leaf, and of any other run.
   size_t leaf_block_bytes;
   size_t run_block_bytes;
-  size_t resident_block_bytes;
   // The largest write, and the size of a leaf.
   size_t extent_bytes;
   // The bytes that the disk transfers for the price of one request.

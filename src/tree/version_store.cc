@@ -13,7 +13,7 @@ namespace buftree::tree {
 std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
   if (!unsealed_entries.empty()) {
     sources.push_back(
-        BuildResidentExtents(std::exchange(unsealed_entries, {}), limits.resident_block_bytes));
+        BuildResidentExtents(std::exchange(unsealed_entries, {}), limits.run_block_bytes));
   }
   return std::move(sources);
 }
