@@ -75,7 +75,7 @@ class RoundPlanner {
     return item;
   }
 
-  void PlanPass(const wire::BatchRecord& batch, wire::Subscription& subscription) {
+  void PlanPass(wire::BatchRecord& batch, wire::Subscription& subscription) {
     if (subscription.pass_ranges().empty()) {
       const RangeSet pass_ranges = GetReachablePendingRanges(state_, subscription);
       *subscription.mutable_pass_ranges() = ToWire(pass_ranges);
@@ -94,12 +94,20 @@ class RoundPlanner {
       subscription.set_last_round(plan_.number());
     }
     subscription.clear_pass_ranges();
+    batch.set_was_routed(true);
   }
 
   ControlState& state_;
   wire::RoundPlan& plan_;
   int64_t remaining_bytes_ = 0;
 };
+
+bool HasRoutableSubscription(const ControlState& state, uint64_t sequence) {
+  const wire::BatchRecord& batch = state.batches.at(sequence);
+  return std::ranges::any_of(batch.subscriptions(), [&](const wire::Subscription& subscription) {
+    return RoundPlanner::IsRoutable(state, batch, subscription);
+  });
+}
 
 void TruncateRounds(ControlState& state, uint64_t durable_round) {
   while (!state.rounds.empty() && state.rounds.front()->plan.number() <= durable_round) {
@@ -130,15 +138,13 @@ uint64_t ComputeHorizon(const ControlState& state) {
 
 }  // namespace
 
-uint64_t CountRoutableQueryBytes(const ControlState& state) {
+uint64_t CountNewQueryBytes(const ControlState& state) {
   uint64_t byte_count = 0;
   for (const uint64_t sequence : state.unrouted_sequences) {
     const wire::BatchRecord& batch = state.batches.at(sequence);
-    for (const wire::Subscription& subscription : batch.subscriptions()) {
-      if (!RoundPlanner::IsRoutable(state, batch, subscription)) continue;
-      for (const wire::SegmentRecord& segment : batch.segments()) {
-        if (segment.holds_queries()) byte_count += segment.packed_bytes();
-      }
+    if (batch.was_routed() || !HasRoutableSubscription(state, sequence)) continue;
+    for (const wire::SegmentRecord& segment : batch.segments()) {
+      if (segment.holds_queries()) byte_count += segment.packed_bytes();
     }
   }
   return byte_count;
@@ -147,7 +153,9 @@ uint64_t CountRoutableQueryBytes(const ControlState& state) {
 bool HasWorkToPlan(const ControlState& state) {
   return state.cluster.has_directory_change() ||
          state.cluster.planned_sequence() < state.cluster.last_sequence() ||
-         CountRoutableQueryBytes(state) > 0;
+         std::ranges::any_of(
+             state.unrouted_sequences,
+             [&](uint64_t sequence) { return HasRoutableSubscription(state, sequence); });
 }
 
 void PlanRound(ControlState& state, uint64_t byte_limit) {

@@ -79,8 +79,9 @@ void ExpireResults(ControlState& state, uint64_t result_retention);
 
 // round_transitions.cc
 
-// Returns the packed bytes of the queries that PlanRound could route now.
-uint64_t CountRoutableQueryBytes(const ControlState& state);
+// Returns the packed bytes of the queries that PlanRound could route now for the first time.
+// Repetitions after a failure do not count, so that they do not hold commits back.
+uint64_t CountNewQueryBytes(const ControlState& state);
 bool HasWorkToPlan(const ControlState& state);
 void PlanRound(ControlState& state, uint64_t byte_limit);
 void RecordProgress(ControlState& state, const wire::RecordProgress& progress);

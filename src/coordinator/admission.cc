@@ -16,7 +16,7 @@ void Admission::Update(const ControlState& state, uint64_t closed_round, uint64_
   const uint64_t closed_bytes = std::max(closed_bytes_, state.GetPlannedBytes(closed_round));
   allowance_bytes_ -= std::min(allowance_bytes_, (closed_bytes - closed_bytes_) / 2);
   closed_bytes_ = closed_bytes;
-  backlog_bytes_ = state.cluster.committed_bytes() - closed_bytes + CountRoutableQueryBytes(state);
+  backlog_bytes_ = state.cluster.committed_bytes() - closed_bytes + CountNewQueryBytes(state);
   base_limit_bytes_ = kBacklogRounds * round_bytes;
   if (is_first_update) allowance_bytes_ = backlog_bytes_;
   allowance_bytes_ = std::min(allowance_bytes_, backlog_bytes_);

@@ -11,8 +11,9 @@ using std::chrono::milliseconds;
 
 constexpr CallTimeouts kDeliveryTimeouts = {milliseconds(600), milliseconds(2000)};
 constexpr Duration kRetryDelay = milliseconds(25);
-// When memory is full, a stream whose oldest chunk has waited this long is spooled.
-constexpr Duration kSlowStreamAge = milliseconds(1000);
+// When memory is full, a stream that takes longer than this for a quarter of it is spooled. A
+// faster one sets the sweep's pace instead, because spooling it would take the disk from the sweep.
+constexpr Duration kSlowStreamTimeout = milliseconds(1000);
 constexpr size_t kDeliveryBytes = 512 * kKiB;
 constexpr size_t kMaxChunksPerDelivery = 256;
 
@@ -30,11 +31,11 @@ ResultOutbox::ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool spool)
 }
 
 void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
-  for (const auto& [stream_id, queue] : queues_) {
-    if (queue.empty()) continue;
+  for (const auto& [stream_id, stream] : streams_) {
+    if (stream.queue.empty()) continue;
     wire::StreamFloor* floor = report.add_stream_floors();
     floor->set_stream_id(stream_id);
-    floor->set_round(queue.front()->floor_round);
+    floor->set_round(stream.queue.front()->floor_round);
   }
 }
 
@@ -42,7 +43,8 @@ Task<> ResultOutbox::CollectResults() {
   while (true) {
     if (memory_bytes_ >= local_.memory().outbox_bytes) {
       const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
-      if (!co_await SpoolChunk()) co_await local_.changed().WaitUntil(has_room, kSlowStreamAge / 4);
+      if (!co_await SpoolChunk())
+        co_await local_.changed().WaitUntil(has_room, kSlowStreamTimeout / 4);
       continue;
     }
     const uint64_t floor_round = local_.GetAnsweredRound();
@@ -52,19 +54,19 @@ Task<> ResultOutbox::CollectResults() {
       continue;
     }
     memory_bytes_ += results->packed.size();
-    const auto [queue, is_new] = queues_.try_emplace(results->stream_id);
-    queue->second.push_back(std::make_shared<Chunk>(floor_round, rpc_.runtime().GetTime(),
-                                                    MakeBytes(std::move(results->packed))));
+    const auto [stream, is_new] =
+        streams_.try_emplace(results->stream_id, Stream{.progress_time = rpc_.runtime().GetTime()});
+    stream->second.queue.push_back(
+        std::make_shared<Chunk>(floor_round, MakeBytes(std::move(results->packed))));
     if (is_new) scope_.Spawn(DeliverStream(results->stream_id));
   }
 }
 
 Task<bool> ResultOutbox::SpoolChunk() {
   std::shared_ptr<Chunk> chunk;
-  for (const auto& [stream_id, queue] : queues_) {
-    if (queue.empty() || rpc_.runtime().GetTime() - queue.front()->queue_time < kSlowStreamAge) {
-      continue;
-    }
+  for (const auto& [stream_id, stream] : streams_) {
+    if (rpc_.runtime().GetTime() - stream.progress_time < kSlowStreamTimeout) continue;
+    const auto& queue = stream.queue;
     const auto newest = std::find_if(queue.rbegin(), queue.rend(), [](const auto& candidate) {
       return candidate->packed != nullptr && !candidate->is_busy;
     });
@@ -83,7 +85,8 @@ Task<bool> ResultOutbox::SpoolChunk() {
 }
 
 Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
-  Queue& queue = queues_.at(stream_id);
+  Stream& stream = streams_.at(stream_id);
+  auto& queue = stream.queue;
   while (!queue.empty()) {
     co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
     std::vector<Bytes> payloads;
@@ -99,10 +102,15 @@ Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
         co_return;
       }
       byte_count += (*packed)->size();
+      stream.delivered_bytes += (*packed)->size();
       payloads.push_back(*std::move(packed));
     }
     const size_t chunk_count = payloads.size();
     co_await DeliverChunks(stream_id, std::move(payloads));
+    if (stream.delivered_bytes >= local_.memory().outbox_bytes / 4) {
+      stream.progress_time = rpc_.runtime().GetTime();
+      stream.delivered_bytes = 0;
+    }
     for (size_t index = 0; index < chunk_count; ++index) {
       const std::shared_ptr<Chunk> chunk = std::move(queue.front());
       queue.pop_front();
@@ -114,7 +122,7 @@ Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
     }
     local_.changed().NotifyAll();
   }
-  queues_.erase(stream_id);
+  streams_.erase(stream_id);
 }
 
 Task<> ResultOutbox::DeliverChunks(uint64_t stream_id, std::vector<Bytes> payloads) {

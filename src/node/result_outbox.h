@@ -33,14 +33,19 @@ class ResultOutbox {
   struct Chunk {
     // The rows answer queries of later rounds than this.
     uint64_t floor_round = 0;
-    Time queue_time{};
     // Null once the chunk is spooled.
     Bytes packed;
     std::optional<ResultSpool::Handle> handle;
     // A delivery or a spool write is using the chunk.
     bool is_busy = false;
   };
-  using Queue = std::deque<std::shared_ptr<Chunk>>;
+
+  struct Stream {
+    std::deque<std::shared_ptr<Chunk>> queue;
+    // When the stream last completed a quarter of the outbox's capacity, and its bytes since.
+    Time progress_time{};
+    size_t delivered_bytes = 0;
+  };
 
   Task<> CollectResults();
   // Returns whether it has freed memory.
@@ -55,8 +60,8 @@ class ResultOutbox {
   LocalReplica& local_;
   const ControlState& state_;
   ResultSpool spool_;
-  // A stream has a queue for as long as its DeliverStream task runs.
-  std::map<uint64_t, Queue> queues_;
+  // A stream is present for as long as its DeliverStream task runs.
+  std::map<uint64_t, Stream> streams_;
   size_t memory_bytes_ = 0;
   size_t forwarded_bytes_ = 0;
   TaskScope scope_;
