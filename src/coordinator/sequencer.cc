@@ -1,6 +1,7 @@
 #include "coordinator/sequencer.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <set>
 #include <utility>
@@ -44,8 +45,10 @@ const wire::CommitBatch* FindCommit(const wire::Propose& request) {
 
 void LogCommand(const wire::Command& command) {
   if (command.has_set_node_state()) {
-    spdlog::info("node {} enters {}", command.set_node_state().node(),
-                 wire::NodeState_Name(command.set_node_state().state()));
+    static constexpr std::array kReasons = {"down: it is silent", "joining: it applies no rounds",
+                                            "up: it has caught up"};
+    spdlog::info("node {} is {}", command.set_node_state().node(),
+                 kReasons.at(command.set_node_state().state()));
   } else if (command.has_expire_gateway()) {
     spdlog::info("gateway {} has expired", command.expire_gateway().gateway());
   }

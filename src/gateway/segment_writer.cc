@@ -14,6 +14,8 @@ constexpr Duration kMinHedgeTimeout = milliseconds(250);
 constexpr Duration kMaxHedgeTimeout = milliseconds(1000);
 constexpr Duration kStoreTimeout = milliseconds(5000);
 constexpr Duration kRetryDelay = milliseconds(25);
+// An abandoned copy occupies memory until its call ends, so a stalled node gets no more than this.
+constexpr uint64_t kMaxStalledBytes = 256 * kKiB;
 // A gateway prefers this many consecutive nodes, which bounds its connections in a large cluster.
 constexpr size_t kPreferredNodeCount = 32;
 
@@ -74,7 +76,7 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
                           position++ % node_count >= kPreferredNodeCount, load.pending_bytes,
                           load.written_bytes);
     if ((best_node && cost >= best_cost) || record.state() == wire::NODE_STATE_DOWN ||
-        load.retry_time > rpc_.runtime().GetTime() || state.SharesHost(node, holders) ||
+        !CanTakeCopy(load) || state.SharesHost(node, holders) ||
         std::ranges::contains(write.copies, node, &Copy::node)) {
       continue;
     }
@@ -82,6 +84,12 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
     best_cost = cost;
   }
   return best_node;
+}
+
+bool SegmentWriter::CanTakeCopy(const NodeLoad& load) const {
+  const Time now = rpc_.runtime().GetTime();
+  return now >= load.retry_time &&
+         (load.pending_bytes <= kMaxStalledBytes || now - load.progress_time <= GetHedgeTimeout());
 }
 
 SegmentWriter::Holders SegmentWriter::GetSyncedHolders(const Write& write) const {
@@ -107,6 +115,7 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
   request.set_is_first_holder(is_first_holder);
   const auto byte_count = static_cast<uint64_t>(write->contents->size());
   NodeLoad& load = loads_[copy->node];
+  if (load.pending_bytes == 0) load.progress_time = copy->start_time;
   load.pending_bytes += byte_count;
   // A node that was away does not get every segment until it has caught up with the others.
   uint64_t max_written_bytes = 0;
@@ -125,6 +134,7 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
   const Time now = rpc_.runtime().GetTime();
   if (response.ok() && response->body.node() == copy->node) {
     copy->result = response->body;
+    load.progress_time = now;
     mean_latency_ += (std::min(now - copy->start_time, GetHedgeTimeout()) - mean_latency_) / 16;
   } else {
     copy->result = response.ok() ? Status::IOError("node ", copy->node, " has changed its address")

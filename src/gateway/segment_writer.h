@@ -42,6 +42,8 @@ class SegmentWriter {
   struct NodeLoad {
     uint64_t pending_bytes = 0;
     uint64_t written_bytes = 0;
+    // When the node last answered, or had nothing pending.
+    Time progress_time{};
     // The node is not chosen before this time, because it has just refused.
     Time retry_time{};
   };
@@ -49,6 +51,7 @@ class SegmentWriter {
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);
+  bool CanTakeCopy(const NodeLoad& load) const;
   Holders GetSyncedHolders(const Write& write) const;
   Duration GetHedgeTimeout() const;
   Task<> RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy> copy, bool is_first_holder);

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kSmallTableBytesPerNode = kMiB;
 constexpr size_t kSamplesPerSegment = 8192;
 constexpr size_t kMaxSampleBytes = 512 * kKiB;
+// A commit that waits holds several copies of its samples.
+constexpr size_t kMaxSamplingUploads = 3;
 // A segment is at most this fraction of the smallest node's memory.
 constexpr size_t kSegmentsPerNodeMemory = 64;
 
@@ -50,7 +52,9 @@ Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table) {
       state.directory->GetUnreachableRanges().Intersect(RangeSet(GetTableRange(info.table.id)));
   const wire::TableRecord* record = state.FindTable(info.table.id);
   if (record != nullptr &&
-      record->committed_bytes() < kSmallTableBytesPerNode * state.nodes.size()) {
+      record->committed_bytes() < kSmallTableBytesPerNode * state.nodes.size() &&
+      sampling_ids_.size() < kMaxSamplingUploads) {
+    sampling_ids_.insert(info.id);
     info.sample_count = kSamplesPerSegment;
   }
   for (const auto& [id, node] : state.nodes) {
@@ -115,13 +119,18 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
     holder->set_incarnation(incarnation);
   }
   const auto outcome = co_await link_.Execute(std::move(proposal), std::move(summary.is_cancelled));
-  link_.ReleaseId(upload_id);
+  EndUpload(upload_id);
   co_return outcome.Map([](const wire::Outcome& value) { return value.sequence(); });
 }
 
-Task<Status> Uploader::AbortUpload(uint64_t upload_id, BatchId batch_id) {
+void Uploader::EndUpload(uint64_t upload_id) {
   uploads_.erase(upload_id);
+  sampling_ids_.erase(upload_id);
   link_.ReleaseId(upload_id);
+}
+
+Task<Status> Uploader::AbortUpload(uint64_t upload_id, BatchId batch_id) {
+  EndUpload(upload_id);
   if (batch_id.session.empty()) co_return Status::OK();
   wire::ClientRequest request;
   *request.mutable_abort_batch() = ToWire(batch_id);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,9 +39,13 @@ class Uploader {
     void AddSamples(std::vector<std::string> samples);
   };
 
+  void EndUpload(uint64_t upload_id);
+
   ClusterLink& link_;
   SegmentWriter writer_;
   std::map<uint64_t, Upload> uploads_;
+  // The uploads that take key samples, until their commits end.
+  std::set<uint64_t> sampling_ids_;
 };
 
 }  // namespace buftree

@@ -13,6 +13,8 @@ namespace {
 constexpr int kConcurrentCopyCount = 2;
 constexpr CallTimeouts kReadTimeouts = {std::chrono::seconds(3), std::chrono::seconds(10)};
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+// Keeps a repair going under a flood that leaves the node no spare capacity.
+constexpr Duration kMaxYieldDuration = std::chrono::milliseconds(200);
 constexpr Duration kDamageReportInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -102,6 +104,10 @@ Task<> Backfiller::CopyRange(const Job& job) {
 
 Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosition& position) {
   while (!packed.empty()) {
+    // Rounds come first, because every result in the cluster waits for this node to apply them.
+    co_await local_.changed().WaitUntil(
+        [this] { return local_.applied().round() >= state_.cluster.closed_round(); },
+        kMaxYieldDuration);
     co_await local_.changed().WaitUntil(
         [&] { return local_.tree().CanAddUpdates() || !IsCurrent(job); });
     if (!IsCurrent(job)) co_return;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 // Failed fetches between two log messages.
 constexpr int kWarningInterval = 100;
+constexpr Duration kTreeWarningInterval = std::chrono::seconds(5);
 constexpr size_t kRelayCandidateCount = 3;
 
 // Cuts queries down to a set of keys, in portions. A range query becomes one query per piece.
@@ -174,11 +175,18 @@ Task<> RoundApplier::ApplyGroups(const Round& round, std::deque<ItemGroup>& grou
           co_await AddQueries(round, std::move(part));
           continue;
         }
-        co_await local_.changed().WaitUntil(
-            [this] { return local_.tree().CanAddUpdates() || IsCancelled(); });
+        co_await WaitForTree(&BufferTree::CanAddUpdates, "merges");
         if (!IsCancelled()) local_.tree().AddUpdates(ViewBytes(part.packed));
       }
     }
+  }
+}
+
+Task<> RoundApplier::WaitForTree(bool (BufferTree::*has_room)() const, const char* bottleneck) {
+  const auto is_ready = [&] { return (local_.tree().*has_room)() || IsCancelled(); };
+  while (!co_await local_.changed().WaitUntil(is_ready, kTreeWarningInterval)) {
+    spdlog::warn("round {} is waiting for {}; {} bytes of the disk are spare", started_round_,
+                 bottleneck, local_.GetSpareDiskBytes());
   }
 }
 
@@ -186,7 +194,7 @@ Task<> RoundApplier::AddQueries(const Round& round, SlicePart part) {
   const wire::RoundItem& item = round.plan.items(static_cast<int>(part.item_index));
   const RangeSet assigned_ranges = GetSliceRanges(round, item, {local_.id()});
   for (QueryClipper clipper(ViewBytes(part.packed)); !clipper.IsFinished();) {
-    co_await local_.changed().WaitUntil([this] { return local_.tree().CanAddQueries(); });
+    co_await WaitForTree(&BufferTree::CanAddQueries, "the sweep");
     if (IsCancelled() || !IsNeeded(round, item)) co_return;
     // A copy that was discarded after this round was planned may already be gone from the tree.
     const std::string queries = clipper.ClipQueries(

@@ -36,6 +36,7 @@ class RoundApplier {
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;
   // REQUIRES: IsNeeded(item).
   std::vector<NodeId> GetSources(const wire::RoundItem& item) const;
+  Task<> WaitForTree(bool (BufferTree::*has_room)() const, const char* bottleneck);
   Task<> AddQueries(const Round& round, SlicePart part);
 
   Rpc& rpc_;

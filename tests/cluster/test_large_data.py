@@ -61,6 +61,23 @@ def test_batch_and_range_result_larger_than_memory(
     _assert_peak_memory_within_cap(private_cluster)
 
 
+def test_lagging_node_catches_up_within_the_memory_cap(private_cluster: LocalCluster) -> None:
+    private_cluster.start(3, "--memory", _MEMORY_BYTES, "--repair-delay", "1h")
+    row_count = 4 * _MEMORY_BYTES // PAYLOAD_BYTES
+    ids = np.random.default_rng(4).permutation(row_count)
+    lagging_node, other_node, _ = private_cluster.get_processes("node")
+    with buftree.connect(private_cluster.directory) as client:
+        bulk_data.create_table(client, _TABLE)
+        client.submit(_TABLE, create_records(ids[:5000]))
+        with private_cluster.pause_process(lagging_node["pid"]):
+            client.submit_many(_TABLE, bulk_data.generate_chunks(ids[5000:]))
+            wait_until(lambda: not client.get_status()["is_ready"], client.get_status)
+        wait_until(lambda: client.get_status()["is_ready"], client.get_status)
+        _assert_peak_memory_within_cap(private_cluster)
+        private_cluster.kill_processes([other_node["pid"]])
+        assert_records_equal(read_export(client, _TABLE), np.arange(row_count))
+
+
 def _check_queries_until_spread(
     cluster: LocalCluster, client: buftree.Client, row_count: int
 ) -> None:
