@@ -7,6 +7,9 @@ from dataclasses import dataclass
 import numpy as np
 from events import ABSENT, KEY_COUNT, NO_LIMIT, Batch, Export, Integers, Op, Records, Result
 
+# Most ranges reach their limit within this many keys.
+_SHORT_SCAN_KEY_COUNT = 4096
+
 
 @dataclass(frozen=True)
 class Read:
@@ -34,8 +37,13 @@ class SequentialModel:
 
     def find_keys(self, read: Read) -> Integers:
         """Returns the keys that `read` must return in the current state."""
-        keys = np.flatnonzero(self.versions[read.key : read.end_key] != ABSENT) + read.key
-        return keys if read.limit == NO_LIMIT else keys[: read.limit]
+        versions = self.versions[read.key : read.end_key]
+        if read.limit == NO_LIMIT:
+            return np.flatnonzero(versions != ABSENT) + read.key
+        offsets = np.flatnonzero(versions[:_SHORT_SCAN_KEY_COUNT] != ABSENT)
+        if len(offsets) < read.limit:
+            offsets = np.flatnonzero(versions != ABSENT)
+        return offsets[: read.limit] + read.key
 
     def replay(
         self, batches: Mapping[int, Batch], results: Sequence[Result], exports: Sequence[Export]

@@ -341,3 +341,11 @@ def test_correct_history_with_delayed_unknown_batches(history: HistoryBuilder, s
     report = check_history(history.events)
     assert report.violations == []
     assert report.counts["batches unknown and observed"] > 0
+
+
+def test_range_with_a_limit_over_sparse_keys(history: HistoryBuilder) -> None:
+    rows = list_writes(history.add_batch(make_inserts(1, 100_000, 200_000), 1))
+    history.add_batch([make_operation(Op.RANGE, 0, 300_000, limit=2)], 2)
+    history.add_result(2, rows[:2])
+    history.add_export(2, rows)
+    assert history.list_violated_promises() == set()
