@@ -95,6 +95,16 @@ const RangeSet& Directory::GetRanges(Duty duty, NodeSpan nodes) const {
   return entry->second;
 }
 
+bool Directory::HasReplicas(NodeId node) const {
+  if (!replica_nodes_) {
+    replica_nodes_.emplace();
+    for (const ShardPointer& shard : shards_) {
+      for (const wire::Replica& replica : shard->replicas()) replica_nodes_->insert(replica.node());
+    }
+  }
+  return replica_nodes_->contains(node);
+}
+
 const RangeSet& Directory::GetUnreachableRanges() const {
   if (!unreachable_ranges_) {
     unreachable_ranges_ = SelectRanges([](const wire::Shard& shard) {
@@ -118,6 +128,7 @@ void Directory::EditShards(const KeyRange& range, const std::function<void(wire:
   JoinShards(std::max<size_t>(first_index, 1), std::min(end_index + 1, size()));
   duty_ranges_.clear();
   unreachable_ranges_.reset();
+  replica_nodes_.reset();
 }
 
 size_t Directory::SplitShard(const std::string& key) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -68,6 +69,8 @@ class Directory {
 
   // Returns the keys for which one of `nodes` has `duty`. Valid until the next edit.
   const RangeSet& GetRanges(Duty duty, NodeSpan nodes) const;
+  // Cheaper than GetRanges when it is asked of every node.
+  bool HasReplicas(NodeId node) const;
   // Returns the keys of tables that no node can answer queries for.
   const RangeSet& GetUnreachableRanges() const;
 
@@ -84,6 +87,7 @@ class Directory {
   std::vector<ShardPointer> shards_;
   mutable std::map<std::tuple<Duty, NodeId, uint32_t>, RangeSet> duty_ranges_;
   mutable std::optional<RangeSet> unreachable_ranges_;
+  mutable std::optional<std::set<NodeId>> replica_nodes_;
 };
 
 }  // namespace buftree

@@ -123,8 +123,7 @@ uint64_t ProcessMonitor::ComputeClosedRound() const {
 uint64_t ProcessMonitor::ComputeDurableRound() const {
   uint64_t durable_round = state_.cluster.planned_round();
   for (const auto& [node, record] : state_.nodes) {
-    if (state_.IsDown(node) &&
-        state_.directory->GetRanges(Directory::Duty::kReplica, {node}).IsEmpty()) {
+    if (state_.IsDown(node) && !state_.directory->HasReplicas(node)) {
       continue;
     }
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
@@ -166,8 +165,7 @@ uint64_t ProcessMonitor::ComputeInsertLimit() const {
   uint64_t limit_bytes = std::numeric_limits<uint64_t>::max();
   for (const auto& [node, record] : state_.nodes) {
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
-    if (report != nullptr && !state_.IsDown(node) &&
-        !state_.directory->GetRanges(Directory::Duty::kReplica, {node}).IsEmpty()) {
+    if (report != nullptr && !state_.IsDown(node) && state_.directory->HasReplicas(node)) {
       limit_bytes = std::min(limit_bytes, report->insert_limit_bytes());
     }
   }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <cstdlib>
 #include <iostream>
 #include <map>
 #include <mutex>
@@ -20,10 +21,12 @@ int main(int argument_count, char** arguments) {
   uint64_t seed_count = 1;
   unsigned thread_count = std::thread::hardware_concurrency();
   bool is_verbose = false;
+  bool stops_at_failure = false;
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "The number of seeds to run at once");
   app.add_flag("--verbose", is_verbose, "Print the faults and the processes' logs");
+  app.add_flag("--stop-at-failure", stops_at_failure, "Exit after the first seed that fails");
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_pattern("%v");
   spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::critical);
@@ -41,6 +44,7 @@ int main(int argument_count, char** arguments) {
       for (const std::string& violation : report.violations | std::views::take(3)) {
         std::cout << "seed " << seed << ": " << violation << '\n' << std::flush;
       }
+      if (stops_at_failure && failure_count > 0) std::quick_exit(1);
     }
   };
   {
