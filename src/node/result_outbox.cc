@@ -32,7 +32,9 @@ ResultOutbox::ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool spool)
 
 void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
   for (const auto& [stream_id, stream] : streams_) {
-    if (stream.queue.empty()) continue;
+    if (stream.queue.empty() || stream.queue.front()->floor_round >= report.answered_round()) {
+      continue;
+    }
     wire::StreamFloor* floor = report.add_stream_floors();
     floor->set_stream_id(stream_id);
     floor->set_round(stream.queue.front()->floor_round);

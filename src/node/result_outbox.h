@@ -24,7 +24,7 @@ class ResultOutbox {
  public:
   ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool spool);
 
-  // Adds a floor for each stream with rows that have not been delivered.
+  // Adds a floor for each stream with undelivered rows from the report's answered rounds.
   void AddStreamFloors(wire::ProcessReport& report) const;
 
   uint64_t GetSpooledBytes() const { return spool_.byte_count(); }

@@ -90,7 +90,11 @@ class Scenario {
     if (cluster_.simulator().RunUntil([this] { return running_count_ == 0; }, kRecoveryTimeout)) {
       return true;
     }
-    const auto status = cluster_.RunTask(cluster_.GetStatus());
+    // The chosen gateway may be on a destroyed host.
+    Result<nlohmann::json> status;
+    for (int attempt = 0; attempt < 10 && !status.ok(); ++attempt) {
+      status = cluster_.RunTask(cluster_.GetStatus());
+    }
     history_.violations.push_back(violation + ": " +
                                   (status.ok() ? status->dump() : status.status().message()));
     return false;
