@@ -8,6 +8,7 @@
 #include <arrow/api.h>
 #include <arrow/flight/api.h>
 #include <arrow/ipc/writer.h>
+#include <arrow/util/ubsan.h>
 
 #include "base/bytes.h"
 #include "client/command.h"
@@ -50,7 +51,8 @@ class FakeGateway final : public flight::FlightServerBase {
     ARROW_ASSIGN_OR_RAISE(const auto rows, reader->Next());
     ARROW_ASSIGN_OR_RAISE(const auto marker, reader->Next());
     if (marker.app_metadata == nullptr) return Status::IOError("refused: no commit marker");
-    const int64_t value = arrow::Int64Array(rows.data->column_data(0)).Value(0);
+    // Received buffers can be misaligned.
+    const auto value = arrow::util::SafeLoad(rows.data->column_data(0)->GetValues<int64_t>(1));
     ARROW_RETURN_NOT_OK(CommitBatch(command["attempt"], command["counter"], value));
     const json reply = {
         {"sequence", command["counter"]}, {"operations", 1}, {"has_queries", false}};
