@@ -10,11 +10,23 @@ each, and the black-box history checker on real processes.
 | Deleting 98% of the records freed no space on a full disk | History checker | History for `export --at` held the horizon for 10 minutes, because deletes are few bytes and so looked cheap to retain. The directed test had missed it by setting the retention to 0. | 30 s when disks are low. The directed test uses the default. |
 | A flipped bit in the manifest kept a node down | History checker | The node refused to start. The simulator had hidden this: it wiped such a node, "as an operator would". | The node sets the tree aside and is refilled. The simulator no longer helps. |
 | Results stalled for 100 s during a repair | History checker, seeds 131 and 150 | The refilling node gave its tree's capacity to the copy and applied 80 rounds in 120 s. Every result waits for the slowest node that is up. | The copy yields to the rounds, for up to 200 ms per chunk. |
+| A gateway called an acknowledged sequence number invalid | History checker, on separate machines, once; 15 similar partitions did not repeat it | A gateway refreshed its view by asking the active coordinator for its index, without an append. A coordinator that had just been deposed answered. This had been judged harmless. | A refresh is an empty command in the log. A directed simulator test failed 10 of 10 times before, and the simulated client now treats that error as a violation. |
+| A healthy 64 MiB node was demoted for applying no rounds | History checker, seeds 1050 and 1150, with `--node-timeout 1s` | Only a finished round counted as progress. Rounds took seconds, probably because a 2 MiB cache held too few 1 MiB segments. | Each applied slice counts, and small nodes get segments half that size. |
 | A host loss held commits back for 3 s | Flood with a killed host | The repeated queries of 250 open batches counted as 375 MB of backlog. | Only a batch's first pass counts. |
 | After a gateway's loss, nodes spent 8 MB/s spooling | The same flood | A stream was spooled if its oldest chunk was 1 s old. Once spooled, it always was. | A stream is spooled only if it takes under a quarter of the outbox per second. |
 | A 64 MiB gateway reached its cap beside a paused node | Test of a lagging node | Abandoned copies stayed in memory for the 5 s of their calls, and each of 16 waiting commits held several copies of its key samples. | A stalled node gets at most 256 KiB more, and three uploads take samples at a time. Both changed together: 64 MiB fell to 48. |
 
-The first bug was located by wrapping each node's tree in a tracer for one key and replaying the seed.
+A review of the protocol code, aimed at what the simulator does not exercise, found four more. The
+first three now have directed tests.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A valid replica could be erased, and with the other one lost, the data | A live node that was taken to be down registers again. A report of its next checkpoint could overtake that registration, which then looked like an outdated disk. It needs a checkpoint to finish within one message delay, and no seed had produced that. | Reports and finished backfills of a node that is down do not count. |
+| An empty table with two of three hosts lost was never repaired, so the log grew for ever | Moving an empty table's replica required all its nodes to be up. | It is otherwise backfilled like any table. |
+| Dropping a table did not release nodes that waited for its lost segments | Updates were always fetched. | Those of a dropped table are skipped. |
+| A process could exit after calling an address that a gateway had taken over | An unknown method had the status of an unknown format version. | It is a plain error. |
+
+The first bug in the first table was located by wrapping each node's tree in a tracer for one key and replaying the seed.
 Two replicas had received the same six versions, and one scan returned only the oldest.
 
 Twice the simulator passed because the harness was kinder than production. Both were found only by the

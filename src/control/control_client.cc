@@ -19,7 +19,7 @@ std::vector<std::string> ControlClient::GetCoordinators() const {
 Task<Result<wire::Outcome>> ControlClient::Propose(wire::Propose request) {
   const ControlState& state = replica_.state();
   // A position from the proposer's disk is kept if the local state does not vouch for it.
-  if (request.has_command() && state.ContainsPosition(request.command().seen_position())) {
+  if (state.ContainsPosition(request.command().seen_position())) {
     *request.mutable_command()->mutable_seen_position() = state.GetPosition();
   }
   auto response = co_await Call(std::move(request));
@@ -40,6 +40,10 @@ Task<Result<wire::Outcome>> ControlClient::Propose(wire::Command command) {
   return Propose(std::move(request));
 }
 
-Task<Status> ControlClient::Refresh() { co_return (co_await Propose(wire::Propose())).status(); }
+Task<Status> ControlClient::Refresh() {
+  // Only an append proves that the coordinator has not been deposed.
+  BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await Propose(wire::Command()));
+  co_return outcome.is_deferred() ? Status::IOError("the coordinator is busy") : GetStatus(outcome);
+}
 
 }  // namespace buftree

@@ -38,7 +38,7 @@ class ControlClient {
   Task<Result<wire::Outcome>> Propose(wire::Propose request);
   Task<Result<wire::Outcome>> Propose(wire::Command command);
 
-  // Brings the local state up to date with the active coordinator.
+  // Brings the local state up to every entry that was committed before the call.
   Task<Status> Refresh();
 
  private:

@@ -84,10 +84,11 @@ void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node) 
 void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
   if (!IsValidReplicaSet(state, command.nodes())) return;
   const KeyRange range = FromWire(command.range());
-  const bool is_empty = IsInEmptyTable(state, range);
-  // These replicas are complete at once, and only a node that is up is known to have a checkpoint.
-  const auto is_up = [&](NodeId node) { return state.IsUp(node); };
-  if (is_empty && !std::ranges::all_of(command.nodes(), is_up)) return;
+  // An empty table's replicas are complete at once, provided that each node is up and so is known
+  // to have a checkpoint.
+  const bool is_empty =
+      IsInEmptyTable(state, range) &&
+      std::ranges::all_of(command.nodes(), [&](NodeId node) { return state.IsUp(node); });
   EditShards(state, RangeSet(range), [&](wire::Shard& shard) {
     if (shard.replicas().empty() && !is_empty) return;
     google::protobuf::RepeatedPtrField<wire::Replica> replicas;
@@ -117,7 +118,8 @@ void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
 
 void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command) {
   const auto record = state.nodes.find(command.node());
-  if (record == state.nodes.end() ||
+  // The registration of a node that is down may be on its way, with an older checkpoint.
+  if (state.IsDown(command.node()) ||
       record->second.incarnation() != command.checkpoint().incarnation()) {
     return;
   }

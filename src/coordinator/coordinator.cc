@@ -153,10 +153,8 @@ class CoordinatorProcess final : public Coordinator {
 
   Task<Reply<wire::Propose>> ServePropose(wire::Propose request) {
     Message<wire::Propose::Response> response;
-    if (request.has_command()) {
-      BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
-                        co_await sequencer_.Propose(std::move(request)));
-    }
+    BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
+                      co_await sequencer_.Propose(std::move(request)));
     response.body.set_index(state_.cluster.index());
     co_return response;
   }

@@ -31,7 +31,8 @@ void ProcessMonitor::RecordReport(const wire::ProcessReport& report, Time now) {
     registration_times_.erase(report.incarnation());
   } else if (report.report_number() <= previous.report_number()) {
     return;
-  } else if (report.applied_round() > previous.applied_round()) {
+  } else if (report.applied_round() > previous.applied_round() ||
+             report.applied_part_count() > previous.applied_part_count()) {
     const uint64_t applied_bytes = state_.GetPlannedBytes(report.applied_round()) -
                                    state_.GetPlannedBytes(previous.applied_round());
     process.lag_allowance_bytes -=
@@ -123,7 +124,10 @@ uint64_t ProcessMonitor::ComputeClosedRound() const {
 uint64_t ProcessMonitor::ComputeDurableRound() const {
   uint64_t durable_round = state_.cluster.planned_round();
   for (const auto& [node, record] : state_.nodes) {
-    if (state_.IsDown(node) && !state_.directory->HasReplicas(node)) {
+    if (state_.IsDown(node)) {
+      // Its reports do not count. One could overtake its registration, which would then look like
+      // that of an outdated disk.
+      if (state_.directory->HasReplicas(node)) return state_.cluster.durable_round();
       continue;
     }
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);

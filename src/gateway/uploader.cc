@@ -14,8 +14,12 @@ constexpr size_t kSamplesPerSegment = 8192;
 constexpr size_t kMaxSampleBytes = 512 * kKiB;
 // A commit that waits holds several copies of its samples.
 constexpr size_t kMaxSamplingUploads = 3;
-// A segment is at most this fraction of the smallest node's memory.
-constexpr size_t kSegmentsPerNodeMemory = 64;
+
+// Several decoded segments must fit in a holder's cache, or each transfer decodes its segment
+// again. A small node has less than its proportional share of memory for that.
+size_t ComputeSegmentBytes(size_t node_memory_bytes) {
+  return node_memory_bytes / (node_memory_bytes < 256 * kMiB ? 128 : 64);
+}
 
 wire::BatchId ToWire(const BatchId& id) {
   wire::BatchId result;
@@ -59,7 +63,7 @@ Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table) {
   }
   for (const auto& [id, node] : state.nodes) {
     info.segment_bytes =
-        std::min(info.segment_bytes, node.process().memory_bytes() / kSegmentsPerNodeMemory);
+        std::min(info.segment_bytes, ComputeSegmentBytes(node.process().memory_bytes()));
   }
   wire::CommitBatch& commit = uploads_[info.id].commit;
   commit.set_table_id(info.table.id);

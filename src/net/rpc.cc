@@ -110,7 +110,7 @@ void Rpc::HandleDisconnect(const std::string& peer) {
 
 Task<> Rpc::HandleRequest(std::string peer, wire::RpcEnvelope envelope,
                           std::vector<Bytes> payloads) {
-  Result<RawMessage> result = Status::NotImplemented("unknown method ", envelope.method());
+  Result<RawMessage> result = Status::IOError("unknown method ", envelope.method());
   if (const auto handler = handlers_.find(envelope.method()); handler != handlers_.end()) {
     RawMessage request{std::move(*envelope.mutable_body()), std::move(payloads)};
     result = co_await handler->second(std::move(request));

@@ -115,6 +115,7 @@ class NodeProcess final : public Node {
     if (includes_counters) {
       is_disk_space_low_ = local_->IsDiskSpaceLow();
       insert_limit_bytes_ = local_->ComputeInsertLimit();
+      applied_part_count_ = applier_.applied_part_count();
       stored_bytes_ = 0;
       for (const KeyRange& range :
            state_.directory->GetRanges(Directory::Duty::kLastingReplica, {options_.id})) {
@@ -129,6 +130,7 @@ class NodeProcess final : public Node {
     report.set_durable_round(local_->GetDurableRound());
     report.set_answered_round(local_->GetAnsweredRound());
     report.set_has_checkpoint(local_->HasCheckpoint());
+    report.set_applied_part_count(applied_part_count_);
     report.set_stored_bytes(stored_bytes_);
     report.set_is_disk_space_low(is_disk_space_low_);
     report.set_insert_limit_bytes(insert_limit_bytes_);
@@ -169,6 +171,7 @@ class NodeProcess final : public Node {
   // Measured with the counters.
   uint64_t stored_bytes_ = 0;
   uint64_t insert_limit_bytes_ = 0;
+  uint64_t applied_part_count_ = 0;
   bool is_disk_space_low_ = false;
 
   const std::unique_ptr<LocalReplica> local_;

@@ -93,7 +93,10 @@ void RoundApplier::AdoptDirectory(const Round& round) {
 }
 
 bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
-  if (item.stream_id() == 0) return true;
+  if (item.stream_id() == 0) {
+    const wire::BatchRecord* batch = state_.FindBatch(item.sequence());
+    return batch == nullptr || state_.FindTable(batch->table_id()) != nullptr;
+  }
   // Each case in which queries are skipped has them repeated, or ends their subscription.
   const wire::Subscription* subscription =
       state_.FindSubscription(item.sequence(), item.stream_id());
@@ -171,6 +174,7 @@ Task<> RoundApplier::ApplyGroups(const Round& round, std::deque<ItemGroup>& grou
         continue;
       }
       for (SlicePart& part : *parts) {
+        ++applied_part_count_;
         if (item.stream_id() != 0) {
           co_await AddQueries(round, std::move(part));
           continue;

@@ -57,6 +57,26 @@ TEST_F(AvailabilityTest, DeposedCoordinatorServesNoStaleExport) {
   ReadTable();
 }
 
+TEST_F(AvailabilityTest, GatewayCutOffWithADeposedCoordinatorDeniesNoAcknowledgedBatch) {
+  for (Duration delay{}; delay < milliseconds(500); delay += milliseconds(50)) {
+    StartCluster();
+    Process& deposed = GetActiveCoordinator();
+    Process& stale_gateway = cluster_->GetProcess(Role::kGateway, 0);
+    RunFor(delay);
+    deposed.runtime->Pause();
+    std::vector<std::string> others = ListOtherAddresses(deposed);
+    std::erase(others, stale_gateway.address);
+    cluster_->network().Partition({deposed.address, stale_gateway.address}, others);
+    SubmitUntilSaved(MakeBatch(Operation::Type::kLookup, 0, 1));
+
+    // The coordinator resumes with the gateway's calls already waiting.
+    cluster_->simulator().Schedule(milliseconds(100), [&] { deposed.runtime->Resume(); });
+    const auto table = cluster_->RunTask(cluster_->CallGateway<TableInfo>(
+        stale_gateway, [](Gateway& gateway) { return gateway.GetResultTable(1); }, kTimeout));
+    EXPECT_TRUE(IsRefusal(table.status())) << table.status();
+  }
+}
+
 TEST_F(AvailabilityTest, BatchAppliesOnceWheneverTheCoordinatorDiesDuringItsCommit) {
   StartCluster();
   for (Duration delay{}; delay < milliseconds(30); delay += milliseconds(1)) {
@@ -113,6 +133,32 @@ TEST_F(AvailabilityTest, LostHostIsRepairedOverAllSurvivorsAndAnotherMayThenBeLo
               GetNodeCounter(before, id, "stored_bytes"));
   }
   KillNodes(1);
+  ReadTable();
+}
+
+TEST_F(AvailabilityTest, EmptyTableIsRepairedAfterTwoOfItsThreeHostsAreLost) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = 5;
+  shape.coordinator.replication_factor = 3;
+  StartCluster(shape);
+  KillNodes(1);
+  KillNodes(2);
+  WaitForRepair();
+  SubmitMixedBatches(2);
+}
+
+TEST_F(AvailabilityTest, DroppingATableWhoseSegmentsAreLostRestoresService) {
+  ClusterShape shape = MakeShape();
+  shape.coordinator.replication_factor = 1;
+  StartCluster(shape);
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  CutAllPower();
+  GetNode(0).disk.Wipe();
+  StartAllProcesses();
+  RunFor(seconds(10));
+  ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
+  cluster_->RunTask(client_->CreateTable());
+  SubmitMixedBatches(2);
   ReadTable();
 }
 

@@ -17,7 +17,7 @@ namespace {
 using std::chrono::seconds;
 using Role = SimulatedCluster::Role;
 
-constexpr auto kTableName = "records";
+constexpr auto kTableName = SimulatedClient::kTableName;
 constexpr size_t kTablePrefixBytes = sizeof(uint32_t);
 constexpr Duration kCallTimeout = seconds(12);
 
@@ -115,6 +115,15 @@ Task<> SimulatedClient::CreateTable() {
   }
 }
 
+Task<Status> SimulatedClient::DropTable() {
+  const auto drop = [](Gateway& gateway) { return AdaptStatus(gateway.DropTable(kTableName)); };
+  BUFTREE_CO_RETURN_NOT_OK((co_await cluster_.CallGateway<bool>(
+                                cluster_.PickProcess(Role::kGateway), drop, kCallTimeout))
+                               .status());
+  for (auto& [sequence, batch] : history_.batches) batch.clear();
+  co_return Status::OK();
+}
+
 Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
   const uint64_t earlier_sequence = history_.batches.empty() ? 0 : history_.batches.rbegin()->first;
   size_t acknowledged_count = 0;
@@ -203,6 +212,9 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, std::vector<ui
   BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetTable(kTableName));
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await gateway.OpenResultStream(table.id));
   const Status status = co_await gateway.SubscribeToResults(stream_id, sequences);
+  if (status.IsInvalid() && std::ranges::includes(outstanding_sequences_, sequences)) {
+    history_.violations.push_back(session_ + ": " + status.message());
+  }
   std::map<uint64_t, ResultCollector> collectors;
   for (size_t remaining_count = sequences.size(); status.ok() && remaining_count > 0;) {
     const auto events = co_await gateway.ReadResults(stream_id, seconds(1));

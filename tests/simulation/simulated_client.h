@@ -15,11 +15,14 @@ namespace buftree {
 class SimulatedClient {
  public:
   using Batch = std::vector<Operation>;
+  static constexpr auto kTableName = "records";
 
   SimulatedClient(SimulatedCluster& cluster, History& history, std::string session)
       : cluster_(cluster), history_(history), session_(std::move(session)) {}
 
   Task<> CreateTable();
+  // REQUIRES: the history has no result and no export.
+  Task<Status> DropTable();
 
   // Pipelines `batches`, and returns once each is acknowledged or certain never to be applied.
   // Returns the number of acknowledged ones, which come first.
