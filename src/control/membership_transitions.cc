@@ -79,6 +79,7 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command) {
   record.set_registered_round(state.cluster.planned_round());
   record.set_registered_stamp(state.cluster.planned_stamp());
   record.set_was_reset(is_reset);
+  record.set_holder_change_index(state.cluster.index());
   ChangeNodeState(state, node, wire::NODE_STATE_JOINING);
   if (is_reset) {
     record.mutable_required_checkpoint()->set_incarnation(record.incarnation());
@@ -110,7 +111,9 @@ void ReplaceHolder(ControlState& state, NodeId node) {
       if (live_holders.empty()) continue;
       // The old holder stays listed: its copy may be the last one again before the new one exists.
       for (const NodeId holder : state.ChooseNodes(live_holders, seed++)) {
-        if (!std::ranges::contains(live_holders, holder)) segment.add_holders(holder);
+        if (std::ranges::contains(live_holders, holder)) continue;
+        segment.add_holders(holder);
+        state.nodes.at(holder).set_holder_change_index(state.cluster.index());
       }
     }
   }

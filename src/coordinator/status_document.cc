@@ -10,6 +10,29 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// After a takeover, a node that has died is up in the control state until its timeout passes.
+bool IsKnownUp(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
+  return state.IsUp(node) && monitor.FindReport(wire::ROLE_NODE, node) != nullptr;
+}
+
+// Counts a holder only once it has reported that it lacks none of its segments.
+size_t CountUnderreplicatedSegments(const ControlState& state, const ProcessMonitor& monitor) {
+  const auto has_segments = [&](NodeId node) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+    return !state.IsDown(node) && report != nullptr &&
+           report->segments_complete_index() >= state.nodes.at(node).holder_change_index();
+  };
+  size_t count = 0;
+  for (const auto& [sequence, batch] : state.batches) {
+    count += std::ranges::count_if(batch.segments(), [&](const wire::SegmentRecord& segment) {
+      return state.IsSegmentLive(batch, segment) &&
+             std::ranges::count_if(segment.holders(), has_segments) <
+                 state.cluster.replication_factor();
+    });
+  }
+  return count;
+}
+
 Json DescribeProcess(std::string_view role, const wire::ProcessInfo& process,
                      std::string_view state, const wire::ProcessReport* report) {
   Json counters = Json::object();
@@ -35,7 +58,7 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
   Json processes = Json::array();
   for (const auto& [id, node] : state.nodes) {
     const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, id);
-    std::string_view name = state.IsUp(id) && report != nullptr ? "up" : "joining";
+    std::string_view name = IsKnownUp(state, monitor, id) ? "up" : "joining";
     if (state.IsDown(id)) name = "down";
     processes.push_back(DescribeProcess("node", node.process(), name, report));
   }
@@ -71,7 +94,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   };
   const auto is_underreplicated = [&](const wire::Shard& shard) {
     return std::ranges::count_if(shard.replicas(), [&](const wire::Replica& replica) {
-             return IsComplete(replica) && state.IsUp(replica.node());
+             return IsComplete(replica) && IsKnownUp(state, monitor, replica.node());
            }) < cluster.replication_factor();
   };
   const auto is_up = [&](const auto& entry) {
@@ -80,11 +103,6 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   const bool is_ready = !cluster.is_halted() && std::ranges::all_of(state.nodes, is_up) &&
                         state.directory->GetUnreachableRanges().IsEmpty() &&
                         state.ChooseNodes({}, 0).size() == cluster.replication_factor();
-  size_t underreplicated_segment_count = 0;
-  for (const auto& [sequence, batch] : state.batches) {
-    underreplicated_segment_count += std::ranges::count_if(
-        batch.segments(), [&](const auto& segment) { return state.LacksHolders(batch, segment); });
-  }
   const Json document = {
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
@@ -105,7 +123,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"underreplicated_shard_count", count_shards(is_underreplicated)},
       {"unreachable_shard_count",
        count_shards([](const wire::Shard& shard) { return !shard.has_query_node(); })},
-      {"underreplicated_segment_count", underreplicated_segment_count},
+      {"underreplicated_segment_count", CountUnderreplicatedSegments(state, monitor)},
       {"processes", DescribeProcesses(state, monitor, options, now)},
   };
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -131,6 +131,7 @@ class NodeProcess final : public Node {
     report.set_answered_round(local_->GetAnsweredRound());
     report.set_has_checkpoint(local_->HasCheckpoint());
     report.set_applied_part_count(applied_part_count_);
+    report.set_segments_complete_index(holder_.complete_index());
     report.set_stored_bytes(stored_bytes_);
     report.set_is_disk_space_low(is_disk_space_low_);
     report.set_insert_limit_bytes(insert_limit_bytes_);

@@ -104,6 +104,7 @@ Task<> SegmentHolder::CopyMissingSegments() {
       }
     }
     missing_count_ = missing_ids.size();
+    complete_index_ = missing_ids.empty() ? state_.cluster.index() : 0;
     for (const SegmentId id : missing_ids) {
       if ((co_await CopySegment(id)).ok()) --missing_count_;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 
 #include "base/lru_cache.h"
@@ -22,6 +23,8 @@ class SegmentHolder {
 
   const SegmentLog& log() const { return *log_; }
   size_t missing_count() const { return missing_count_; }
+  // The control log index as of which no segment was missing; 0 while any is.
+  uint64_t complete_index() const { return complete_index_; }
 
  private:
   Task<Reply<wire::StoreSegment>> ServeStore(Message<wire::StoreSegment> request);
@@ -41,6 +44,7 @@ class SegmentHolder {
   // Spares the first holder a disk read between the commit and the round.
   LruCache<SegmentId, Bytes> cache_;
   size_t missing_count_ = 0;
+  uint64_t complete_index_ = 0;
   TaskScope scope_;
 };
 

@@ -234,7 +234,7 @@ TEST_F(TcpTransportTest, ValidatesAddresses) {
   const Endpoint& server = AddEndpoint();
   EXPECT_THAT(OpenTcpTransport(runtime_, {.listen_address = server.address}).status().message(),
               testing::HasSubstr("cannot listen on " + server.address));
-  EXPECT_EQ(AddEndpoint({.advertised_address = "node7:9000"}).address, "node7:9000");
+  EXPECT_EQ(AddEndpoint({.advertised_address = "example:9000"}).address, "example:9000");
 }
 
 }  // namespace

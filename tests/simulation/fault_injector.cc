@@ -17,13 +17,8 @@ constexpr uint32_t kMaxNodeCount = 12;
 }  // namespace
 
 bool IsFullyReplicated(const nlohmann::json& status) {
-  const auto lacks_segments = [](const nlohmann::json& process) {
-    return process["role"] == "node" && process["state"] != "down" &&
-           process["counters"].value("missing_segment_count", 1) != 0;
-  };
   return status["underreplicated_shard_count"] == 0 && status["backfilling_shard_count"] == 0 &&
-         status["underreplicated_segment_count"] == 0 &&
-         std::ranges::none_of(status["processes"], lacks_segments);
+         status["underreplicated_segment_count"] == 0;
 }
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
