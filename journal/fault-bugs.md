@@ -13,6 +13,7 @@ each, and the black-box history checker on real processes.
 | A gateway called an acknowledged sequence number invalid | History checker, on separate machines, once; 15 similar partitions did not repeat it | A gateway refreshed its view by asking the active coordinator for its index, without an append. A coordinator that had just been deposed answered. This had been judged harmless. | A refresh is an empty command in the log. A directed simulator test failed 10 of 10 times before, and the simulated client now treats that error as a violation. |
 | A healthy 64 MiB node was demoted for applying no rounds | History checker, seeds 1050 and 1150, with `--node-timeout 1s` | Only a finished round counted as progress. Rounds took seconds, probably because a 2 MiB cache held too few 1 MiB segments. | Each applied slice counts, and small nodes get segments half that size. |
 | `status` showed full replication just after a host and the active coordinator were lost, and a second loss then stopped the rounds | History checker, in CI | The new coordinator counted nodes that it had never heard from, and replacement holders that had not copied their segments yet. | A copy counts only once its node has reported it. |
+| A failed `fsync` cost a valid copy, and a rolled-back disk on another host then cost the last one | Simulator, seed 17085 at 96d22e6 | A read between the failure and the process's exit met a lost page, and the node reported its copy as damaged. | Damage is reported only after a checkpoint has succeeded. |
 | A host loss held commits back for 3 s | Flood with a killed host | The repeated queries of 250 open batches counted as 375 MB of backlog. | Only a batch's first pass counts. |
 | After a gateway's loss, nodes spent 8 MB/s spooling | The same flood | A stream was spooled if its oldest chunk was 1 s old. Once spooled, it always was. | A stream is spooled only if it takes under a quarter of the outbox per second. |
 | A 64 MiB gateway reached its cap beside a paused node | Test of a lagging node | Abandoned copies stayed in memory for the 5 s of their calls, and each of 16 waiting commits held several copies of its key samples. | A stalled node gets at most 256 KiB more, and three uploads take samples at a time. Both changed together: 64 MiB fell to 48. |

@@ -132,19 +132,23 @@ Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosi
   }
 }
 
+Task<wire::CheckpointVersion> Backfiller::WriteCheckpoint() {
+  const wire::CheckpointVersion version = local_.StartCheckpoint();
+  co_await local_.changed().WaitUntil(
+      [&] { return local_.IsDurable(version) || version.incarnation() != local_.incarnation(); });
+  co_return version;
+}
+
 Task<> Backfiller::ReportCompletion(const Job& job) {
   while (IsCurrent(job)) {
-    const wire::CheckpointVersion version = local_.StartCheckpoint();
-    const auto is_superseded = [&] { return version.incarnation() != local_.incarnation(); };
-    co_await local_.changed().WaitUntil(
-        [&] { return local_.IsDurable(version) || is_superseded(); });
+    const wire::CheckpointVersion version = co_await WriteCheckpoint();
     wire::Command command;
     wire::CompleteBackfill* completion = command.mutable_complete_backfill();
     completion->set_node(local_.id());
     *completion->mutable_range() = ToWire(job.range);
     completion->set_backfill_round(job.round);
     *completion->mutable_checkpoint() = version;
-    while (IsCurrent(job) && !is_superseded()) {
+    while (IsCurrent(job) && version.incarnation() == local_.incarnation()) {
       std::ignore = co_await client_.Propose(command);
       if (IsCurrent(job)) co_await Sleep(rpc_.runtime(), kRetryDelay);
     }
@@ -170,12 +174,15 @@ Task<> Backfiller::RepairDamage() {
     }
     if (local_.tree().GetDamagedRanges().IsEmpty()) continue;
 
-    spdlog::error("stored blocks failed verification; asking for a new copy from another replica");
     wire::Command command;
     wire::ReportDamage* damage = command.mutable_report_damage();
     damage->set_node(local_.id());
     damage->set_incarnation(local_.incarnation());
     *damage->mutable_ranges() = ToWire(local_.tree().GetDamagedRanges());
+    // Pages that a failing sync has lost also read as damage. That ends the process here, and
+    // recovery keeps the copy.
+    co_await WriteCheckpoint();
+    spdlog::error("stored blocks failed verification; asking for a new copy from another replica");
     std::ignore = co_await client_.Propose(std::move(command));
     co_await Sleep(rpc_.runtime(), kDamageReportInterval);
   }

@@ -41,6 +41,8 @@ class Backfiller {
   Task<> RunJobs();
   Task<> CopyRange(const Job& job);
   Task<> AddVersions(const Job& job, std::string_view packed, CopyPosition& position);
+  // Returns once the checkpoint is durable, or the node has registered again.
+  Task<wire::CheckpointVersion> WriteCheckpoint();
   Task<> ReportCompletion(const Job& job);
   Task<> RepairDamage();
 

@@ -112,7 +112,15 @@ class LocalCluster:
         return [gateway["address"] for gateway in self.get_processes("gateway")]
 
     def get_node_counters(self, name: str) -> list[int]:
-        return [node["counters"][name] for node in self.get_processes("node")]
+        """Waits for the reports that a newly active coordinator does not have yet."""
+        counters: list[dict[str, int]] = []
+
+        def read_counters() -> bool:
+            counters[:] = [node["counters"] for node in self.get_processes("node")]
+            return all(counters)
+
+        wait_until(read_counters, lambda: counters)
+        return [node_counters[name] for node_counters in counters]
 
     def find_pids(self) -> list[int]:
         """Returns the processes, etcd included, that have a path in this cluster as an argument."""

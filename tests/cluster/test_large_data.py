@@ -23,7 +23,7 @@ def _assert_peak_memory_within_cap(cluster: LocalCluster) -> None:
         kernel_status = Path(f"/proc/{process['pid']}/status").read_text()
         kernel_peak_bytes = int(re.findall(r"VmHWM:\s*(\d+) kB", kernel_status)[0]) << 10
         name = f"{process['role']}{process['id']}"
-        peak_bytes[name] = max(kernel_peak_bytes, process["counters"]["peak_memory_bytes"])
+        peak_bytes[name] = max(kernel_peak_bytes, process["counters"].get("peak_memory_bytes", 0))
     assert {name: peak for name, peak in peak_bytes.items() if peak > _MEMORY_BYTES} == {}
 
 
@@ -85,8 +85,7 @@ def _check_queries_until_spread(
     generator = np.random.default_rng(2)
 
     def get_stored_bytes() -> list[int]:
-        counters = (node["counters"] for node in cluster.get_processes("node"))
-        return [counter["leaf_bytes"] + counter["buffered_bytes"] for counter in counters]
+        return cluster.get_node_counters("stored_bytes")
 
     def check_queries_and_spread() -> bool:
         ids = generator.choice(row_count, 200, replace=False)
