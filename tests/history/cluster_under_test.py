@@ -86,6 +86,9 @@ class ClusterUnderTest:
         self._cluster.assert_healthy()
         self._cluster.start(self._node_count)
 
+    def get_node_counters(self, name: str) -> list[int]:
+        return self._cluster.get_node_counters(name)
+
     def has_data_on_every_node(self) -> bool:
         """Implies that ranges have been flushed, split and moved."""
         return min(self._cluster.get_node_counters("stored_bytes")) >= _MIN_STORED_BYTES

@@ -113,9 +113,8 @@ def test_scrub_repairs_flipped_bits(tmp_path: Path) -> None:
         load_records(cluster)
         damaged_node, intact_node = cluster.list_processes("node")
 
-        def get_counters() -> dict[str, int]:
-            processes = cluster.get_status()["processes"]
-            return next(item["counters"] for item in processes if item["pid"] == damaged_node.pid)
+        def get_counter(name: str) -> int:
+            return cluster.get_node_counters(name)[damaged_node.id]
 
         def is_durable() -> bool:
             status = cluster.get_status()
@@ -123,9 +122,8 @@ def test_scrub_repairs_flipped_bits(tmp_path: Path) -> None:
 
         wait_until(is_durable, cluster.get_status)
         flip_bits(damaged_node.directory, random.Random(0))
-        counters = get_counters()
-        scrubbed_bytes = counters["read_bytes"] + 4 * counters["tree_disk_bytes"]
-        wait_until(lambda: get_counters()["read_bytes"] > scrubbed_bytes, get_counters)
+        scrubbed_bytes = get_counter("read_bytes") + 4 * get_counter("tree_disk_bytes")
+        wait_until(lambda: get_counter("read_bytes") > scrubbed_bytes, cluster.get_status)
         cluster.wait_for_repair()
 
         destroy_processes(cluster, [intact_node])
