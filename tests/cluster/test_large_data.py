@@ -85,7 +85,9 @@ def _check_queries_until_spread(
     generator = np.random.default_rng(2)
 
     def get_stored_bytes() -> list[int]:
-        return cluster.get_node_counters("stored_bytes")
+        leaf_bytes = cluster.get_node_counters("leaf_bytes")
+        buffered_bytes = cluster.get_node_counters("buffered_bytes")
+        return [sum(pair) for pair in zip(leaf_bytes, buffered_bytes, strict=True)]
 
     def check_queries_and_spread() -> bool:
         ids = generator.choice(row_count, 200, replace=False)

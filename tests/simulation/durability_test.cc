@@ -131,6 +131,7 @@ TEST_F(DurabilityTest, FullDiskRefusesInsertsAndDeletesMakeRoom) {
   // A refusal may pass once the log is truncated, so only a long series shows that disks are full.
   for (int refusal_count = 0; refusal_count < 30; RunFor(seconds(refusal_count > 0 ? 1 : 0))) {
     const bool is_saved = Submit(MakeInserts(end_index, end_index + 1000));
+    EXPECT_TRUE(is_saved || end_index > 20'000) << "refusal at end_index " << end_index;
     end_index += is_saved ? 1000 : 0;
     refusal_count = is_saved ? 0 : refusal_count + 1;
     ASSERT_LT(end_index, 200'000);

@@ -1,0 +1,44 @@
+# Earlier runs of the history checker
+
+These runs found the bugs in [fault-bugs.md](fault-bugs.md). The runs on the fixed code are in
+`docs/history-checker.md`.
+
+No run has lost an acknowledged batch, applied a refused one, or returned a wrong row.
+
+## Separate machines
+
+Eight virtual machines with one core each ran 8 nodes, 4 gateways and 3 coordinators, with
+`--memory 64MiB`. A ninth ran `load_generator.py`. A power loss drops unsynced writes. A `+` marks
+a build with uncommitted changes.
+
+| Commit | Copies | Faults | Operations | Queries | Exports | Violations |
+|---|---|---|---|---|---|---|
+| `fa2cfdf`+ | 2 | 13: partitions (also one-way), power loss of one and of all, clock jumps, a pause, packet loss, a slow and a full disk | 4,872,188 | 78,247 | 16 | 0 |
+| `5e10add`+ | 2, `--group-size 4` | 20: two machines destroyed in turn and one replaced, partitions, pauses, clock jumps of 9 days, a power loss | 4,479,669 | 104,280 | 16 | 0 |
+| `a3add95`+ | 3 | 13: two machines destroyed at once and one replaced, 6 power losses of all and 1 of one, partitions, slow and full disks | 5,489,916 | 86,397 | 16 | 87 |
+| `4ef742b` | 2 | 19: partitions and power losses | 3,429,877 | 41,899 | 14 | 0 |
+| `4ef742b` | 2 | 15 one-way partitions around a coordinator | 1,057,325 | 17,028 | 8 | 0 |
+| `eb0be98` | 3 | 44 such partitions of 1.3 s | 2,757,427 | 35,733 | 9 | 3 |
+
+All 90 violations have one cause. Just after a takeover, a request for the result of an acknowledged
+batch got `invalid: sequence N does not exist`, three times in all, and the client gave up the 87
+results of those requests. `96d22e6` fixes this.
+
+## Campaigns
+
+Each ran `run_campaign.py` with 8 to 15 faults on one machine with 4 cores, and with
+`BUFTREE_TEST_TIMEOUT_SECONDS=120`. The counts cover the campaigns that passed; the others ended
+before their history was checked.
+
+| Commit | Passed | Failed | Faults | Operations | Queries | Exports |
+|---|---|---|---|---|---|---|
+| `fa2cfdf`+ | 11 | 3 | 132 | 82,572,594 | 1,090,190 | 172 |
+| `a3add95`+ | 7 | 3 | 79 | 39,844,017 | 516,464 | 84 |
+| `0d9aa7f` | 15 | 6 | 175 | 86,310,283 | 1,230,381 | 197 |
+| `eb0be98` | 1 | 0 | 12 | 4,127,109 | 41,055 | 7 |
+
+| Failures | Symptom | State |
+|---|---|---|
+| 2 | `cluster start` chose a port that was in the ephemeral range | Changed in `328c1fe` |
+| 5 | A repair of 0.6 to 1.5 GB per node took over 120 s, in three cases with results far behind (seeds 131, 150, 1451) | Open |
+| 5 | Results or the repair stalled for 120 s, usually with a node in `joining` (seeds 121, 1050, 1150, 1772) | Changed in `96d22e6`; seeds 1050, 1150 and 1772 passed at `b3b0f16`, with the default timeout of 300 s |
