@@ -1,0 +1,44 @@
+# Losing a host under the flood
+
+## Problem
+
+The target: acknowledgements resume within 2 s, the cluster keeps 70% of its rate during the repair,
+and the repair is spread over the survivors. A batch counts once its results are delivered.
+
+## Runs
+
+All have 8 nodes on 4 hosts, `hdd`, `steady`, a fixed offered rate and the default `--repair-delay`
+of 30 s. The lost host had two nodes, a gateway and the active coordinator. Each ran once, and each
+that finished had 0 mismatches.
+
+| Run | Setting | Longest gap in acknowledgements | Acknowledged | Completed during the repair | Longest result delay | Repair finished after |
+|---|---|---|---|---|---|---|
+| 1 | `3ad031a`, one overloaded machine, 4M records per node, 800,000/s, 2 gateways; stopped for disk space | latency of 3 s | 100% | not measured | over 217 s, rising | under 150 s |
+| 2 | `96d22e6`, 4 virtual machines, 12M records per node, 840,000/s | 1.98 s | 89% | 31% in 420 s | 386 s, from 68 | not within 660 s |
+| 3 | `b3b0f16`, the same at 600,000/s; stopped while it collected the last results | not measured | 100% | not measured | over 221 s, from 64 | not within 520 s |
+| 4 | `b3b0f16`, one idle machine, 6M records per node, 840,000/s | 0.52 s | 100% | 49% | 155 s, from 38 | 184 s |
+| 5 | as 4, with backfill reads at foreground priority | 0.55 s | 100% | 34% | 175 s, from 38 | 161 s |
+
+In runs 2 to 5 all six survivors received moves. Run 1 led to two fixes, both in
+[fault-bugs.md](fault-bugs.md): repeated queries counted as backlog, and saturated streams were
+spooled. Run 5's variant bought 12% of repair time with 13% of result delay, and was not kept.
+
+## What limits it
+
+The 70% is missed. No result completes for 2 to 3 minutes after the loss, because every open batch
+needs one more sweep for the lost nodes' ranges, and that sweep is slow. Every survivor is at its read
+cap, up to 200 requests/s and 33 MB/s:
+
+- Each sweeps a third more of the key space and takes a third more updates.
+- Late results hold the horizon back, so old versions pile up and the next sweep is longer still. In
+  run 2 a node stored 3.9 GB, of which about 1.6 GB was live. Admission watches only the backlog of
+  rounds, so nothing slows the flood to break this loop.
+- The repair gets a fifth of the read requests. Its scans divide about 4.6 MB among some 100 slices,
+  so each request is small.
+- The log is kept until the repair ends: 23 GB over six nodes in run 2.
+
+## Next
+
+- Slow admission when sweeps are late. The completed rate should then follow the admitted one.
+- Let the sweep feed the backfill, since it reads the same blocks, or lend scans the merges' memory.
+- Drop a lost node's replicas once their backfills have started, so that the log can be truncated.
