@@ -15,7 +15,7 @@ that finished had 0 mismatches.
 |---|---|---|---|---|---|---|
 | 1 | `3ad031a`, one overloaded machine, 4M records per node, 800,000/s, 2 gateways; stopped for disk space | latency of 3 s | 100% | not measured | over 217 s, rising | under 150 s |
 | 2 | `96d22e6`, 4 virtual machines, 12M records per node, 840,000/s | 1.98 s | 89% | 31% in 420 s | 386 s, from 68 | not within 660 s |
-| 3 | `b3b0f16`, the same at 600,000/s; stopped while it collected the last results | not measured | 100% | not measured | over 221 s, from 64 | not within 520 s |
+| 3 | `b3b0f16`, the same at 600,000/s | 1.99 s | 100% | 68% of the offered rate in 480 s | 237 s, from 70 | not within 740 s |
 | 4 | `b3b0f16`, one idle machine, 6M records per node, 840,000/s | 0.52 s | 100% | 49% | 155 s, from 38 | 184 s |
 | 5 | as 4, with backfill reads at foreground priority | 0.55 s | 100% | 34% | 175 s, from 38 | 161 s |
 
@@ -35,10 +35,15 @@ cap, up to 200 requests/s and 33 MB/s:
   rounds, so nothing slows the flood to break this loop.
 - The repair gets a fifth of the read requests. Its scans divide about 4.6 MB among some 100 slices,
   so each request is small.
+- In run 3, seven backfills made no visible progress from 240 s on, even after the flood ended, while
+  sweeps still ran. The cause is not established. A suspect: a source has two scan readers, and takes
+  one from a scan that is idle for 250 ms. The target may yield for 200 ms per chunk, so contending
+  scans could reopen all their slices for every chunk.
 - The log is kept until the repair ends: 23 GB over six nodes in run 2.
 
 ## Next
 
+- Find out why those backfills stalled.
 - Slow admission when sweeps are late. The completed rate should then follow the admitted one.
 - Let the sweep feed the backfill, since it reads the same blocks, or lend scans the merges' memory.
 - Drop a lost node's replicas once their backfills have started, so that the log can be truncated.
