@@ -66,6 +66,14 @@ bool IsStable(const wire::Shard& shard) {
   });
 }
 
+std::vector<NodeId> GetCompleteNodes(const wire::Shard& shard) {
+  std::vector<NodeId> nodes;
+  for (const wire::Replica& replica : shard.replicas()) {
+    if (IsComplete(replica)) nodes.push_back(replica.node());
+  }
+  return nodes;
+}
+
 KeyRange Directory::GetRange(size_t index) const {
   return {shards_[index]->lower(),
           index + 1 < size() ? shards_[index + 1]->lower() : std::string(kEndKey)};

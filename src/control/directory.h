@@ -36,6 +36,9 @@ wire::Replica* FindReplica(wire::Shard& shard, NodeId node);
 // Returns whether no replica of `shard` is backfilling or retiring.
 bool IsStable(const wire::Shard& shard);
 
+// Returns the nodes with a complete replica of `shard`, in order of preference for queries.
+std::vector<NodeId> GetCompleteNodes(const wire::Shard& shard);
+
 // The nodes with ids in [first, first + count): one node, or one routing group.
 struct NodeSpan {
   NodeId first = 0;

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <utility>
-#include <vector>
 
 namespace buftree {
 namespace {
@@ -13,14 +12,6 @@ constexpr Duration kRenewalAge = seconds(60);
 constexpr CallTimeouts kReadTimeouts = {seconds(2), seconds(5)};
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr size_t kChunkBytes = kMiB;
-
-std::vector<NodeId> GetCompleteNodes(const wire::Shard& shard) {
-  std::vector<NodeId> nodes;
-  for (const wire::Replica& replica : shard.replicas()) {
-    if (IsComplete(replica)) nodes.push_back(replica.node());
-  }
-  return nodes;
-}
 
 }  // namespace
 

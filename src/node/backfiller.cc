@@ -60,10 +60,8 @@ std::vector<std::string> Backfiller::GetSources(const Job& job) const {
   // The query node comes last, because its disk also serves the sweep.
   const wire::Shard& shard =
       state_.directory->GetShard(state_.directory->FindShard(job.range.lower));
-  std::vector<NodeId> nodes;
-  for (const wire::Replica& replica : shard.replicas() | std::views::reverse) {
-    if (IsComplete(replica)) nodes.push_back(replica.node());
-  }
+  std::vector<NodeId> nodes = GetCompleteNodes(shard);
+  std::ranges::reverse(nodes);
   return state_.GetAddresses(nodes);
 }
 
