@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(buftree VERSION 0.2.0 LANGUAGES C CXX)
+project(buftree VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -14,10 +14,13 @@ enable_testing()
 
 # Each module depends only on modules before it.
 foreach(module base os security io record tree net log control round node coordinator etcd gateway flight
-               columnar client sort cluster deploy monitor bench cli
+               columnar input client output sort console cluster deploy monitor bench cli
                rocksdb_flood)
   add_subdirectory(src/${module})
 endforeach()
+
+add_subdirectory(benchmarks/heap_profile)
+add_subdirectory(benchmarks/tree_model)
 
 file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 foreach(test_list ${test_lists})

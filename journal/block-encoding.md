@@ -1,5 +1,7 @@
 # Block encoding
 
+This is version 1 of the format. [columnar-blocks.md](columnar-blocks.md) continues it.
+
 ## Problem
 
 On a capped disk, stored bytes set the throughput of flushes, merges and sweeps alike. Each record

@@ -55,3 +55,32 @@ are not counted, because waiting does not release them.
 
 Commits also slowed from 390 to 190 per second as the state grew, since some transitions visit every
 open batch. The limit bounds that cost, and does not remove it.
+
+## Other clients during a long burst
+
+On 64 real nodes, other clients began to wait a minute after a burst's commit, for up to 30 s. The burst's allowance let them
+commit at half the rate at which rounds were applied, and their flood needed more than that.
+`simulate_scale --nodes 16 --group-size 0 --phases flood,burst --rate 65000 --burst-records-per-node 2400000 --burst-timeout-seconds 250`
+has a flood at three quarters of that rate:
+
+| Others may commit | Their acknowledgement p99 and maximum | The burst is applied in |
+|---|---|---|
+| Half | 31.7 s, 36.9 s | 61 s |
+| Seven eighths | 1.54 s, 2.09 s | 64 s |
+
+The second run also has larger results. A burst of a third of that size stayed within the normal backlog, which is why no test
+had shown it. The cost: under an overload, the backlog of a burst now takes four times as long to drain. Applying the slower
+decay to every allowance failed `admission_test.cc`, because it also delayed the halving of the backlog under overload.
+
+## The upload through one gateway
+
+Not solved. 50 million inserts took 3 minutes, with the client and the gateway on two cores that also ran four nodes and a flood.
+One client process generates and sends those rows, so more gateways help only together with more producers.
+
+| Option | What it needs |
+|---|---|
+| Parts: several uploads, each with its own segments, and one commit | A segment's id and first stamp come from its batch's record, so each segment would carry its own. The session's digest and the holders' fences would span gateways |
+| Consecutive batches that commit in one command | Sequence numbers between the parts, which an export must not pin |
+| Building one upload's segments on several cores | Only the gateway changes, and it gains nothing on two busy cores |
+
+None was built.

@@ -58,3 +58,15 @@ tests' load takes every core that it gets, and would slow the others.
 pytest's retention policy `none` removes nothing below `--basetemp`, so every cluster's etcd files
 stayed until the suite had passed. Data directories are now removed after each test, and a failed suite
 keeps only logs, histories and small files.
+
+## A precompiled header
+
+Parsing took 5.8 to 9.9 s of the 7.8 to 16.1 s that four typical files needed, and `-O0` saved almost nothing.
+A precompiled header of the standard library, Arrow, protobuf, spdlog and JSON brought those four to 6.0 to 8.9 s
+(one run each, on a machine with other jobs). That is less than expected, because GCC still instantiates the
+headers' templates in every file: 2.5 s in the one that was profiled.
+
+It has a cost that was not foreseen. GCC's precompiled header differs between checkouts, and ccache hashes it, so
+checkouts no longer share release objects. Neither a list of only system headers nor ccache's
+`pch_external_checksum` changed that in its depend mode. The sanitizer builds do not use the header, since
+another one must come first there.

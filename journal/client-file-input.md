@@ -61,13 +61,52 @@ measured on an idle machine. The check for repeated keys is still sequential.
 
 ## Text among numbers
 
-The same kind of variants, taken through `sort`, showed one silent surprise: a single `Total`, `$1.50` or
-`(0.25)` makes a column text, so 10 sorts before 9. Refusing every column that has both numbers and text
+The same kind of variants, taken through `sort`, showed one silent surprise: a single `Total`
+makes a column text, so 10 sorts before 9. Refusing every column that has both numbers and text
 would refuse merchant names such as `76` and short hexadecimal ids. So `sort` refuses a key, and
 `create-table --from` warns, only if most values of the block look like numbers or dates.
 
 Of the 57 files of `apache/parquet-testing`, `sort` reproduces 49. Seven have only nested columns, which
 cannot be a key, and one has INT96 timestamps that no unit holds.
+
+## Wrong answers of 0.2.0, and how they escaped
+
+Each has a test in `tests/cluster/test_text_input.py` that fails on 0.2.0.
+
+| Input | Cause | Why no test saw it | Now |
+|---|---|---|---|
+| A NUL byte in a quoted value merged two rows | Arrow's SSE4.2 filter stops at a NUL and misses the closing quote (apache/arrow#50481). Its chunker has the same filter | The filter starts only after thousands of long fields. The corruption test had two rows and no NUL | Chunks with a NUL are escaped before Arrow parses them |
+| `-3.000` in a German statement was -3 | `1.234` had a point unless an *earlier* value of the column showed a comma | Every test of that format had a value with cents | `InputSurvey`, below |
+| The JSON number `2.125` was 2125 | JSON numbers went through the rewriter for CSV | No test combined JSON with a decimal comma | They bypass it |
+| `"op": "none"` was an insert | The null words were applied to `op`, and a null `op` stood for an absent one | The two rules were tested separately | Only an absent `op` is an insert |
+| Times with a zone name were sorted as text | The check for dates among text used the date parser, so it missed what the parser missed. It skipped JSON strings | Its tests used the forms that it listed | `FindTimeShape` matches tokens, independently of the parser |
+| Rows of `""` were dropped, and `""` in our own output became null | Two heuristics for spreadsheets ignored quotes and column types | Our CSV output was never read back, and every test file had an unquoted number | Quoted fields are values. `""` is null only if a column that does not hold strings is quoted too |
+| `--ignore-column _v` dropped `v` | Each column was matched against the option, without regard to the other columns | No test had two similar names | An exact name in any file of the command wins |
+| The card number `4.53201E+15` was stored as 4532010000000000 | The conversion is exact, but a spreadsheet had rounded the number | Tests had only short numbers with exponents | That spelling fits only floats |
+| `sort` made amounts text without a warning | Only `create-table` printed it | `sort` was tested for keys only | Both print it |
+
+Options for `1.234`:
+
+| Option | Outcome |
+|---|---|
+| Always refuse it, as `1,234` | Rejected: it refuses ordinary files with rates or weights of three decimals. |
+| Scan every file before converting it | Rejected: `submit` would parse clean files twice. |
+| Let a semicolon decide for the comma | Rejected: Swiss files have semicolons, `31.01.2024` and a decimal point. |
+| Read ahead at the first ambiguous value of a column | Chosen. That costs one chunk per file, and more only if the file suggests a comma. Other columns can make a value ambiguous but never decide for the comma, since `1,2` may be a list. |
+
+Refusing NUL bytes would have been simpler than escaping them, but `sort` writes them, and must read its
+own output. Zone names are refused and not mapped: `PST`, `CST`, `IST` and `BST` each name several zones.
+
+Clean files are not slower. `create-table --from --dry-run` on DuckDB's output of 8 payment columns, one of
+them a rate such as `1.234`; 2 cores, load average near 60, CPU seconds of three alternating runs:
+
+| File | 0.2.0 | After |
+|---|---|---|
+| CSV, 2M rows, 152 MB | 3.94, 3.79, 3.67 | 3.96, 3.77, 3.45 |
+| JSON Lines, 0.7M rows, 106 MB | 3.18, 3.52, 3.85 | 4.06, 2.92, 3.11 |
+
+CSV still cannot hold a row of only nulls, which looks like a spreadsheet's empty row, and `sort` infers
+numbers from strings of digits unless `--text-column` names them.
 
 ## Syncing result files
 

@@ -33,3 +33,57 @@ Two replicas had received the same six versions, and one scan returned only the 
 
 Twice the simulator passed because the harness was kinder than production. Both were found only by the
 checker, which was written without knowledge of the code.
+
+## Bugs outside the simulator's draws
+
+Over 11,000 seeds passed on 0.2.0 (10,080 at `330c8d6`, 1,000 at `0f9cd98`), yet it had these bugs. No
+number of seeds could have found them, because no seed drew the option or the fault.
+
+| Bug | How it escaped | Fix |
+|---|---|---|
+| A crash during a backfill revived deleted records | Workers seal updates only from 3 threads on. The simulator drew 1 or 2, and the history checker's 64 MiB nodes have 1. No tree test combined a copy, workers and a crash. | See below. |
+| A read error on `tree-manifest` kept a node down, and one on a block failed a scan with a plain error | The simulated disk could flip bits but never fail a read. | Every read of the tree goes through one function that returns corruption. |
+| A read error marked the wrong keys as damaged | The same. A checksum names its block, but a failed read covers the read-ahead too: a cursor blamed its first granule, and the scrubber the whole extent. | A cursor halves the read until it succeeds or is one granule. The scrubber reads the granules singly. |
+| A read error in the log kept a node down | The same. With read errors drawn, 4 of the first 120 seeds failed for it. | The log treats it as a damaged record. |
+
+**Sealing.** A backfill adds a key's versions newest first, and a restarted one does not repeat a
+tombstone that its source has purged. So what survives a crash must be a prefix of what was added. A
+run got its id when its worker finished, and a flush took all runs, so an insert could become durable
+while a worker still held its tombstone. `SealingTest` showed live deleted records in 2, 12 and 8 of 30
+seeds at 3, 8 and 12 threads, and in none at 2. It shows none now. With the bug planted again, 195 seeds of the
+wider simulator all passed: a batch boundary must fall between two versions of a key, and a crash, a
+purge at the source and a restarted backfill must follow. So a node now checks the cause, not the effect: a batch
+that a worker finishes must be newer than every run that a flush has written. With a flush that takes all sealed runs,
+8 of the simulator's first 12 seeds fail, and `scripts/check-planted-bugs` plants that.
+
+| Option | Cost |
+|---|---|
+| Publish runs in order | A finished batch stays uncompressed until its predecessors end, and every pass copies and sorts it again. |
+| Wait for the workers before each step of a flush | The flush stalls just when memory is full. |
+| Assign the id at the start, and flush only up to the first missing id (chosen) | Readers see each run at once. A flush step may leave a few batches for the next run. |
+
+Only the third was built. The query buffer also seals on workers, but queries are not durable and each
+batch carries its own round and drops, so their order is immaterial. Merges finish in any order too,
+but have disjoint ranges, and the manifest commits their edits in the order of installation.
+
+**The wider draws.** [The manual](../docs/faults.md#how-this-is-tested) lists them. Two early failures were the injector's own:
+a rolled-back disk brought back a read error on a whole file after that fault had ended. They showed
+what a disk that fails every read for good does. Its node is refilled again and again, and answers stay
+right, but the shards regain their copies only once that node is stopped.
+
+**Invariant checks.** A violation in the control state aborts every process at the same entry, also
+after a restart. Halting instead would leave the broken directory in force, and nodes drop data on its
+authority. A scan of all shards per entry would make each process's work grow with the cluster, so the
+directory records the edited ranges, and only the simulator scans all.
+The order checks raised the cost per entry from 19.5 to 21.1 ns in `BuildResidentExtents`, and from 28.2
+to 30.1 ns in `BuildSegment` (40,000 entries with 20-byte keys and 64-byte values; the best of 2,500
+calls, old and new alternately, on a loaded machine).
+
+## Seeds with the wider draws
+
+Seeds passed without a failure: 5,320 at `319b9a3`, from 20,000 and from 30,000 on, and 4,700 at `041e11d`, from
+40,000 and from 50,000 on.
+
+Of 5,320 seeds at `a4e1359`, from 71,000,000 on, two failed: one lacked rows ([isolation](isolation.md)), and one stalled
+([urgent results](urgent-results.md)). The 40 seeds that each change had passed were too few for faults this rare. After
+both fixes, 10,000 seeds passed at `3dccce1`, from 72,000,000 and from 73,000,000 on.

@@ -144,3 +144,40 @@ Without the pacer, `InsertsAreSlowedSoThatTheRepairHasSpace` has a batch refused
 On a file system of 11 GiB that all nodes shared, at a load average near 300, the pacer held the flood
 to 36% and the repair ended after 93 s with 8.0 GB in use. That errs on the safe side: the insert limit
 counts uncompressed bytes. No batch completed for 220 s in that run, and the cause was not found.
+
+## Fourth series: one node of eight
+
+Eight hosts, a quarter of `hdd`, and 4 cores of a machine whose load average was about 100. The rate is fixed near
+the peak: the longest result delay before the loss was 40 to 55 s. Each row is one run, and none had a mismatch.
+
+```sh
+buftree bench flood --profile none --hosts 8 --memory 128MiB --node-argument=--disk-bandwidth=8MiB \
+    --node-argument=--disk-iops=100 --coordinator-argument=--repair-delay=6s --records-per-node 1500000 \
+    --result-delay-bound 40s --drain-seconds 10 --warmup-seconds 70 --seconds 150 --batch-size 25000 \
+    --rate 200000 --lose-host
+```
+
+| Code | Queries repeated | Delay before, s | Repair ends, s | First result, s | Longest delay, s | Completed in 150 s | Longest gap in acknowledgements, s |
+|---|---|---|---|---|---|---|---|
+| `8097e3e` | the lost node's | 44 | 36 | 47 | 87 | 104% | 0.7 |
+| [Repairs first](repair-priority.md) | the lost node's | 55 | 30 | 83 | 128 | 82% | 0.4 |
+| `8097e3e` | all | 47 | 51 | 93 | 135 | 87% | 5.1 |
+| Repairs first | all | 40 | 47 | 92 | 136 | 88% | 4.4 |
+| The same, but at background priority for one deadline while the sweep is late | all | 41 | 46 | 78 | 113 | 100% | 0.6 |
+
+All queries were repeated in three runs, as the count of waiting queries shows; the lost host then has one of the two
+gateways. The gaps above 2 s came over a minute after the loss, from the backlog limit. The later code also has other
+changes, and the runs are too few and too noisy to rank the rows.
+
+**Both targets are missed.** Every run acknowledged the whole rate during the repair and completed none of it,
+because the repair ended before the first result. The longest delay was 2.2 to 3.4 bounds. These delays include the
+batches that were open at the loss, which the benchmark's own percentiles omit.
+
+The repair is not the cause: it reads about 50 MB per node, 6 s of the disk, in requests of 200 to 400 KB. So the last
+row's variant was not kept. The cause is that a repeated query gets a new round. Its batch then waits until every
+node has answered all earlier rounds, which takes a whole cycle of the sweep, although the lost keys are a seventh of one.
+The longest delay is thus the delay before the loss plus one longer cycle, and cannot be much below 2 bounds.
+
+Not built: count the repeated queries' rounds apart from the others, in the tree, the reports and the subscriptions, and
+sweep the inherited ranges first. Results would then resume after about a seventh of a cycle. That does not help
+when the stream's gateway is lost too.

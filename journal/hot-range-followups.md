@@ -62,10 +62,11 @@ A longer run at `a89de9c`, with 200 s of warm-up and 300 s measured at a load av
 sustained either: 277,000 of 300,000 operations/s completed, the delay rose from 49 to 67 s, and
 acknowledgements had a p99 of 1.97 s.
 
-Combining the key's updates at the gateway was not built. It may not cross a query of the key, and this
-workload has a lookup after every one or two writes, so it would remove about a third of the updates.
-Removing the rest means answering those lookups from the batch itself, which result streams cannot
-express.
+The gateway now combines a key's updates within a segment, which may not cross a query of the key. This
+workload has a lookup after every one or two writes, so by calculation that removes only a third of its updates; it
+was not run again. Removing the rest means answering those lookups from the batch itself, which result streams
+cannot express. Without such queries a segment keeps one version: 3 of 96 remain in `hot_keys_test.cc`, which has two reads.
+Hot keys are found after the sort by comparing every eighth key, so a segment without one pays an eighth of a pass.
 
 ## The limit on updates
 
@@ -92,3 +93,29 @@ stopped. The loss of a host under a flood was not run again.
 
 Wrong guess: late scattering. Each of the three hot ranges that the load had not already spread was
 scattered when its turn came, and no shard was moving when the node fell behind.
+
+## A fixed range that spans two shards
+
+A fixed range of old records had been reported at 0.66 to 0.70 of the rate, and [not reproduced](levelling.md#hot-ranges-with-other-data)
+with rounds of 1 MiB, which also lower the thresholds. With the default rounds it appears. One run each, on 3 shared cores:
+
+```sh
+python -m benchmarks.hot_range_submit --records 500000 --payload-bytes 1000 --idle-seconds 10 --seconds 90 \
+    --nodes 8 --memory 128MiB --disk-bandwidth 16MiB --disk-iops 200 --range-fraction FRACTION
+```
+
+| Hot range | Records/s | Of the rate without it | Worst 15 s, against the same interval | Response |
+|---|---|---|---|---|
+| none | 27,333 | | | |
+| fixed, 0.5% of the table | 21,444 | 0.78 | 0.33 | Moves only |
+| fixed, 5% | 23,889 | 0.87 | 0.72 | Moves only |
+| appending | 28,111 | 1.03 | 0.85 | Striped |
+
+A further run of the 0.5% range logged each overload. Two nodes were at 1.2 to 1.4 times their share, which fits a range that lies in
+two shards and would give about 0.7 of the rate. That is below the level of a severe overload, so no range was looked for. Their excess
+was last reported at 32 and 38 MiB, and in 60 s never reached the 64 MiB from which traffic moves shards. Only the levelling of stored
+bytes acted.
+
+By reading, `TrafficMonitor::AddWeight` subtracts both the tolerated share of a batch and the idle allowance of 1 MiB/s for the time
+since the previous one. At 5 MB/s per node, that tolerates 1.3 times the share instead of 1.1. This is not fixed. To try: subtract the
+larger of the two, and scatter adjacent shards that are hot together.

@@ -65,12 +65,8 @@ installed header. The other sources are from the repositories of gRPC and Arrow,
 | Retries | gRPC also returns `UNAVAILABLE` after data was sent, and Flight may map `RESOURCE_EXHAUSTED` to `Invalid`. Both clients therefore classify by the gateway's message prefix, and any other error is an unknown outcome | `doc/statuscodes.md`, Flight's `util_internal.cc` |
 | Cancellation | A reset closes the call. Early trailers are followed by `RST_STREAM` with `NO_ERROR`, as specified | `doc/PROTOCOL-HTTP2.md` |
 
-The gateway deviates from `doc/PROTOCOL-HTTP2.md` and `doc/statuscodes.md` in four ways, which were left:
-
-- It ignores `grpc-timeout`. A client enforces its deadline and resets the stream.
-- It sends no `GOAWAY` before it closes a connection. Open calls have an unknown outcome and are retried.
-- A compressed message gets `INVALID_ARGUMENT` instead of `UNIMPLEMENTED`.
-- It does not answer another content type with HTTP status 415.
+The audit found deviations from `doc/PROTOCOL-HTTP2.md` and `doc/statuscodes.md`. [They are fixed](grpc-conformance.md),
+except that another content type is not answered with HTTP status 415.
 
 The etcd client set `keepalive_timeout_ms` but not `ping_timeout_ms`. Other projects report that recent
 gRPC then waits 60 s for a ping's acknowledgement. That was not measured here; the client now sets both.

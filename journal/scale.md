@@ -146,3 +146,88 @@ deposed each other every 15 s, 372 nodes were declared down at once, and that re
 every process applies the new table's placement, and then each of hundreds of state changes, with a scan
 of all shards each, on a thirtieth of a core. Untried: an index from nodes to shards, and declaring no
 node down while a large part of the cluster is silent.
+
+## The runs of 0.2.0 with a quarter of a core per node
+
+Each virtual machine had one AMD EPYC core, and ran 4 nodes of 256 MiB, a gateway and a client. The
+three coordinators and etcd shared one more machine. The network was tunnelled in user space, on the
+same core, and the cores' speeds differed by up to a factor of 2. Disks were capped at 8 MiB/s and
+200 IOPS, and `--result-deadline` was 50 s. Routing groups had 8, 16 and 25 nodes, and 8 nodes had none.
+Each size ran once, with this on every machine:
+
+```sh
+buftree bench flood --cluster GATEWAYS --table flood --records-per-node 1000000 --batch-size 50000 \
+    --process-count MACHINES --process-index INDEX --rate $((3000 * NODES)) --result-delay-bound 60s \
+    --drain-seconds 1 --warmup-seconds 20 --seconds 40 --json
+```
+
+The load runs as fast as it can. The flood has a fixed rate, which only 1,000 nodes did not keep.
+The table is half of the nodes' memory, not the 8 times that the target asks for, so these runs
+measure the protocol and not the disks. The build was `a063c01` with the changes of `a3fd0d1` and
+`073e655`, and on 1,000 nodes also of `f9bf641`.
+
+| Nodes | 8 | 64 | 256 | 1,000 |
+| --- | --- | --- | --- | --- |
+| Load, records/s per node | 15,325 | 9,071 | 7,548 | 2,921 |
+| Flood, operations/s per node | 2,969 | 2,988 | 2,993 | 1,266 |
+| Operations per server CPU-second | 51,788 | 45,016 | 40,171 | 36,565 |
+| Acknowledgement p99, s | 0.41 | 1.24 | 1.64 | 8.92 |
+| Result delay p99, s | 29 | 32 | 31 | 97 |
+| Round p50, s | 0.08 | 0.25 | 2.00 | 16.00 |
+| Round p99, s | 0.16 | 0.80 | 3.20 | 32.00 |
+| Bytes sent per operation | 439 | 445 | 457 | 506 |
+| Bytes written per operation | 599 | 424 | 374 | 605 |
+| Connections per node | 26 | 81 | 167 | 992 |
+| Active coordinator, cores | 0.09 | 0.15 | 0.19 | 0.48 |
+| etcd writes per second | 5 | 19 | 10 | 5 |
+| Peak memory of any process, MiB | 143 | 169 | 154 | 156 |
+
+No run had a mismatch; the largest checked 412 million operations of 250 clients. The median machine
+was 39% to 71% busy in samples on 256 and 1,000 nodes, and the busiest up to 98%. etcd's CPU time
+was not recorded. With 17 million records per node, the `hdd` caps and 0.6 cores per node, earlier
+builds loaded 65,000 records/s per node on 10 nodes, 27,000 on 260 and 16,000 on 1,000.
+
+### Faults
+
+| Nodes | Faults | Outcome |
+|---|---|---|
+| 64 | `--hot append`, and a node or gateway paused for 2 s in every 10 s | 100% of the flood's rate; p99 of 0.86 s to acknowledge and 31 s for results |
+| 64 | A burst of 3 million into one range, a lost machine, and an export | 100% of the rate; p99 of 1.46 s and 62 s; 64 million rows exported; no mismatch |
+| 256 | All processes killed and restarted, with 3,189 open batches | Every range was reachable after 18 s |
+| 1,000 | `--hot append` and the pauses, at 1,000 operations/s per node | Result delays of 5 to 15 s for the 70 s until the burst below committed |
+| 1,000 | Then a burst of 50 million into a new table, and a lost machine | Rounds stalled for over 4 minutes, and the run was stopped before its export |
+
+**No burst or export has completed on 1,000 nodes.** That burst lay on only 50 holders; a large batch now
+uses all of them. At `0f9cd98`, 1,000 nodes of 128 MiB on one machine with 32 cores served 200 clients at
+100 operations/s per node, through `--hot append`, pauses of all three roles, and a lost host that was
+repaired within a minute. When the same burst came to commit, the machine's CPU saturated, hundreds of
+nodes were declared down repeatedly, and the run was stopped after three minutes.
+
+## 1,000 nodes with half a core each, at `c85f683`
+
+250 machines loaded 4 billion records in 235 s, and were then offered 20,000 operations/s per node.
+[The manual](../docs/scaling.md) has the report. No node was down at any sample. The expected limit was CPU time, and that
+was wrong: one sampled machine was 60% idle, because it waited.
+
+| Per node, in the overload; rates are up to 15% too high, since two samples 17 s apart counted as 15 | Median | 95th percentile | Highest four |
+|---|---|---|---|
+| Applied, MB/s | 1.4 | 2.0 | 3.9 to 4.2 |
+| Queries received, MB/s | 0.26 | 1.3 | 11 to 18 |
+| Share of the time waiting for the tree's credit | 0 | 0 | all of it |
+| Cores | 0.09 | 0.12 | 0.18 to 0.24 |
+
+- Four nodes waited for their trees all the time, and paced the rounds. Two of them had nearly three times the median's updates.
+  Later, the three largest sweeps were twice the median. The likely cause, not confirmed, is that the flood's new records go to
+  the last shard of each large merchant, whereas the placement is by stored bytes.
+- The plain load caused 28 stripings, up to 232 stripes wide. In all, the coordinator started 1,542 moves, 855 moves of queries and 65
+  scatterings, and 1,959 shards became about 3,900. Between 25 and 134 shards were being copied at every sample of the first 6 minutes.
+- Four more stripings began in the flood. Apparently their copies raised the backlog's limit from 16 to 84 GiB, and the backlog followed.
+  For over 5 minutes the oldest result did not complete, although the answered round advanced. By reading, a batch's queries for
+  a migrating range wait for its copy, and then need a second pass. Results drained once the last migration had ended.
+  A burst beside a hot range on 64 nodes showed a similar pause of about 2 minutes.
+- Rounds took 10 s at the median, and still about 10 s while results were late and no backlog was left.
+- At 12,000 per node the backlog stayed near 1 GiB. The export of that run
+  had a long tail: 229 of 250 parts took about 3 minutes, and 7 were unfinished a minute later.
+
+Not tried: delaying a striping while there is a backlog; letting queries read the old layout during a migration; placing by
+the expected traffic as well as by bytes; and reproducing all this in `simulate_scale` with disk caps and the benchmark's keys.

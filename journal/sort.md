@@ -90,7 +90,8 @@ which any user can set. Their loss is probably a host that takes free huge pages
 - The encoder's gain is mostly not its own speed. It sees a whole chunk before it chooses between a
   dictionary, deltas and plain values, so zstd gets either few bytes or random ones, which it skips.
 - Exports and results use the encoder without deltas, so that every reader of 0.1.0's files still
-  works. A writer of an export went from 1.05 to 0.6 µs per row.
+  works. A writer of an export went from 1.05 to 0.6 µs per row. Deltas of string lengths were
+  [later removed](parquet-for-other-readers.md#strings-in-spark).
 - The file store kept every block's fence in memory, which would be 2.4 GB for 100 GB in 512 MiB. As
   the default it could not, so each block now names the next of its run.
 - A run never spanned two splits, so runs stayed at 16 MB however large the input and the memory.

@@ -18,7 +18,7 @@ its token name, and batches and exports record an owner.
 etcd stores each member's peer URL, with its scheme, in the Raft log, so a restart with `https` flags
 cannot form a quorum. `--force-new-cluster` would drop acknowledged writes (see [etcd](etcd.md)).
 Instead a marker file records the scheme with which a member joined. Members start with that one, and
-then take the existing rejoin path one at a time. The price is a plaintext peer port for those
+then change their URLs and restart one at a time. The price is a plaintext peer port for those
 seconds, on a cluster that had nothing else before.
 
 ## Asio's stream, or OpenSSL directly

@@ -58,5 +58,6 @@ outputs:
       run:
         - python >=3.11
         - pyarrow >=23
+        - libarrow-flight
     about:
       summary: The Python client of buftree, a distributed buffer tree

@@ -145,9 +145,11 @@ def measure_command(command: list[str], cores: list[int]) -> tuple[dict[str, flo
     }, output
 
 
-def run_buftree(options: argparse.Namespace, input_path: Path, output: Path) -> dict[str, float]:
+def run_buftree(
+    options: argparse.Namespace, input_path: Path, output: Path, binary: str
+) -> dict[str, float]:
     command = [
-        options.binary,
+        binary,
         "sort",
         str(input_path),
         "--key",
@@ -207,6 +209,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     default_binary = Path(__file__).parent.parent / "build/release/buftree"
     parser.add_argument("--binary", default=str(default_binary))
+    parser.add_argument("--baseline", help="another buftree binary, timed alternately")
     parser.add_argument("--rows", type=int, default=8_000_000)
     parser.add_argument("--dataset", choices=DATASETS, default="payments")
     parser.add_argument("--cores", type=int, default=4)
@@ -223,11 +226,13 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     runners: dict[str, Callable[[argparse.Namespace, Path, Path], dict[str, float]]] = {
-        "buftree": run_buftree,
+        "buftree": functools.partial(run_buftree, binary=options.binary),
         "duckdb": functools.partial(run_duckdb, version="V1"),
         # With delta encodings, as in the output of buftree.
         "duckdb V2": functools.partial(run_duckdb, version="V2"),
     }
+    if options.baseline:
+        runners["baseline"] = functools.partial(run_buftree, binary=options.baseline)
     seconds: dict[str, list[float]] = {name: [] for name in runners}
     with tempfile.TemporaryDirectory(dir=options.dir) as directory:
         input_path, output = Path(directory, "input.parquet"), Path(directory, "output")

@@ -56,7 +56,9 @@ install_environment() {
 activate_environment() {
   [[ $OSTYPE == linux* && $HOSTTYPE == x86_64 ]] || fail "buftree needs Linux on x86-64"
   is_environment_current || run_locked environment install_environment
-  export CONDA_PREFIX=$root/.env PATH=$root/.env/bin:$PATH
+  # Checkouts that link to one environment then share compiled objects.
+  CONDA_PREFIX=$(realpath "$root/.env")
+  export CONDA_PREFIX PATH=$CONDA_PREFIX/bin:$PATH
 }
 
 # Reads Ninja's output. Prints nothing unless something is compiled.
@@ -82,8 +84,10 @@ run_build() {
     cd "$root"
     # Flags for another toolchain would not suit this one.
     unset CFLAGS CPPFLAGS CXXFLAGS LDFLAGS
-    # Lets checkouts at different paths share compiled objects.
+    # Lets checkouts at different paths share the objects that use no precompiled header.
     export CCACHE_BASEDIR=$root CCACHE_NOHASHDIR=1 NINJA_STATUS='[%f/%t] '
+    # What ccache needs for a precompiled header.
+    export CCACHE_DEPEND=1 CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_mtime,include_file_ctime
     {
       if [[ ! build/$preset/build.ninja -nt CMakePresets.json ||
         ! build/$preset/build.ninja -nt .env/environment.yml ]]; then

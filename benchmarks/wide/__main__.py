@@ -6,6 +6,7 @@ Each workload gets a new local cluster. Every result and export is compared with
 import argparse
 import contextlib
 import dataclasses
+import itertools
 import json
 import os
 import subprocess
@@ -16,10 +17,12 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 import buftree
 from benchmarks.wide.expected_results import ExpectedResults, check_table
-from benchmarks.wide.interfaces import CommandLine, Interface, PlainFlight, PythonClient
+from benchmarks.wide.input_files import FORMATS
+from benchmarks.wide.interfaces import CommandLine, Interface, PlainFlight, PythonClient, Settings
 from benchmarks.wide.workloads import KEY, WORKLOADS, Workload
 
 _INTERFACE_NAMES = ["cli", "python", "flight"]
@@ -79,6 +82,7 @@ def time_phase(
         rows_per_second=row_count / seconds,
         megabytes_per_second=byte_count / seconds / 1e6,
         client_cpu_seconds=client_cpu_seconds,
+        client_cpu_nanoseconds_per_row=1e9 * client_cpu_seconds / row_count,
         server_cpu_seconds=server_cpu_seconds,
         peak_server_memory_bytes=max(item.get("peak_memory_bytes", 0) for item in counters),
     )
@@ -96,15 +100,25 @@ def run_workload(arguments: argparse.Namespace, name: str) -> None:
     load_batches = workload.make_load_batches(random)
     mixed_batches = workload.make_mixed_batches(random)
     expected = ExpectedResults(load_batches, mixed_batches)
+    if arguments.columns:
+        expected.select_columns([*KEY, *arguments.columns])
+    key_range = {}
+    if arguments.export_share < 1:
+        end_account = expected.export["account"][int(arguments.export_share * len(expected.export))]
+        expected.export = expected.export.filter(pc.field("account") < end_account)
+        key_range["end_account"] = str(end_account.as_py())
     phase_sizes = {
         "load": (workload.record_count, count_bytes(load_batches)),
         "mixed": (workload.operation_count, count_bytes(mixed_batches + expected.results)),
         "export": (len(expected.export), expected.export.nbytes),
     }
-    for interface_name in arguments.interfaces:
+    for format, interface_name in itertools.product(arguments.formats, arguments.interfaces):
         with start_cluster(arguments, []) as directory, buftree.connect(directory) as client:
-            interface = open_interface(interface_name, arguments.binary, directory, client)
-            labels = {"workload": name, "interface": interface_name}
+            settings = Settings(directory / "files", format, arguments.columns, key_range)
+            interface = open_interface(
+                interface_name, settings, arguments.binary, directory, client
+            )
+            labels = {"workload": name, "interface": interface_name, "format": format or "default"}
             timers = {
                 phase: time_phase(client, labels | {"phase": phase}, *sizes)
                 for phase, sizes in phase_sizes.items()
@@ -118,14 +132,18 @@ def run_workload(arguments: argparse.Namespace, name: str) -> None:
             check_table("the export", records, expected.export)
 
 
-def open_interface(name: str, binary: Path, directory: Path, client: buftree.Client) -> Interface:
+def open_interface(
+    name: str, settings: Settings, binary: Path, directory: Path, client: buftree.Client
+) -> Interface:
+    settings.file_directory.mkdir()
     if name == "cli":
-        (directory / "files").mkdir()
-        return CommandLine(binary, directory, directory / "files")
+        return CommandLine(binary, directory, settings)
     if name == "python":
-        return PythonClient(client)
+        return PythonClient(client, settings)
     processes = client.get_status()["processes"]
-    return PlainFlight([item["address"] for item in processes if item["role"] == "gateway"])
+    return PlainFlight(
+        [item["address"] for item in processes if item["role"] == "gateway"], settings
+    )
 
 
 def wait_until_idle(client: buftree.Client) -> None:
@@ -178,6 +196,15 @@ def main() -> None:
     parser.add_argument(
         "--interfaces", nargs="+", choices=_INTERFACE_NAMES, default=_INTERFACE_NAMES
     )
+    parser.add_argument(
+        "--formats",
+        nargs="+",
+        choices=FORMATS,
+        default=[None],
+        help="every interface reads such files; by default only the command line reads Parquet",
+    )
+    parser.add_argument("--columns", nargs="+", help="of results and exports, beside the key")
+    parser.add_argument("--export-share", type=float, default=1, help="exports only a key range")
     parser.add_argument("--binary", type=Path, default=Path("build/release/buftree"))
     parser.add_argument("--dir", type=Path, help="the parent of the temporary clusters")
     parser.add_argument("--nodes", type=int, default=4)

@@ -64,6 +64,11 @@ class ExpectedResults:
             self.results.append(result.add_column(0, "op_index", op_indexes))
             first_stamp += len(batch)
 
+    def select_columns(self, names: list[str]) -> None:
+        removed_names = [name for name in self.export.column_names if name not in names]
+        self.export = self.export.drop_columns(removed_names)
+        self.results = [result.drop_columns(removed_names) for result in self.results]
+
 
 def check_table(description: str, actual: pa.Table | None, expected: pa.Table) -> None:
     """`actual` is None for a batch without queries."""

@@ -12,14 +12,28 @@ from typing import Literal, Self
 import pyarrow as pa
 
 from buftree import _export_directory, _results, _sort
+from buftree._batch_queue import BatchQueue
+from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._credentials import Credentials
-from buftree._errors import AccessDeniedError, InvalidInputError, RefusedError, UnknownOutcomeError
+from buftree._errors import (
+    AccessDeniedError,
+    InvalidInputError,
+    RefusedError,
+    ResultExpiredError,
+    UnknownOutcomeError,
+)
 from buftree._export import Export
 from buftree._gateways import GatewayPool, JsonObject
 from buftree._pipeline import Confirmer, run_pipeline
 from buftree._result_stream import ResultStream
-from buftree._schema import TableInfo, format_schema, parse_table_info
-from buftree._session import DEFAULT_MAX_IN_FLIGHT, Acknowledgement, Session
+from buftree._schema import TableInfo, format_schema, parse_table_info, remove_pandas_index
+from buftree._selection import (
+    KeyRange,
+    ResultColumns,
+    format_export_selection,
+    select_result_columns,
+)
+from buftree._session import DEFAULT_MAX_IN_FLIGHT, Session
 from buftree._upload import Batch
 
 
@@ -31,6 +45,7 @@ class Client:
 
     def create_table(self, table: str, schema: pa.Schema, key: Sequence[str]) -> None:
         """Succeeds without a change if `table` exists with the same columns and key."""
+        schema = remove_pandas_index(schema, key)
         self._gateways.call_action("create_table", table=table, schema=format_schema(schema, key))
 
     def describe_table(self, table: str) -> TableInfo:
@@ -48,9 +63,11 @@ class Client:
         except InvalidInputError:
             pass  # A retry finds no table if the reply to the first call was lost.
 
-    def submit(self, table: str, batch: Batch) -> Acknowledgement:
+    def submit(
+        self, table: str, batch: Batch, *, result_deadline: float | None = None
+    ) -> Acknowledgement:
         """Returns once `batch` is saved."""
-        return self.submit_many(table, [batch])[0]
+        return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
 
     def submit_many(
         self,
@@ -59,18 +76,28 @@ class Client:
         *,
         on_acknowledgement: Callable[[Acknowledgement], object] | None = None,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
+        result_deadline: float | None = None,
     ) -> list[Acknowledgement]:
         """Calls Session.submit_many in a temporary session."""
+        with self._open_temporary_session() as committer:
+            return Session(committer).submit_many(
+                table,
+                batches,
+                on_acknowledgement=on_acknowledgement,
+                max_in_flight=max_in_flight,
+                result_deadline=result_deadline,
+            )
+
+    @contextlib.contextmanager
+    def _open_temporary_session(self) -> Iterator[BatchCommitter]:
         try:
-            session = self.open_session(f"python-{uuid.uuid4()}", resume=True)
+            committer = BatchCommitter(self._gateways, f"python-{uuid.uuid4()}", resume=True)
         except UnknownOutcomeError as error:
             raise RefusedError(f"no batch was sent: {error}") from error
         try:
-            return session.submit_many(
-                table, batches, on_acknowledgement=on_acknowledgement, max_in_flight=max_in_flight
-            )
+            yield committer
         finally:
-            self._gateways.release_resource("close_session", session=session.name)
+            self._gateways.release_resource("close_session", session=committer.name)
 
     def open_session(self, name: str, *, resume: bool = False) -> Session:
         """Opens or creates the session `name`, and fences its earlier users.
@@ -79,14 +106,28 @@ class Client:
         original acknowledgement. With `resume`, it continues after the saved batches, whose count
         is `next_counter`, and the cluster forgets their acknowledgements.
         """
-        return Session(self._gateways, name, resume)
+        return Session(BatchCommitter(self._gateways, name, resume))
 
-    def execute(self, table: str, batch: Batch) -> pa.Table:
+    def execute(
+        self,
+        table: str,
+        batch: Batch,
+        *,
+        result_deadline: float | None = None,
+        columns: Sequence[str] | None = None,
+    ) -> pa.Table:
         """Submits `batch`, then reads, confirms and returns its result."""
-        acknowledgement = self.submit(table, batch)
+        with self._open_temporary_session() as committer:
+            # An invalid selection must not leave the batch applied.
+            result_columns = self._select_columns(table, columns)
+            acknowledgement = Session(committer).submit(
+                table, batch, result_deadline=result_deadline
+            )
         if not acknowledgement.has_queries:
-            return _results.create_empty_result(self.describe_table(table))
-        result = self.read_result(table, acknowledgement.sequence)
+            return _results.create_empty_result(result_columns)
+        ((_, result),) = _results.read_results(
+            self._gateways, result_columns, [acknowledgement.sequence]
+        )
         self._gateways.release_resource("confirm", sequences=[acknowledgement.sequence])
         return result
 
@@ -97,52 +138,151 @@ class Client:
         *,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
         max_pending_results: int = 1024,
+        result_deadline: float | None = None,
+        columns: Sequence[str] | None = None,
     ) -> Iterator[pa.Table]:
         """Pipelines `batches`, and yields and confirms their results in order.
 
         Another thread reads `batches`, until `max_pending_results` saved batches wait to be
         yielded. An error of the submission is raised after the results of the batches before it.
         """
-        if max_pending_results < 1:
-            raise InvalidInputError(
-                f"max_pending_results must be at least 1, not {max_pending_results}"
-            )
-        table_info = self.describe_table(table)
+        with (
+            self._open_temporary_session() as committer,
+            self._open_pipeline(
+                committer,
+                self._select_columns(table, columns),
+                batches,
+                BatchQueue(max_in_flight, result_deadline),
+                max_pending_results,
+            ) as items,
+            Confirmer(self._gateways) as confirmer,
+        ):
+            for acknowledgement, future in items:
+                result = future.result()
+                if acknowledgement.has_queries:
+                    confirmer.confirm_result(acknowledgement.sequence)
+                yield result
+
+    def execute_resumable(
+        self,
+        table: str,
+        batches: Iterable[Batch],
+        *,
+        session: str,
+        is_stored: Callable[[int], bool],
+        max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
+        max_pending_results: int = 1024,
+        result_deadline: float | None = None,
+        columns: Sequence[str] | None = None,
+    ) -> Iterator[tuple[int, pa.Table]]:
+        """Like `execute_many`, for a job that is repeated with the same arguments after a crash.
+
+        Yields (sequence, result) for each batch with queries, unless `is_stored(sequence)`. The
+        caller stores each result durably before it takes the next, which confirms it. Raises
+        ResultExpiredError if a result is neither stored nor available.
+        """
+        committer = BatchCommitter(self._gateways, session, resume=False)
+        with (
+            self._open_pipeline(
+                committer,
+                self._select_columns(table, columns),
+                batches,
+                BatchQueue(max_in_flight, result_deadline),
+                max_pending_results,
+            ) as items,
+            Confirmer(self._gateways) as confirmer,
+        ):
+            for acknowledgement, future in items:
+                if not acknowledgement.has_queries:
+                    continue
+                sequence = acknowledgement.sequence
+                if not is_stored(sequence):
+                    yield sequence, _wait_for_unstored_result(sequence, future)
+                confirmer.confirm_result(sequence)
+
+    @contextlib.contextmanager
+    def _open_pipeline(
+        self,
+        committer: BatchCommitter,
+        table_info: ResultColumns,
+        batches: Iterable[Batch],
+        batch_queue: BatchQueue,
+        max_pending_results: int,
+    ) -> Iterator[Iterator[tuple[Acknowledgement, Future[pa.Table]]]]:
         empty_result: Future[pa.Table] = Future()
         empty_result.set_result(_results.create_empty_result(table_info))
         with ResultStream(self._gateways, table_info) as stream:
-            results = run_pipeline(
-                lambda handler: self.submit_many(
-                    table, batches, on_acknowledgement=handler, max_in_flight=max_in_flight
-                ),
+            items = run_pipeline(
+                committer,
+                table_info.name,
+                batches,
                 lambda item: stream.subscribe(item.sequence) if item.has_queries else empty_result,
+                batch_queue,
                 max_pending_results,
             )
-            with contextlib.closing(results), Confirmer(self._gateways) as confirmer:
-                for acknowledgement, result in results:
-                    if acknowledgement.has_queries:
-                        confirmer.confirm_result(acknowledgement.sequence)
-                    yield result
+            with contextlib.closing(items):
+                yield items
 
-    def open_result_stream(self, table: str) -> ResultStream:
+    def _select_columns(self, table: str, columns: Sequence[str] | None) -> ResultColumns:
+        return select_result_columns(self.describe_table(table), columns)
+
+    def open_result_stream(
+        self, table: str, *, columns: Sequence[str] | None = None
+    ) -> ResultStream:
         """Opens a stream to which batches of `table` can be added at any time."""
-        return ResultStream(self._gateways, self.describe_table(table))
+        return ResultStream(self._gateways, self._select_columns(table, columns))
 
-    def read_result(self, table: str, sequence: int) -> pa.Table:
-        """Returns `op_index` and the table's columns, ordered by `op_index`, then key."""
-        return dict(self.read_results(table, [sequence]))[sequence]
+    def read_result(
+        self, table: str, sequence: int, *, columns: Sequence[str] | None = None
+    ) -> pa.Table:
+        """Returns `op_index` and the table's columns, ordered by `op_index`, then key.
 
-    def read_results(self, table: str, sequences: Iterable[int]) -> Iterator[tuple[int, pa.Table]]:
+        With `columns`, here and in the other methods, only these accompany the key columns.
+        """
+        return dict(self.read_results(table, [sequence], columns=columns))[sequence]
+
+    def read_results(
+        self, table: str, sequences: Iterable[int], *, columns: Sequence[str] | None = None
+    ) -> Iterator[tuple[int, pa.Table]]:
         """Yields (sequence, result) for each batch in order of completion, from one stream."""
-        return _results.read_results(self._gateways, self.describe_table(table), sequences)
+        return _results.read_results(
+            self._gateways, self._select_columns(table, columns), sequences
+        )
 
     def confirm_results(self, sequences: Iterable[int]) -> None:
         """Releases results that are safely stored. They cannot be read again."""
         self._gateways.call_action("confirm", sequences=list(sequences))
 
-    def open_export(self, table: str, *, sequence: int | None = None) -> Export:
-        """Pins `table` as of `sequence`, by default the latest acknowledged batch."""
-        return Export(self._gateways, table, sequence)
+    def cancel_queries(self, sequences: Iterable[int]) -> None:
+        """Stops the batches' queries and discards their results. Their updates stay applied."""
+        self._gateways.call_action("cancel", sequences=list(sequences))
+
+    def list_pins(self) -> list[JsonObject]:
+        """Returns the oldest 1,000 exports and groups of results that keep old versions."""
+        pins: list[JsonObject] = self._gateways.call_action("list_pins")["pins"]
+        return pins
+
+    def release_pins(self, *, table: str | None = None, session: str | None = None) -> int:
+        """Ends the unconfirmed results and exports of `table`, or only the results of `session`.
+
+        Their readers get an error. Returns the number of batches and exports.
+        """
+        reply = self._gateways.call_action("release_pins", table=table, session=session)
+        return int(reply["released_count"])
+
+    def open_export(
+        self,
+        table: str,
+        *,
+        sequence: int | None = None,
+        columns: Sequence[str] | None = None,
+        key_range: KeyRange | None = None,
+    ) -> Export:
+        """Pins `table` as of `sequence`, by default the latest acknowledged batch.
+
+        `key_range` has the key columns and `end_` columns of a range operation.
+        """
+        return Export(self._gateways, table, sequence, format_export_selection(columns, key_range))
 
     def export_parquet(
         self,
@@ -154,6 +294,8 @@ class Client:
         resume_timeout: int = _export_directory.DEFAULT_RESUME_TIMEOUT_SECONDS,
         part_bytes: int = _export_directory.DEFAULT_PART_BYTES,
         thread_count: int = 8,
+        columns: Sequence[str] | None = None,
+        key_range: KeyRange | None = None,
     ) -> JsonObject:
         """Does what `buftree export` does, and returns the manifest.
 
@@ -166,6 +308,7 @@ class Client:
             table,
             Path(output_directory),
             sequence,
+            format_export_selection(columns, key_range),
             resume,
             resume_timeout,
             part_bytes,
@@ -206,6 +349,17 @@ class Client:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+
+def _wait_for_unstored_result(sequence: int, future: Future[pa.Table]) -> pa.Table:
+    try:
+        return future.result()
+    except AccessDeniedError:
+        raise
+    except InvalidInputError as error:
+        raise ResultExpiredError(
+            f"the result of batch {sequence} is neither stored nor available: {error}"
+        ) from error
 
 
 def connect(

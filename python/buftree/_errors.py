@@ -24,7 +24,7 @@ class UnknownOutcomeError(BuftreeError):
 
 
 class ResultExpiredError(BuftreeError):
-    """A result was confirmed elsewhere, or expired, before it was complete."""
+    """A result was confirmed elsewhere, cancelled, released or expired before it was complete."""
 
 
 _ERROR_CLASSES: dict[str, type[BuftreeError]] = {

@@ -1,7 +1,6 @@
 """Reads a pinned snapshot of a table."""
 
 import os
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
@@ -9,22 +8,26 @@ import pyarrow as pa
 
 from buftree import _export_directory
 from buftree._export_pin import ExportPin
+from buftree._export_reader import ExportReader
 from buftree._gateways import GatewayPool, JsonObject
 
 
 class Export:
     """A table as of `sequence`. Created by Client.open_export; close it to release the pin."""
 
-    def __init__(self, gateways: GatewayPool, table: str, sequence: int | None) -> None:
-        self._pin, schema = ExportPin.begin(gateways, table, sequence)
+    def __init__(
+        self, gateways: GatewayPool, table: str, sequence: int | None, selection: JsonObject
+    ) -> None:
+        self._pin, schema = ExportPin.begin(gateways, table, sequence, selection)
         self.sequence: int = self._pin.sequence
         self.schema: pa.Schema = schema
         self._gateways = gateways
         self._table = table
+        self._reader = ExportReader(self._pin)
 
     def open_reader(self) -> pa.RecordBatchReader:
-        """Streams every record in key order."""
-        return pa.RecordBatchReader.from_batches(self.schema, self._read_record_batches())
+        """Streams every record in key order. It reads up to about 300 MiB ahead."""
+        return pa.RecordBatchReader.from_batches(self.schema, self._reader.read_record_batches())
 
     def write_parquet(
         self, output_directory: str | os.PathLike[str], *, thread_count: int = 4
@@ -34,11 +37,14 @@ class Export:
         `output_directory` must be empty or absent. Returns the manifest.
         """
         directory = Path(output_directory)
-        _export_directory.create_plan(self._gateways, directory, self._table, self._pin)
+        _export_directory.create_plan(
+            self._gateways, directory, self._table, self._pin, self.schema
+        )
         writer = _export_directory.ExportWriter(self._gateways, directory, is_pin_live=True)
         return writer.write_files(thread_count)
 
     def close(self) -> None:
+        self._reader.close()
         self._pin.end()
 
     def __enter__(self) -> Self:
@@ -46,8 +52,3 @@ class Export:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
-
-    def _read_record_batches(self) -> Iterator[pa.RecordBatch]:
-        for ticket in self._pin.tickets:
-            for record_batch, _ in self._pin.read_rows(ticket):
-                yield record_batch

@@ -6,6 +6,7 @@ import functools
 import itertools
 import json
 import os
+import shutil
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,7 @@ from buftree._errors import BuftreeError, InvalidInputError
 from buftree._export_pin import ExportPin
 from buftree._gateways import GatewayPool, JsonObject
 from buftree._parts import create_directory, create_file, sync_path, write_part
-from buftree._schema import parse_table_info
+from buftree._schema import format_schema, parse_table_info
 
 DEFAULT_PART_BYTES = 512 << 20
 DEFAULT_RESUME_TIMEOUT_SECONDS = 3600
@@ -33,6 +34,7 @@ def export_table(
     table: str,
     directory: Path,
     sequence: int | None,
+    selection: JsonObject,
     resume: bool,
     resume_timeout: int,
     part_bytes: int,
@@ -40,16 +42,16 @@ def export_table(
 ) -> JsonObject:
     """See Client.export_parquet."""
     if not (resume and _has_export(directory)):
-        pin, _ = ExportPin.begin(gateways, table, sequence, resume_timeout)
+        pin, schema = ExportPin.begin(gateways, table, sequence, selection, resume_timeout)
         try:
-            create_plan(gateways, directory, table, pin)
+            create_plan(gateways, directory, table, pin, schema)
         except InvalidInputError:
             pin.end()
             if not (resume and _has_export(directory)):
                 raise
     try:
         writer = ExportWriter(gateways, directory, part_bytes)
-        _check_is_requested_export(writer.describe_export(), table, sequence)
+        _check_is_requested_export(writer.describe_export(), table, sequence, selection)
         manifest = writer.write_files(thread_count)
         writer.pin.end()
     except (BuftreeError, OSError):
@@ -57,16 +59,21 @@ def export_table(
             raise
         # Another writer has completed the export.
         manifest = json.loads((directory / _MANIFEST_NAME).read_text())
-        _check_is_requested_export(manifest, table, sequence)
+        _check_is_requested_export(manifest, table, sequence, selection)
         _remove_progress_files(directory)
     return manifest
 
 
-def create_plan(gateways: GatewayPool, directory: Path, table: str, pin: ExportPin) -> None:
+def create_plan(
+    gateways: GatewayPool, directory: Path, table: str, pin: ExportPin, schema: pa.Schema
+) -> None:
+    """`schema` has the exported columns."""
+    key = gateways.call_action("describe_table", table=table)["schema"]["key"]
     plan = {
         "version": _VERSION,
         "table": table,
-        "schema": gateways.call_action("describe_table", table=table)["schema"],
+        "schema": format_schema(schema, key),
+        "selection": pin.selection,
         "pin": {"id": pin.id, "sequence": pin.sequence, "tickets": pin.tickets},
     }
     create_directory(directory)
@@ -91,7 +98,9 @@ class ExportWriter:
         self._plan = json.loads((directory / _PLAN_NAME).read_text())
         if self._plan["version"] != _VERSION:
             raise InvalidInputError(f"{_PLAN_NAME} has the version {self._plan['version']}")
-        self.pin = ExportPin(gateways, **self._plan["pin"])
+        self.pin = ExportPin(
+            gateways, **self._plan["pin"], selection=self._plan.get("selection", {})
+        )
         self._directory = directory
         self._part_bytes = part_bytes
         self._table = parse_table_info(self._plan)
@@ -101,7 +110,12 @@ class ExportWriter:
         self._range_parts: dict[int, list[JsonObject]] = {}
 
     def describe_export(self) -> JsonObject:
-        return {"version": _VERSION, "table": self._table.name, "sequence": self.pin.sequence}
+        return {
+            "version": _VERSION,
+            "table": self._table.name,
+            "sequence": self.pin.sequence,
+            "selection": self.pin.selection,
+        }
 
     def write_files(self, thread_count: int) -> JsonObject:
         """Returns the manifest."""
@@ -187,7 +201,8 @@ class ExportWriter:
         for part in parts:
             if (directory / part["file"]).stat().st_size != part["byte_count"]:
                 raise BuftreeError(f"{part['file']} has another size than it was written with")
-        for path in set(directory.glob("part-*")) - {directory / part["file"] for part in parts}:
+        part_paths = {directory / part["file"] for part in parts}
+        for path in set(directory.glob("part-???????-??????.parquet")) - part_paths:
             path.unlink(missing_ok=True)
         sync_path(directory)
         manifest = self.describe_export() | {
@@ -210,11 +225,19 @@ def _has_export(directory: Path) -> bool:
     return (directory / _PLAN_NAME).exists() or (directory / _MANIFEST_NAME).exists()
 
 
-def _check_is_requested_export(export: JsonObject, table: str, sequence: int | None) -> None:
-    if export["table"] != table or sequence not in (None, export["sequence"]):
+def _check_is_requested_export(
+    export: JsonObject, table: str, sequence: int | None, selection: JsonObject
+) -> None:
+    actual_selection = export.get("selection", {})
+    if (
+        export["table"] != table
+        or sequence not in (None, export["sequence"])
+        or actual_selection != selection
+    ):
         raise InvalidInputError(
             f"output_directory holds an export of table {export['table']!r} "
             f"as of sequence {export['sequence']}"
+            + ("" if actual_selection == selection else f" with the selection {actual_selection}")
         )
 
 
@@ -228,5 +251,7 @@ def _try_lock(file: BinaryIO, operation: int) -> bool:
 
 
 def _remove_progress_files(directory: Path) -> None:
+    # The export that `buftree export --overwrite` has set aside.
+    shutil.rmtree(directory / "_replaced", ignore_errors=True)
     for path in [directory / _PLAN_NAME, *directory.glob("_range-*.jsonl")]:
         path.unlink(missing_ok=True)

@@ -18,6 +18,8 @@ class ExportPin:
     sequence: int
     # One for each key range, in key order.
     tickets: list[str]
+    # The fields `columns` and `range` of the export command.
+    selection: JsonObject
 
     @classmethod
     def begin(
@@ -25,15 +27,18 @@ class ExportPin:
         gateways: GatewayPool,
         table: str,
         sequence: int | None,
+        selection: JsonObject,
         idle_timeout: int | None = None,
     ) -> tuple[Self, pa.Schema]:
-        command: JsonObject = {"type": "export", "table": table, "sequence": sequence}
+        command: JsonObject = {"type": "export", "table": table, "sequence": sequence} | selection
         if idle_timeout is not None:
             command["idle_timeout_seconds"] = idle_timeout
         info = gateways.call_with_retries(lambda gateway: gateway.get_flight_info(command))
         metadata = json.loads(info.app_metadata)
         tickets = [endpoint.ticket.ticket.decode() for endpoint in info.endpoints]
-        return cls(gateways, metadata["export"], metadata["sequence"], tickets), info.schema
+        return cls(
+            gateways, metadata["export"], metadata["sequence"], tickets, selection
+        ), info.schema
 
     def resume(self, table: str) -> Self:
         """Returns this pin, or a new one of the same version of `table` if it has expired."""
@@ -43,7 +48,7 @@ class ExportPin:
             list(self.read_rows(json.dumps(empty_range)))
             return self
         except InvalidInputError:
-            pin, _ = self.begin(self.gateways, table, self.sequence)
+            pin, _ = self.begin(self.gateways, table, self.sequence, self.selection)
         # Each table that is created has keys of its own.
         if json.loads(pin.tickets[0])["lower"] != first_key:
             pin.end()
@@ -56,7 +61,8 @@ class ExportPin:
         retry_policy = self.gateways.create_retry_policy()
         while True:
             try:
-                for message in self.gateways.select_gateway().read_stream(next_ticket):
+                gateway = self.gateways.select_gateway()
+                for message in gateway.read_stream(next_ticket, aligns_buffers=True):
                     if message.app_metadata:
                         next_ticket = message.app_metadata.to_pybytes()
                     if message.data is not None and message.data.num_rows > 0:

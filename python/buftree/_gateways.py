@@ -62,6 +62,11 @@ class Gateway:
         self.excluded_until = 0.0
         headers = [(b"authorization", b"Bearer " + credentials.token)] if credentials else []
         self.stream_options = flight.FlightCallOptions(headers=headers)
+        # gRPC delivers buffers at any address, and Acero and DuckDB need them aligned.
+        alignment = pa.ipc.IpcReadOptions(ensure_alignment=pa.ipc.Alignment.DataTypeSpecific)
+        self.aligned_stream_options = flight.FlightCallOptions(
+            headers=headers, read_options=alignment
+        )
         self._unary_options = flight.FlightCallOptions(_UNARY_TIMEOUT_SECONDS, headers=headers)
         try:
             self.client = flight.connect(
@@ -94,10 +99,13 @@ class Gateway:
         with self.translate_errors():
             return self.client.get_flight_info(descriptor, self._unary_options)
 
-    def read_stream(self, ticket: bytes) -> Iterator[flight.FlightStreamChunk]:
+    def read_stream(
+        self, ticket: bytes, *, aligns_buffers: bool = False
+    ) -> Iterator[flight.FlightStreamChunk]:
         """Yields the messages of a DoGet call, and cancels the call if closed early."""
+        options = self.aligned_stream_options if aligns_buffers else self.stream_options
         with self.translate_errors():
-            reader = self.client.do_get(flight.Ticket(ticket), self.stream_options)
+            reader = self.client.do_get(flight.Ticket(ticket), options)
             try:
                 yield from reader
             finally:

@@ -14,6 +14,7 @@ from buftree._gateways import JsonObject
 from buftree._schema import TableInfo
 
 _ROW_GROUP_BYTES = 32 << 20
+_MAX_BOUND_BYTES = 4096
 
 
 def sync_path(path: Path) -> None:
@@ -61,6 +62,8 @@ def write_part(
             schema,
             compression="zstd",
             use_dictionary=string_names,
+            write_statistics=[field.name for field in schema if _has_reliable_bounds(field, table)],
+            sorting_columns=[pq.SortingColumn(schema.get_field_index(name)) for name in table.key],
             write_page_checksum=True,
         ) as writer:
             for row_group in collect_tables(record_batches, _ROW_GROUP_BYTES):
@@ -102,6 +105,17 @@ def _get_parquet_field(field: pa.Field) -> pa.Field:
     if pa.types.is_timestamp(field.type) and field.type.unit == "s":
         return field.with_type(pa.timestamp("ms", field.type.tz))
     return field
+
+
+def _has_reliable_bounds(field: pa.Field, table: TableInfo) -> bool:
+    """pyarrow leaves NaN out of the bounds, and writes one bound alone if the other is too long.
+
+    Readers then skip rows that match a filter. A key has neither floats nor long values.
+    """
+    if pa.types.is_fixed_size_binary(field.type):
+        return bool(field.type.byte_width <= _MAX_BOUND_BYTES)
+    is_variable = pa.types.is_string(field.type) or pa.types.is_binary(field.type)
+    return field.name in table.key or not (is_variable or pa.types.is_floating(field.type))
 
 
 def _format_key(rows: pa.Table, table: TableInfo, row_index: int) -> list[str]:

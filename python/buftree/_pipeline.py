@@ -2,15 +2,18 @@
 
 import queue
 import threading
-from collections.abc import Callable, Generator
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from collections.abc import Callable, Generator, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
 import pyarrow as pa
 
+from buftree._batch_queue import BatchQueue
+from buftree._committer import Acknowledgement, BatchCommitter
+from buftree._errors import InvalidInputError
 from buftree._gateways import GatewayPool
 from buftree._result_stream import MAX_SEQUENCES_PER_ACTION
-from buftree._session import Acknowledgement
+from buftree._upload import Batch
 
 # An acknowledged batch; None after the last one; or the error that ended the submission.
 _Item = tuple[Acknowledgement, Future[pa.Table]] | BaseException | None
@@ -41,37 +44,43 @@ class Confirmer:
 
 
 def run_pipeline(
-    submit_batches: Callable[[Callable[[Acknowledgement], None]], object],
+    committer: BatchCommitter,
+    table: str,
+    batches: Iterable[Batch],
     request_result: Callable[[Acknowledgement], Future[pa.Table]],
+    batch_queue: BatchQueue,
     max_pending_results: int,
-) -> Generator[tuple[Acknowledgement, pa.Table], None, None]:
-    """Yields the results in order. `submit_batches` passes each acknowledgement to its argument."""
+) -> Generator[tuple[Acknowledgement, Future[pa.Table]], None, None]:
+    """Yields each batch's acknowledgement and requested result, in order."""
+    if max_pending_results < 1:
+        raise InvalidInputError(
+            f"max_pending_results must be at least 1, not {max_pending_results}"
+        )
     items: queue.SimpleQueue[_Item] = queue.SimpleQueue()
     free_slots = threading.Semaphore(max_pending_results - 1)
-    cancellation = threading.Event()
 
     def handle_acknowledgement(acknowledgement: Acknowledgement) -> None:
         items.put((acknowledgement, request_result(acknowledgement)))
         free_slots.acquire()
-        if cancellation.is_set():
-            raise CancelledError
 
     def run_submission() -> None:
         try:
-            submit_batches(handle_acknowledgement)
+            committer.commit_queue(table, batch_queue, handle_acknowledgement)
             items.put(None)
         except BaseException as error:
             items.put(error)
 
-    thread = threading.Thread(target=run_submission, name="buftree-submit", daemon=True)
-    thread.start()
+    # Neither is joined, because an iterable of batches could block forever.
+    threading.Thread(
+        target=batch_queue.read_iterable, args=(batches,), name="buftree-read", daemon=True
+    ).start()
+    threading.Thread(target=run_submission, name="buftree-submit", daemon=True).start()
     try:
         while (item := items.get()) is not None:
             if isinstance(item, BaseException):
                 raise item
-            yield item[0], item[1].result()
+            yield item
             free_slots.release()
     finally:
-        # Without a join, which an iterable of batches could block forever.
-        cancellation.set()
+        batch_queue.close()
         free_slots.release()

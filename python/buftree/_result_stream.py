@@ -17,9 +17,9 @@ from buftree._errors import (
 )
 from buftree._gateways import Gateway, GatewayPool, RetryPolicy, decode_json, encode_json
 from buftree._results import RawResult, RawRows, build_results, take_group
-from buftree._schema import TableInfo
+from buftree._selection import ResultColumns
 
-_SORT_THREAD_COUNT = 4
+_MAX_SORT_THREAD_COUNT = 16
 MAX_SEQUENCES_PER_ACTION = 4096
 
 
@@ -40,10 +40,11 @@ class ResultStream:
     It reads in the background, and moves to another gateway if its own fails. Thread-safe.
     """
 
-    def __init__(self, gateways: GatewayPool, table: TableInfo) -> None:
+    def __init__(self, gateways: GatewayPool, table: ResultColumns) -> None:
         self._gateways = gateways
         self._table = table
-        self._sorters = ThreadPoolExecutor(_SORT_THREAD_COUNT, "buftree-sort")
+        thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
+        self._sorters = ThreadPoolExecutor(thread_count, "buftree-sort")
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._futures: dict[int, Future[pa.Table]] = {}
@@ -114,7 +115,14 @@ class ResultStream:
             self._end_stream(error)
 
     def _read_from_gateway(self, gateway: Gateway, retry_policy: RetryPolicy) -> None:
-        ticket = encode_json({"type": "results", "table": self._table.name, "follow": True})
+        ticket = encode_json(
+            {
+                "type": "results",
+                "table": self._table.name,
+                "follow": True,
+                "columns": self._table.requested_names,
+            }
+        )
         with gateway.translate_errors():
             reader = gateway.client.do_get(flight.Ticket(ticket), gateway.stream_options)
             stream_id = decode_json(reader.read_chunk().app_metadata)["stream"]
@@ -159,7 +167,9 @@ class ResultStream:
         for sequence in metadata.get("expired", []):
             raw_rows.take_rows(sequence)
             if future := self._take_future(sequence):
-                message = f"the result of batch {sequence} was confirmed or has expired"
+                message = (
+                    f"the result of batch {sequence} was confirmed, cancelled, released or expired"
+                )
                 future.set_exception(ResultExpiredError(message))
 
     def _resolve_futures(self) -> None:

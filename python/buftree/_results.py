@@ -3,17 +3,22 @@
 import collections
 import dataclasses
 import functools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from buftree._errors import BuftreeError, ResultExpiredError, UnknownOutcomeError
 from buftree._gateways import Gateway, GatewayPool, decode_json, encode_json
+from buftree._result_order import find_run_starts, sort_distinct_rows
 from buftree._schema import TableInfo
+from buftree._selection import ResultColumns
+from buftree._threads import DaemonPool
 
 # Messages mix many batches, so they are combined up to this size before they are divided by batch.
 _UNDIVIDED_BYTES = 16 << 20
+_MAX_DIVISION_COUNT = 4
 # Small results are built together, because that takes some 30 calls of Arrow whatever their size.
 # They then share their buffers.
 _GROUP_BYTES = 2 << 20
@@ -31,12 +36,6 @@ class RawResult:
 
 def create_empty_result(table: TableInfo) -> pa.Table:
     return table.schema.insert(0, pa.field("op_index", pa.uint64(), nullable=False)).empty_table()
-
-
-def _find_run_starts(rows: pa.Table, column_names: Sequence[str]) -> pa.ChunkedArray:
-    """Returns a mask of the rows that differ from their predecessor. `rows` is not empty."""
-    differences = (pc.not_equal(rows[name][1:], rows[name][:-1]) for name in column_names)
-    return pa.chunked_array([[True], *functools.reduce(pc.or_, differences).chunks], pa.bool_())
 
 
 def _divide_by_sequence(rows: pa.Table, sequences: pa.Array) -> Iterator[tuple[int, pa.Table]]:
@@ -57,21 +56,19 @@ def build_results(raw_results: list[RawResult], table: TableInfo) -> dict[int, p
         return results
     rows = pa.concat_tables(parts).combine_chunks()
     query_columns = ["sequence", "op_index"] if len(results) > 1 else ["op_index"]
-    sort_columns = [*query_columns, *table.key]
-    indices = pc.sort_indices(rows, [(name, "ascending") for name in sort_columns])
-    is_distinct = _find_run_starts(rows.select(sort_columns).take(indices), sort_columns)
-    indices = pc.filter(indices, is_distinct)
+    indices = sort_distinct_rows(rows.select([*query_columns, *table.key]), query_columns)
     if rows["limit"].null_count < rows.num_rows:
-        queries = rows.select([*query_columns, "limit"]).take(indices)
+        queries = rows.select(query_columns).take(indices)
         row_indices = pa.arange(0, len(indices)).cast(pa.uint64())
-        start_indices = pc.if_else(_find_run_starts(queries, query_columns), row_indices, None)
+        start_indices = pc.if_else(find_run_starts(queries), row_indices, None)
         ranks = pc.subtract(row_indices, pc.fill_null_forward(start_indices))
-        indices = pc.filter(indices, pc.less(ranks, queries["limit"]).fill_null(True))
-    sequences, *columns = (
-        rows.select(["sequence", *empty_result.column_names]).take(indices).columns
-    )
-    rows = pa.Table.from_arrays(columns, schema=empty_result.schema)
-    return results | dict(_divide_by_sequence(rows, sequences.combine_chunks()))
+        indices = pc.filter(indices, pc.less(ranks, rows["limit"].take(indices)).fill_null(True))
+    columns = rows.select(empty_result.column_names).take(indices).columns
+    sorted_rows = pa.Table.from_arrays(columns, schema=empty_result.schema)
+    if len(results) == 1:
+        return dict.fromkeys(results, sorted_rows)
+    sequences = rows["sequence"].take(indices).combine_chunks()
+    return results | dict(_divide_by_sequence(sorted_rows, sequences))
 
 
 def take_group(raw_results: collections.deque[RawResult]) -> list[RawResult]:
@@ -86,11 +83,30 @@ def take_group(raw_results: collections.deque[RawResult]) -> list[RawResult]:
     return group
 
 
+def _divide_messages(messages: list[pa.RecordBatch], byte_count: int) -> list[RawResult]:
+    """Returns the rows of each batch in `messages`, which have `byte_count` bytes."""
+    rows = pa.Table.from_batches(messages).combine_chunks()
+    row_bytes = byte_count // rows.num_rows
+    sequences = rows["sequence"].combine_chunks()
+    if len(pc.unique(sequences)) > 1:
+        indices = pc.array_sort_indices(sequences)
+        rows, sequences = rows.take(indices), sequences.take(indices)
+    return [
+        RawResult(sequence, [part], part.num_rows * row_bytes)
+        for sequence, part in _divide_by_sequence(rows, sequences)
+    ]
+
+
 class RawRows:
-    """The rows that one stream has delivered, by batch."""
+    """The rows that one stream has delivered, by batch.
+
+    Other threads divide them, because that takes longer than receiving them.
+    """
 
     def __init__(self) -> None:
         self._results: dict[int, RawResult] = {}
+        self._threads = DaemonPool("buftree-divide")
+        self._divisions: collections.deque[Future[list[RawResult]]] = collections.deque()
         self._undivided: list[pa.RecordBatch] = []
         self._undivided_bytes = 0
 
@@ -100,33 +116,43 @@ class RawRows:
         self._undivided.append(record_batch)
         self._undivided_bytes += record_batch.get_total_buffer_size()
         if self._undivided_bytes >= _UNDIVIDED_BYTES:
-            self._divide_rows()
+            if len(self._divisions) == _MAX_DIVISION_COUNT:
+                self._add_parts(self._divisions.popleft().result())
+            divide_messages = functools.partial(_divide_messages, *self._take_undivided())
+            self._divisions.append(self._threads.start_call(divide_messages))
 
     def take_rows(self, sequence: int) -> RawResult:
-        if self._undivided:
-            self._divide_rows()
+        last_parts = _divide_messages(*self._take_undivided()) if self._undivided else []
+        while self._divisions:
+            self._add_parts(self._divisions.popleft().result())
+        self._add_parts(last_parts)
         return self._results.pop(sequence, RawResult(sequence))
 
-    def _divide_rows(self) -> None:
-        rows = pa.Table.from_batches(self._undivided).combine_chunks()
-        row_bytes = self._undivided_bytes // rows.num_rows
+    def _take_undivided(self) -> tuple[list[pa.RecordBatch], int]:
+        undivided = self._undivided, self._undivided_bytes
         self._undivided, self._undivided_bytes = [], 0
-        sequences = rows["sequence"].combine_chunks()
-        if len(pc.unique(sequences)) > 1:
-            indices = pc.array_sort_indices(sequences)
-            rows, sequences = rows.take(indices), sequences.take(indices)
-        for sequence, part in _divide_by_sequence(rows, sequences):
-            result = self._results.setdefault(sequence, RawResult(sequence))
-            result.parts.append(part)
-            result.byte_count += part.num_rows * row_bytes
+        return undivided
+
+    def _add_parts(self, raw_results: list[RawResult]) -> None:
+        for raw_result in raw_results:
+            result = self._results.setdefault(raw_result.sequence, RawResult(raw_result.sequence))
+            result.parts += raw_result.parts
+            result.byte_count += raw_result.byte_count
 
 
 def _read_result_stream(
-    gateway: Gateway, table: TableInfo, sequences: list[int]
+    gateway: Gateway, table: ResultColumns, sequences: list[int]
 ) -> Iterator[tuple[int, pa.Table]]:
     incomplete = set(sequences)
     raw_rows = RawRows()
-    ticket = encode_json({"type": "results", "table": table.name, "sequences": sequences})
+    ticket = encode_json(
+        {
+            "type": "results",
+            "table": table.name,
+            "sequences": sequences,
+            "columns": table.requested_names,
+        }
+    )
     for message in gateway.read_stream(ticket):
         raw_rows.add_rows(message.data)
         metadata = decode_json(message.app_metadata)
@@ -138,13 +164,15 @@ def _read_result_stream(
         while completed:
             yield from build_results(take_group(completed), table).items()
         if expired := sorted(incomplete.intersection(metadata.get("expired", []))):
-            raise ResultExpiredError(f"the results of batches {expired} were confirmed or expired")
+            raise ResultExpiredError(
+                f"the results of batches {expired} were confirmed, cancelled, released or expired"
+            )
     if incomplete:
         raise UnknownOutcomeError(f"{gateway.address} ended the stream with incomplete results")
 
 
 def read_results(
-    gateways: GatewayPool, table: TableInfo, sequences: Iterable[int]
+    gateways: GatewayPool, table: ResultColumns, sequences: Iterable[int]
 ) -> Iterator[tuple[int, pa.Table]]:
     remaining = set(sequences)
     retry_policy = gateways.create_retry_policy()

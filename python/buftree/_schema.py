@@ -23,6 +23,7 @@ _SIMPLE_TYPE_NAMES = {arrow_type: name for name, arrow_type in _SIMPLE_TYPES.ite
     pa.binary_view(): "binary",
 }
 _MAX_DECIMAL128_PRECISION = 38
+_PANDAS_INDEX_NAME = re.compile(r"__index_level_\d+__")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -66,6 +67,15 @@ def format_schema(schema: pa.Schema, key: Sequence[str]) -> JsonObject:
         {"name": field.name, "type": _format_type(field.name, field.type)} for field in schema
     ]
     return {"columns": columns, "key": [key] if isinstance(key, str) else list(key)}
+
+
+def remove_pandas_index(schema: pa.Schema, key: Sequence[str]) -> pa.Schema:
+    """Removes what pyarrow stores of an index without a name, which gateways ignore in a batch."""
+    return pa.schema(
+        field
+        for field in schema
+        if field.name in key or not _PANDAS_INDEX_NAME.fullmatch(field.name)
+    )
 
 
 def parse_table_info(description: JsonObject) -> TableInfo:

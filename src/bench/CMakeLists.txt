@@ -1,1 +1,1 @@
-add_buftree_module(bench buftree_client buftree_cluster)
+add_buftree_module(bench buftree_output buftree_cluster)

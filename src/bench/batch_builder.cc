@@ -85,28 +85,39 @@ Result<Chunk> BuildFloodChunk(const BatchPlan& plan, Interval rows) {
   return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), row_count, std::move(columns));
 }
 
-Result<Chunk> BuildLoadChunk(const RecordStream& stream, Interval indexes) {
-  std::vector<Record> records(indexes.size());
-  for (size_t offset = 0; offset < records.size(); ++offset) {
-    records[offset] = RecordStream::MakeRecord(stream.MakeKey(indexes.begin + offset),
-                                               RecordStream::kFirstVersion);
+// Returns records that have only their keys.
+std::vector<Record> MakeLoadKeys(const LoadPlan& plan, Interval rows) {
+  std::vector<Record> records;
+  records.reserve(rows.size());
+  uint64_t first_row = 0;
+  for (const auto& [stream, indexes] : plan) {
+    const uint64_t end_row = std::min(first_row + indexes.size(), rows.end);
+    for (uint64_t row = std::max(first_row, rows.begin); row < end_row; ++row) {
+      records.emplace_back().key = stream->MakeKey(indexes.begin + row - first_row);
+    }
+    first_row += indexes.size();
+  }
+  return records;
+}
+
+Result<Chunk> BuildLoadChunk(const LoadPlan& plan, Interval rows) {
+  std::vector<Record> records = MakeLoadKeys(plan, rows);
+  for (Record& record : records) {
+    record = RecordStream::MakeRecord(record.key, RecordStream::kFirstVersion);
   }
   ARROW_ASSIGN_OR_RAISE(auto columns, ConvertRecordsToColumns(records, nullptr, nullptr));
   return arrow::RecordBatch::Make(arrow::schema(GetTableFields()), records.size(),
                                   std::move(columns));
 }
 
-Result<Chunk> BuildDeleteChunk(const RecordStream& stream, Interval indexes) {
-  std::vector<Record> records(indexes.size());
-  for (size_t offset = 0; offset < records.size(); ++offset) {
-    records[offset].key = stream.MakeKey(indexes.begin + offset);
-  }
+// Uses only the keys of `records`.
+Result<Chunk> BuildKeyChunk(OperationCode code, std::span<const Record> records) {
   ARROW_ASSIGN_OR_RAISE(auto columns, ConvertRecordsToColumns(records, nullptr, nullptr));
   arrow::FieldVector fields = GetTableFields();
   columns.resize(kKeyColumnCount);
   fields.resize(kKeyColumnCount);
   ARROW_ASSIGN_OR_RAISE(columns.emplace_back(),
-                        MakeOperationColumn(std::vector<int8_t>(records.size(), kDeleteCode)));
+                        MakeOperationColumn(std::vector<int8_t>(records.size(), code)));
   fields.push_back(arrow::field("op", columns.back()->type()));
   return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), records.size(),
                                   std::move(columns));
@@ -136,14 +147,22 @@ BatchSource MakeFloodSource(const BatchPlan& plan) {
 }
 
 BatchSource MakeLoadSource(const LoadPlan& plan) {
-  return MakeChunkedSource(plan.indexes, [stream = plan.stream](Interval indexes) {
-    return BuildLoadChunk(*stream, indexes);
-  });
+  return MakeChunkedSource({0, CountRows(plan)},
+                           [plan](Interval rows) { return BuildLoadChunk(plan, rows); });
 }
 
 BatchSource MakeDeleteSource(const LoadPlan& plan) {
-  return MakeChunkedSource(plan.indexes, [stream = plan.stream](Interval indexes) {
-    return BuildDeleteChunk(*stream, indexes);
+  return MakeChunkedSource({0, CountRows(plan)}, [plan](Interval rows) {
+    return BuildKeyChunk(kDeleteCode, MakeLoadKeys(plan, rows));
+  });
+}
+
+BatchSource MakeLookupSource(const std::vector<Key>& keys) {
+  std::vector<Record> records;
+  records.reserve(keys.size());
+  for (const Key& key : keys) records.push_back({.key = key});
+  return MakeChunkedSource({0, keys.size()}, [records = std::move(records)](Interval rows) {
+    return BuildKeyChunk(kLookupCode, std::span(records).subspan(rows.begin, rows.size()));
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "bench/workload.h"
 #include "client/batch.h"
 
@@ -10,5 +12,6 @@ BatchSource MakeFloodSource(const BatchPlan& plan);
 BatchSource MakeLoadSource(const LoadPlan& plan);
 // Deletes the records that `plan` loads.
 BatchSource MakeDeleteSource(const LoadPlan& plan);
+BatchSource MakeLookupSource(const std::vector<Key>& keys);
 
 }  // namespace buftree::bench

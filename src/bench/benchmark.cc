@@ -59,7 +59,10 @@ Result<Report> RunBenchmark(BenchmarkOptions options) {
                          });
   };
   if (!flood.keeps_table) ARROW_RETURN_NOT_OK(create_table(flood.table));
-  flood.burst.table = flood.table;
+  flood.burst.table = flood.small_batches.table = flood.table;
+  if (flood.small_batches.mode == SmallBatchMode::kOther && flood.share.index == 0) {
+    ARROW_RETURN_NOT_OK(create_table(flood.small_batches.table));
+  }
   if (flood.burst.mode == BurstMode::kEmpty && flood.share.index == 0) {
     ARROW_RETURN_NOT_OK(create_table(flood.burst.table));
   }

@@ -1,7 +1,9 @@
 #include "bench/burst.h"
 
+#include <algorithm>
 #include <cmath>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "bench/batch_builder.h"
@@ -34,12 +36,24 @@ std::unique_ptr<RecordStream> MakeBurstStream(const BurstOptions& options,
           : MakeZipfLayout(layout_seed, options.record_count));
 }
 
+// Returns the time of the first sample in which a closed round includes the updates of `sequence`.
+std::optional<double> FindAppliedTime(std::span<const ClusterSample> samples, uint64_t sequence) {
+  const auto planned = std::ranges::find_if(
+      samples, [&](const ClusterSample& sample) { return sample.planned_sequence >= sequence; });
+  const auto closed = std::find_if(planned, samples.end(), [&](const ClusterSample& sample) {
+    return sample.closed_round >= planned->planned_round;
+  });
+  return closed == samples.end() ? std::nullopt : std::optional(closed->time);
+}
+
 // Commits `source`, then checks that the table agrees with `stream`.
 Result<BurstBatch> RunBatch(const Client& client, const std::string& table, BatchSource source,
-                            const RecordStream& stream, CheckTally& tally) {
+                            const RecordStream& stream, const StatusMonitor& monitor,
+                            CheckTally& tally) {
   const double start_time = GetTime();
   BurstBatch batch;
-  ARROW_RETURN_NOT_OK(CommitBatch(client, table, std::move(source)));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t burst_sequence,
+                        CommitBatch(client, table, std::move(source)));
   batch.acknowledged_seconds = GetTime() - start_time;
 
   const BatchPlan plan{.row_count = kQueryCount, .base = {&stream, 0}};
@@ -50,6 +64,9 @@ Result<BurstBatch> RunBatch(const Client& client, const std::string& table, Batc
   ARROW_RETURN_NOT_OK(collector->WaitForResults());
   tally.Merge(collector->GetTally());
   batch.checked_seconds = GetTime() - start_time;
+  const std::optional<double> applied_time = FindAppliedTime(monitor.CopySamples(), burst_sequence);
+  batch.applied_seconds = applied_time ? *applied_time - start_time : batch.checked_seconds;
+  batch.snapshot = monitor.GetSnapshot();
   return batch;
 }
 
@@ -59,23 +76,23 @@ Result<BurstRun> RunBurst(const Client& client, const BurstOptions& options,
                           const WorkloadOptions& workload, const StatusMonitor& monitor,
                           const std::stop_token& stop_token) {
   const auto stream = MakeBurstStream(options, workload, false);
-  const LoadPlan plan{stream.get(), {0, options.record_count}};
+  const LoadPlan plan = {{stream.get(), {0, options.record_count}}};
   BurstRun run{.before = monitor.GetSnapshot()};
-  ARROW_ASSIGN_OR_RAISE(run.inserts,
-                        RunBatch(client, options.table, MakeLoadSource(plan), *stream, run.tally));
-  run.inserts.snapshot = monitor.GetSnapshot();
-  if (stop_token.stop_requested()) return run;
+  ARROW_ASSIGN_OR_RAISE(run.inserts, RunBatch(client, options.table, MakeLoadSource(plan), *stream,
+                                              monitor, run.tally));
+  run.after = run.inserts.snapshot;
+  // In the flood's table, the records would fail the check of a later export.
+  if (stop_token.stop_requested() && options.mode == BurstMode::kEmpty) return run;
 
   const double delete_time = GetTime();
   ARROW_ASSIGN_OR_RAISE(run.deletes,
                         RunBatch(client, options.table, MakeDeleteSource(plan),
-                                 *MakeBurstStream(options, workload, true), run.tally));
-  run.deletes.snapshot = monitor.GetSnapshot();
+                                 *MakeBurstStream(options, workload, true), monitor, run.tally));
+  run.after = run.deletes.value().snapshot;
 
   const double target_bytes = std::lerp(run.inserts.snapshot.sample.tree_disk_bytes,
                                         run.before.sample.tree_disk_bytes, kReclaimedFraction);
   const double deadline = GetTime() + options.reclaim_timeout_seconds;
-  run.after = run.deletes.snapshot;
   do {
     ClusterSnapshot snapshot = monitor.GetSnapshot();
     if (snapshot.sample.tree_disk_bytes < run.after.sample.tree_disk_bytes)

@@ -29,6 +29,8 @@ struct BurstOptions {
 // One batch of the burst. The times run from the start of its upload.
 struct BurstBatch {
   double acknowledged_seconds = 0;
+  // Until a status showed that a closed round includes it.
+  double applied_seconds = 0;
   // Until queries that were submitted after its acknowledgement had their results.
   double checked_seconds = 0;
   // At that time.
@@ -38,7 +40,7 @@ struct BurstBatch {
 struct BurstRun {
   ClusterSnapshot before;
   BurstBatch inserts;
-  BurstBatch deletes;
+  std::optional<BurstBatch> deletes;
   // From the start of the deletes until the trees had lost 75% of their growth, if they did.
   std::optional<double> reclaimed_seconds;
   // When the trees were smallest.
@@ -48,6 +50,7 @@ struct BurstRun {
 
 // Inserts the records in one batch, deletes them in one batch, checks lookups and ranges after
 // each, and waits for the space to return. The records are disjoint from those of `workload`.
+// `stop_token` ends that wait, and skips the deletes of a burst that has its own table.
 Result<BurstRun> RunBurst(const Client& client, const BurstOptions& options,
                           const WorkloadOptions& workload, const StatusMonitor& monitor,
                           const std::stop_token& stop_token);

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/status.h"
+#include "io/file_system.h"
 
 namespace buftree::bench {
 
@@ -21,22 +24,35 @@ struct Usage {
   double write_count = 0;
   double read_busy_microseconds = 0;
   double write_busy_microseconds = 0;
+  // Indexed by IoPurpose.
+  std::array<double, kIoPurposeNames.size()> read_bytes_by_purpose{};
+  std::array<double, kIoPurposeNames.size()> written_bytes_by_purpose{};
 
   // Adds `factor` times `other`.
   void Add(const Usage& other, double factor = 1);
 };
 
+constexpr uint32_t kMaxDetailedNodeCount = 16;
+
 // The whole cluster at one time.
 struct ClusterSample {
   double time = 0;
   bool is_ready = false;
+  uint64_t planned_sequence = 0;
+  uint64_t planned_round = 0;
+  uint64_t closed_round = 0;
   double backlog_bytes = 0;
   double backlog_limit_bytes = 0;
   double backfilling_shard_count = 0;
   double underreplicated_shard_count = 0;
+  std::string commit_wait_reason;
+  std::optional<uint32_t> slowest_node;
+  // A JSON array of each node's counters; empty above kMaxDetailedNodeCount nodes.
+  std::string node_counters;
   // Maxima over the nodes.
   double tree_height = 0;
   double merge_debt_percent = 0;
+  double sweep_cycle_seconds = 0;
   // Sums over the nodes.
   double buffered_bytes = 0;
   double tree_disk_bytes = 0;
@@ -51,6 +67,7 @@ struct ProcessTotals {
   Usage usage;
   double peak_memory_bytes = 0;
   double tree_disk_bytes = 0;
+  double stored_bytes = 0;
   double connection_count = 0;
 };
 

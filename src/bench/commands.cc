@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "bench/benchmark.h"
-#include "client/command.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace bench {
@@ -41,6 +41,9 @@ const std::map<std::string, BurstMode> kBurstModes = {{"none", BurstMode::kNone}
                                                       {"empty", BurstMode::kEmpty},
                                                       {"range", BurstMode::kRange},
                                                       {"spread", BurstMode::kSpread}};
+const std::map<std::string, SmallBatchMode> kSmallBatchModes = {{"none", SmallBatchMode::kNone},
+                                                                {"flood", SmallBatchMode::kFlood},
+                                                                {"other", SmallBatchMode::kOther}};
 
 // Sweeps aim at this fraction of the result delay bound.
 constexpr double kResultDeadlineFraction = 0.9;
@@ -52,6 +55,7 @@ struct FloodArguments {
   std::string hot_mode = "none";
   std::string pause_target = "none";
   std::string burst_mode = "none";
+  std::string small_batch_mode = "none";
   std::optional<uint64_t> seed;
   std::optional<Duration> result_delay_bound;
   std::optional<double> measured_seconds;
@@ -78,6 +82,7 @@ Result<BenchmarkOptions> ResolveArguments(const FloodArguments& arguments) {
   flood.search_seconds = arguments.search_seconds.value_or(std::max(2 * unit_seconds, 15.0));
   flood.max_drain_seconds = arguments.max_drain_seconds.value_or(std::max(3 * bound.count(), 60.0));
   flood.pause_target = kPauseTargets.at(arguments.pause_target);
+  flood.small_batches.mode = kSmallBatchModes.at(arguments.small_batch_mode);
   flood.burst.mode = kBurstModes.at(arguments.burst_mode);
   flood.burst.reclaim_timeout_seconds = std::max(3 * bound.count(), 120.0);
   if (flood.share.index >= flood.share.count) {
@@ -118,7 +123,7 @@ Status RunDemoCommand(const std::filesystem::path& parent_directory) {
   BenchmarkOptions& benchmark = arguments.benchmark;
   benchmark.flood.records_per_node = kMemoryMultiple * kMemoryBytes / sizeof(Record);
   benchmark.flood.batch_size = 20'000;
-  benchmark.flood.load_rate_fraction = 0.4;
+  benchmark.flood.load_rate_fraction = 0.15;
   benchmark.flood.checks_export = true;
   benchmark.local_cluster = {.node_count = kNodeCount, .memory_bytes = kMemoryBytes};
   benchmark.parent_directory = parent_directory;
@@ -130,12 +135,16 @@ Status RunDemoCommand(const std::filesystem::path& parent_directory) {
       kNodeCount, FormatByteSize(kMemoryBytes), kNodeCount * options.flood.records_per_node,
       kMemoryMultiple);
   std::fflush(stdout);
-  ARROW_ASSIGN_OR_RAISE(const Report report, RunBenchmark(options));
+  ARROW_ASSIGN_OR_RAISE(Report report, RunBenchmark(options));
+  // The buffers are empty when the flood starts, and take minutes to level off at any rate.
+  report.erase("is_sustained");
+  std::println("{}", FormatReport(report));
+  ARROW_RETURN_NOT_OK(CheckNoMismatch(report));
   std::println(
-      "{}\nThe cluster is stopped and its files are removed. This flood was short and had a\n"
-      "moderate fixed rate; `buftree bench flood` finds the highest sustainable one.",
-      FormatReport(report));
-  return CheckNoMismatch(report);
+      "Every result and every exported row was correct. The cluster is stopped and its files are\n"
+      "removed. This flood had a low fixed rate, and was too short to show what is sustainable;\n"
+      "`buftree bench flood` measures that.");
+  return Status::OK();
 }
 
 void AddDirectoryOption(CLI::App& command, std::filesystem::path& parent_directory) {
@@ -202,6 +211,12 @@ void AddFaultOptions(CLI::App& command, FloodArguments& arguments) {
       .add_flag("--lose-host", arguments.benchmark.flood.loses_host,
                 "Kill the active coordinator's host when the measurement begins")
       ->excludes("--cluster", "--pause");
+  command
+      .add_option("--small-batches", arguments.small_batch_mode,
+                  "Measure a batch of 10 lookups per second, in the flood's table or a small one")
+      ->check(CLI::IsMember(kSmallBatchModes));
+  command.add_flag("--overload", arguments.benchmark.flood.tests_overload,
+                   "Offer 150% of the rate during the measurement, and then 80% for two bounds");
   command
       .add_option(
           "--burst", arguments.burst_mode,

@@ -13,6 +13,10 @@ constexpr size_t kTotalPendingCount = 32;
 constexpr size_t kMinPendingCount = 4;
 constexpr double kHotPhaseSeconds = 10;
 
+uint64_t GetEndStep(const BatchPlan& plan) {
+  return plan.base.step + plan.row_count - plan.hot_row_count;
+}
+
 }  // namespace
 
 uint64_t ComputeHotPhase(const Workload& workload, uint64_t batch_size, double rate,
@@ -32,6 +36,10 @@ Result<std::unique_ptr<FloodDriver>> FloodDriver::Start(const Client& client,
   for (uint32_t index = 0; index < workload.options().client_count; ++index) {
     if (driver->options_.share.HasClient(index)) driver->client_indexes_.push_back(index);
   }
+  const std::vector<StreamStep>& steps = workload.GetNextSteps();
+  const StreamStep first =
+      steps[steps.size() / workload.options().client_count * driver->client_indexes_.front()];
+  driver->stream_progress_ = {first.stream, {first.step, first.step}};
   const std::string& prefix = driver->options_.session_prefix;
   for (const uint32_t index : driver->client_indexes_) {
     const SessionOptions session_options{
@@ -58,6 +66,11 @@ double FloodDriver::GetNextScheduledTime() const {
   return next_scheduled_time_;
 }
 
+StreamProgress FloodDriver::GetStreamProgress() const {
+  const std::scoped_lock lock(mutex_);
+  return stream_progress_;
+}
+
 void FloodDriver::SubmitBatches(const std::stop_token& stop_token) {
   const double start_time = GetTime();
   uint64_t batch_count = 0;
@@ -78,6 +91,7 @@ void FloodDriver::SubmitBatches(const std::stop_token& stop_token) {
     const BatchPlan plan =
         workload_.PlanBatch(client_indexes_[session_index], options_.batch_size, hot_phase);
     const size_t batch_index = log_.AddBatch(plan, scheduled_time);
+    if (plan.base.stream == stream_progress_.stream) stream_progress_.steps.end = GetEndStep(plan);
     last_scheduled_time_ = scheduled_time;
     next_scheduled_time_ += interval_seconds_;
 
@@ -100,6 +114,9 @@ void FloodDriver::HandleOutcome(size_t batch_index, const BatchPlan& plan,
                                        " does not describe the submitted batch"));
   }
   log_.MarkAcknowledged(batch_index);
+  if (const std::scoped_lock lock(mutex_); plan.base.stream == stream_progress_.stream) {
+    stream_progress_.steps.begin = GetEndStep(plan);
+  }
   if (!has_queries) return log_.MarkCompleted(batch_index);
   ResultCollector& collector = *collectors_[batch_index % collectors_.size()];
   RecordError(collector.CollectResult(outcome->sequence, batch_index, plan));

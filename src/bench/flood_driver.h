@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "bench/batch_log.h"
 #include "bench/result_collector.h"
+#include "bench/small_batches.h"
 #include "bench/workload.h"
 #include "client/client.h"
 #include "client/session.h"
@@ -56,6 +57,9 @@ class FloodDriver {
   // Returns the scheduled time of the first batch that is not in the log.
   double GetNextScheduledTime() const;
 
+  // Describes the base stream of this process's first client. Thread-safe.
+  StreamProgress GetStreamProgress() const;
+
   // Schedules no further batch.
   void Stop() { thread_.request_stop(); }
 
@@ -82,6 +86,7 @@ class FloodDriver {
   double last_scheduled_time_ = 0;
   double next_scheduled_time_ = BatchTiming::kNever;
   double interval_seconds_ = 0;
+  StreamProgress stream_progress_;
   Status error_;
 
   // Each of these calls into the ones before it, so they are destroyed in the reverse order.

@@ -172,22 +172,35 @@ Usage GetUsageDuringMeasurement(const FloodRun& run, const ProcessKey& key) {
   return usage;
 }
 
-// Adds what the server processes consumed during the measurement.
+// Adds what the server processes consumed during the measurement, per completed operation.
 void AddUsage(const FloodRun& run, Report& report) {
   const ClusterSnapshot& before = run.before_measurement;
   const ClusterSnapshot& after = run.after_measurement;
   const TimeWindow window{before.sample.time, after.sample.time};
-  const double operation_count = SumBatches(run.batches, kAcknowledged, window, kOperationCount);
-  const double logical_bytes =
-      SumBatches(run.batches, kAcknowledged, window, &BatchTiming::logical_update_bytes);
+  const double completed_fraction =
+      Divide(report["ops_per_second"], report["acknowledged_ops_per_second"]);
+  const auto sum_completed = [&](uint64_t BatchTiming::* field) {
+    return completed_fraction * SumBatches(run.batches, kAcknowledged, window, field);
+  };
+  const double operation_count = sum_completed(kOperationCount);
+  const double logical_bytes = sum_completed(&BatchTiming::logical_update_bytes);
   Usage total = after.sample.usage;
   total.Add(before.sample.usage, -1);
   report["bytes_read_per_operation"] = Divide(total.read_bytes, operation_count);
   report["bytes_written_per_operation"] = Divide(total.written_bytes, operation_count);
+  for (size_t index = 0; index < kIoPurposeNames.size(); ++index) {
+    const std::string purpose(kIoPurposeNames[index]);
+    report["bytes_per_operation_by_purpose"][purpose] = {
+        {"read", Divide(total.read_bytes_by_purpose[index], operation_count)},
+        {"written", Divide(total.written_bytes_by_purpose[index], operation_count)}};
+  }
   report["bytes_sent_per_operation"] = Divide(total.sent_bytes, operation_count);
   report["bytes_written_per_logical_byte_per_copy"] =
       Divide(total.written_bytes, logical_bytes * after.replication_factor);
   report["operations_per_cpu_second"] = Divide(operation_count, total.cpu_microseconds / 1e6);
+  report["tree_height"] = after.sample.tree_height;
+  report["tree_bytes_per_record_and_copy"] =
+      AveragePerRecord(run, &ClusterSample::tree_disk_bytes, run.measurement);
   const double node_seconds = after.node_count * window.GetSeconds();
   report["disk_per_node"] = {
       {"read_bytes_per_second", Divide(total.read_bytes, node_seconds)},
@@ -206,6 +219,7 @@ void AddUsage(const FloodRun& run, Report& report) {
     node_values["cpu_seconds"].push_back(usage.cpu_microseconds / 1e6);
     node_values["read_bytes"].push_back(usage.read_bytes);
     node_values["written_bytes"].push_back(usage.written_bytes);
+    node_values["stored_bytes"].push_back(totals.stored_bytes);
     node_values["tree_disk_bytes"].push_back(totals.tree_disk_bytes);
   }
   report["cpu_seconds_by_role"] = cpu_seconds_by_role;

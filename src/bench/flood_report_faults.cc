@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <vector>
 
 #include "bench/flood_report.h"
 
@@ -21,6 +22,7 @@ Report DescribeTrees(const ClusterSnapshot& snapshot) {
 
 Report DescribeBurstBatch(const BurstBatch& batch) {
   Report report = {{"acknowledged_seconds", batch.acknowledged_seconds},
+                   {"applied_seconds", batch.applied_seconds},
                    {"checked_seconds", batch.checked_seconds}};
   report.update(DescribeTrees(batch.snapshot));
   return report;
@@ -57,6 +59,25 @@ Report DescribeHostLoss(const FloodRun& run, const HostLoss& loss) {
           {"peak_disk_bytes", peak_disk_bytes}};
 }
 
+Report DescribeOverload(const FloodRun& run) {
+  using Event = double BatchTiming::*;
+  const auto compute_p99 = [&](TimeWindow window, Event begin, Event end) {
+    std::vector<double> delays;
+    for (const BatchTiming& batch : run.batches) {
+      if (window.Contains(batch.*begin)) delays.push_back(batch.*end - batch.*begin);
+    }
+    return ComputeQuantile(delays, 0.99);
+  };
+  constexpr Event kScheduled = &BatchTiming::scheduled_time;
+  constexpr Event kAcknowledged = &BatchTiming::acknowledged_time;
+  constexpr Event kCompleted = &BatchTiming::completed_time;
+  return {
+      {"offered_ops_per_second", kOverloadFactor * run.offered_rate},
+      {"result_after_ack_p99_seconds", compute_p99(run.measurement, kAcknowledged, kCompleted)},
+      {"recovered_ack_p99_seconds", compute_p99(run.recovered, kScheduled, kAcknowledged)},
+      {"recovered_result_delay_p99_seconds", compute_p99(run.recovered, kScheduled, kCompleted)}};
+}
+
 }  // namespace
 
 void AddFaults(const FloodRun& run, Report& report) {
@@ -72,13 +93,22 @@ void AddFaults(const FloodRun& run, Report& report) {
                                 {"ack_max_seconds", max_seconds}});
   }
   if (run.host_loss) report["host_loss"] = DescribeHostLoss(run, *run.host_loss);
+  if (run.options.tests_overload) report["overload"] = DescribeOverload(run);
+  if (run.small_batches) {
+    const std::vector<double>& delays = run.small_batches->delay_seconds;
+    report["small_batches"] = {{"count", delays.size()},
+                               {"result_delay_p50_seconds", ComputeQuantile(delays, 0.5)},
+                               {"result_delay_p99_seconds", ComputeQuantile(delays, 0.99)},
+                               {"result_delay_max_seconds", ComputeQuantile(delays, 1)}};
+  }
   if (!run.burst) return;
-  report["burst"] = {{"record_count", run.options.burst.record_count},
-                     {"before", DescribeTrees(run.burst->before)},
-                     {"inserts", DescribeBurstBatch(run.burst->inserts)},
-                     {"deletes", DescribeBurstBatch(run.burst->deletes)},
-                     {"reclaimed_seconds", run.burst->reclaimed_seconds},
-                     {"after", DescribeTrees(run.burst->after)}};
+  report["burst"] = {
+      {"record_count", run.options.burst.record_count},
+      {"before", DescribeTrees(run.burst->before)},
+      {"inserts", DescribeBurstBatch(run.burst->inserts)},
+      {"deletes", run.burst->deletes.transform(DescribeBurstBatch).value_or(nullptr)},
+      {"reclaimed_seconds", run.burst->reclaimed_seconds},
+      {"after", DescribeTrees(run.burst->after)}};
 }
 
 }  // namespace buftree::bench

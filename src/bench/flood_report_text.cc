@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "bench/flood_report.h"
-#include "client/command.h"
+#include "console/command.h"
 
 namespace buftree::bench {
 namespace {
@@ -27,15 +27,24 @@ std::string DescribePeakMemory(const Report& report) {
   return text;
 }
 
+std::string DescribeSmallBatches(const Report& batches) {
+  const auto get = [&](const char* name) { return batches[name].get<double>(); };
+  return std::format("{:.0f}, with result delay p50 {:.2f} s, p99 {:.2f} s, at most {:.2f} s",
+                     get("count"), get("result_delay_p50_seconds"), get("result_delay_p99_seconds"),
+                     get("result_delay_max_seconds"));
+}
+
 std::string DescribeBurst(const Report& burst) {
   const auto format_size = [&](const char* time) {
     return FormatByteSize(burst[time]["tree_disk_bytes"]);
   };
   return std::format(
-      "{} inserts acknowledged in {:.1f} s; trees of {} before, {} with them, {} after their "
-      "deletion",
+      "{} inserts acknowledged in {:.1f} s and applied in {:.1f} s; trees of {} before, {} with "
+      "them{}",
       burst["record_count"].dump(), burst["inserts"]["acknowledged_seconds"].get<double>(),
-      format_size("before"), format_size("inserts"), format_size("after"));
+      burst["inserts"]["applied_seconds"].get<double>(), format_size("before"),
+      format_size("inserts"),
+      burst["deletes"].is_null() ? "" : ", " + format_size("after") + " after their deletion");
 }
 
 std::string DescribeHostLoss(const Report& loss) {
@@ -45,6 +54,15 @@ std::string DescribeHostLoss(const Report& loss) {
       loss["is_repaired"] ? "repaired" : "not repaired", loss["repair_seconds"].get<double>(),
       loss["acknowledged_ops_per_second"].get<double>(),
       loss["completed_ops_per_second"].get<double>(), FormatByteSize(loss["peak_log_disk_bytes"]));
+}
+
+std::string DescribeOverload(const Report& overload) {
+  const auto get = [&](const char* name) { return overload.at(name).get<double>(); };
+  return std::format(
+      "{:.0f} operations/s offered, results {:.1f} s after their acknowledgement; a bound later, "
+      "acknowledgements in {:.2f} s and results in {:.1f} s (p99)",
+      get("offered_ops_per_second"), get("result_after_ack_p99_seconds"),
+      get("recovered_ack_p99_seconds"), get("recovered_result_delay_p99_seconds"));
 }
 
 }  // namespace
@@ -77,7 +95,7 @@ std::string FormatReport(const Report& report) {
   add_line("Rounds", std::format("p50 at most {} s, all at most {} s", get("round_p50_seconds"),
                                  get("round_max_seconds")));
   add_line("Within bounds", report["is_within_bounds"] ? "yes" : "no");
-  add_line("Sustained", DescribeSustainability(report));
+  if (report.contains("is_sustained")) add_line("Sustained", DescribeSustainability(report));
   add_line(
       "Per operation",
       std::format("{:.0f} bytes read, {:.0f} written, {:.0f} sent", get("bytes_read_per_operation"),
@@ -90,6 +108,10 @@ std::string FormatReport(const Report& report) {
   if (report.contains("pauses"))
     add_line("Pauses", std::format("{} of 2 s", report["pauses"].size()));
   if (report.contains("host_loss")) add_line("Host loss", DescribeHostLoss(report["host_loss"]));
+  if (report.contains("overload")) add_line("Overload", DescribeOverload(report["overload"]));
+  if (report.contains("small_batches")) {
+    add_line("Small batches", DescribeSmallBatches(report["small_batches"]));
+  }
   if (report.contains("burst")) add_line("Burst", DescribeBurst(report["burst"]));
   if (report.contains("exported_row_count")) {
     add_line("Export", std::format("{:.0f} rows in {:.1f} s, each checked",

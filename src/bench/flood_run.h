@@ -12,11 +12,15 @@
 #include "bench/cluster_sample.h"
 #include "bench/host_loss.h"
 #include "bench/process_pauser.h"
+#include "bench/small_batches.h"
 #include "bench/workload.h"
 
 namespace buftree::bench {
 
 inline constexpr double kAcknowledgementBoundSeconds = 1;
+// With FloodOptions::tests_overload, the offered rates as multiples of the warm-up's.
+inline constexpr double kOverloadFactor = 1.5;
+inline constexpr double kRecoveryFactor = 0.8;
 
 struct FloodOptions {
   std::string table;
@@ -42,6 +46,9 @@ struct FloodOptions {
   PauseTarget pause_target = PauseTarget::kNone;
   bool loses_host = false;
   BurstOptions burst;
+  SmallBatchOptions small_batches;
+  // Offers too much during the measurement, and then less for two bounds.
+  bool tests_overload = false;
   bool checks_export = false;
   // Receives the export as Parquet files. Several processes check it in memory instead.
   std::filesystem::path export_directory;
@@ -64,6 +71,8 @@ struct FloodRun {
   TimeWindow search;
   TimeWindow warmup;
   TimeWindow measurement;
+  // The second bound after an overload.
+  TimeWindow recovered;
   double offered_rate = 0;
   // If batches of the measurement were never submitted, how late the first of them was at the end.
   double unsubmitted_lateness_seconds = 0;
@@ -78,6 +87,7 @@ struct FloodRun {
   std::vector<Pause> pauses;
   std::optional<HostLoss> host_loss;
   std::optional<BurstRun> burst;
+  std::optional<SmallBatchRun> small_batches;
 
   // Records per second, including the drain.
   [[nodiscard]] double GetLoadRate() const {

@@ -19,9 +19,9 @@
 #include "bench/process_group.h"
 #include "bench/rate_search.h"
 #include "bench/status_monitor.h"
-#include "client/command.h"
-#include "client/export_directory.h"
 #include "client/session.h"
+#include "console/command.h"
+#include "output/export_directory.h"
 
 namespace buftree::bench {
 namespace {
@@ -33,14 +33,14 @@ constexpr double kMinRatePerNode = 2000;
 
 // The cluster is overloaded above any of these fractions of its limits and bounds.
 constexpr double kMaxBacklogFraction = 0.3;
-constexpr double kMaxMergeDebtPercent = 70;
+constexpr double kMaxMergeDebtPercent = 100;
 constexpr double kMaxAcknowledgementFraction = 0.8;
 constexpr double kMaxResultDelayFraction = 0.95;
 
-// A warm-up after a search is repeated at a lower rate if its second half is often overloaded.
-constexpr int kMaxWarmupCount = 4;
+// A warm-up has held its rate if at most this fraction of its second half was overloaded. It had
+// capacity to spare if none was, and the longest sweep took at most this fraction of the bound.
 constexpr double kMaxOverloadedFraction = 0.2;
-constexpr double kRateReduction = 0.85;
+constexpr double kSpareCycleFraction = 0.65;
 
 std::string DescribeQueues(const ClusterSample& sample) {
   return std::format("backlog {}, merge debt {:.0f}%",
@@ -67,6 +67,7 @@ class FloodRunner {
     ARROW_RETURN_NOT_OK(StartFlood());
     ARROW_RETURN_NOT_OK(FindRateAndWarmUp());
     ARROW_RETURN_NOT_OK(Measure());
+    if (options_.tests_overload) ARROW_RETURN_NOT_OK(RecoverFromOverload());
     ARROW_RETURN_NOT_OK(CollectLastResults());
     ARROW_RETURN_NOT_OK(FinishFaults());
     ARROW_RETURN_NOT_OK(GatherObservations());
@@ -88,7 +89,8 @@ class FloodRunner {
   struct Tick {
     double acknowledged_operation_count;
     double oldest_open_time;
-    bool is_overloaded;
+    double sweep_cycle_seconds;
+    RateSearch::Signals signals;
   };
 
   ClusterSnapshot GetSnapshot() const {
@@ -112,7 +114,7 @@ class FloodRunner {
       // Session::Finish() returns the first error among the outcomes.
       ARROW_RETURN_NOT_OK(
           session->SubmitBatch(options_.table, MakeLoadSource(plan), [](const auto&) {}));
-      record_count += plan.indexes.size() * options_.share.count;
+      record_count += CountRows(plan) * options_.share.count;
       progress.SetProgress(
           record_count / options_.workload.record_count,
           std::format("{:.0f} records/s, {}", record_count / (GetTime() - run_.load.begin),
@@ -188,11 +190,14 @@ class FloodRunner {
         .acknowledged_operation_count =
             static_cast<double>(acknowledged_operation_count_ - previous_count),
         .oldest_open_time = progress.oldest_open_time,
-        .is_overloaded =
-            sample.backlog_bytes > kMaxBacklogFraction * sample.backlog_limit_bytes ||
-            sample.merge_debt_percent > kMaxMergeDebtPercent ||
-            acknowledgement_seconds > kMaxAcknowledgementFraction * kAcknowledgementBoundSeconds ||
-            delay_seconds > kMaxResultDelayFraction * options_.result_delay_bound_seconds};
+        .sweep_cycle_seconds = sample.sweep_cycle_seconds,
+        .signals = {.has_full_queue =
+                        sample.backlog_bytes > kMaxBacklogFraction * sample.backlog_limit_bytes ||
+                        sample.merge_debt_percent > kMaxMergeDebtPercent ||
+                        acknowledgement_seconds >
+                            kMaxAcknowledgementFraction * kAcknowledgementBoundSeconds,
+                    .has_late_results = delay_seconds > kMaxResultDelayFraction *
+                                                            options_.result_delay_bound_seconds}};
   }
 
   void SetRate(double rate) {
@@ -208,29 +213,41 @@ class FloodRunner {
   Result<double> SearchRate() {
     PhaseProgress phase("search");
     run_.search = StartWindow(options_.search_seconds);
-    RateSearch search(kMinRatePerNode * GetSnapshot().node_count);
+    RateSearch search(kMinRatePerNode * GetSnapshot().node_count,
+                      options_.result_delay_bound_seconds);
     while (GetTime() < run_.search.end || !search.HasSeenOverload()) {
       // Every tick lasts a whole second.
       run_.search.end = std::max(run_.search.end, GetTime() + 1);
       SetRate(search.rate());
       ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, run_.search));
-      search.AddSecond(tick.acknowledged_operation_count, tick.is_overloaded);
+      search.AddSecond(tick.acknowledged_operation_count, tick.signals);
     }
     return search.EstimateSustainableRate();
   }
 
-  // Returns whether the cluster kept up.
-  Result<bool> WarmUp(double rate) {
+  Result<RateTrials::Outcome> WarmUp(double rate) {
     PhaseProgress phase("warm-up");
     run_.warmup = StartWindow(options_.warmup_seconds);
     SetRate(rate);
     const double half_seconds = options_.warmup_seconds / 2;
+    int tick_count = 0;
     int overloaded_count = 0;
+    double cycle_seconds_sum = 0;
     while (GetTime() < run_.warmup.end) {
       ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, run_.warmup));
-      if (tick.is_overloaded && GetTime() > run_.warmup.begin + half_seconds) ++overloaded_count;
+      if (GetTime() <= run_.warmup.begin + half_seconds) continue;
+      ++tick_count;
+      overloaded_count += tick.signals.IsOverloaded() ? 1 : 0;
+      cycle_seconds_sum += tick.sweep_cycle_seconds;
     }
-    return overloaded_count <= kMaxOverloadedFraction * half_seconds;
+    using enum RateTrials::Outcome;
+    if (overloaded_count > kMaxOverloadedFraction * half_seconds) return kOverloaded;
+    const double spare_cycle_seconds = kSpareCycleFraction * options_.result_delay_bound_seconds;
+    // A shorter warm-up does not show how the sweep responds to its rate.
+    const bool has_spare_capacity = overloaded_count == 0 &&
+                                    options_.warmup_seconds >= spare_cycle_seconds &&
+                                    cycle_seconds_sum < spare_cycle_seconds * tick_count;
+    return has_spare_capacity ? kHeldWithSpareCapacity : kHeld;
   }
 
   Status FindRateAndWarmUp() {
@@ -238,13 +255,12 @@ class FloodRunner {
     if (options_.load_rate_fraction) {
       return WarmUp(*options_.load_rate_fraction * run_.GetLoadRate()).status();
     }
-    ARROW_ASSIGN_OR_RAISE(double rate, SearchRate());
-    for (int count = 0; count < kMaxWarmupCount; ++count, rate *= kRateReduction) {
+    ARROW_ASSIGN_OR_RAISE(const double rate, SearchRate());
+    for (RateTrials trials(rate);;) {
       run_.search.end = GetTime();
-      ARROW_ASSIGN_OR_RAISE(const bool has_kept_up, WarmUp(rate));
-      if (has_kept_up) break;
+      ARROW_ASSIGN_OR_RAISE(const RateTrials::Outcome outcome, WarmUp(trials.rate()));
+      if (!trials.AddTrial(outcome)) return Status::OK();
     }
-    return Status::OK();
   }
 
   Status Measure() {
@@ -258,9 +274,25 @@ class FloodRunner {
       if (is_bursting_ && options_.share.count == 1) {
         run_.measurement.end = std::max(run_.measurement.end, GetTime() + 2);
       }
+      // Setting the rate drops the batches that could not be sent from the schedule.
+      if (options_.tests_overload) driver_->SetRate(kOverloadFactor * run_.offered_rate);
       ARROW_RETURN_NOT_OK(WaitForTick(phase, run_.measurement));
     }
     run_.after_measurement = GetSnapshot();
+    // Only the flood of a single process waits for the burst.
+    if (is_bursting_) fault_threads_.back().request_stop();
+    return Status::OK();
+  }
+
+  Status RecoverFromOverload() {
+    PhaseProgress phase("recovery");
+    const double bound_seconds = options_.result_delay_bound_seconds;
+    const TimeWindow window{run_.measurement.end, run_.measurement.end + (2 * bound_seconds)};
+    run_.recovered = {window.end - bound_seconds, window.end};
+    while (GetTime() < window.end) {
+      if (GetTime() < run_.recovered.begin) driver_->SetRate(kRecoveryFactor * run_.offered_rate);
+      ARROW_RETURN_NOT_OK(WaitForTick(phase, window));
+    }
     return Status::OK();
   }
 
@@ -271,6 +303,15 @@ class FloodRunner {
             pause_status_ = PauseProcesses(client_, options_.pause_target, options_.workload.seed,
                                            window, stop_token)
                                 .Value(&run_.pauses);
+          });
+    }
+    if (options_.small_batches.mode != SmallBatchMode::kNone && group_.IsLeader()) {
+      fault_threads_.emplace_back(
+          [this, window = run_.measurement](const std::stop_token& stop_token) {
+            const auto get_progress = [this] { return driver_->GetStreamProgress(); };
+            small_batch_status_ =
+                RunSmallBatches(client_, options_.small_batches, get_progress, window, stop_token)
+                    .Value(&run_.small_batches);
           });
     }
     if (options_.burst.mode == BurstMode::kNone || !group_.IsLeader()) return;
@@ -289,14 +330,15 @@ class FloodRunner {
     }
     for (std::jthread& thread : fault_threads_) thread.join();
     if (run_.burst) run_.tally.Merge(run_.burst->tally);
-    return pause_status_ & burst_status_;
+    if (run_.small_batches) run_.tally.Merge(run_.small_batches->tally);
+    return pause_status_ & burst_status_ & small_batch_status_;
   }
 
   // The flood goes on until the measured batches are complete, since an idle cluster would answer
   // them sooner.
   Status CollectLastResults() {
     PhaseProgress phase("last results");
-    const double measurement_end = run_.measurement.end;
+    const double measurement_end = std::max(run_.measurement.end, run_.recovered.end);
     const TimeWindow window = StartWindow(1.25 * options_.result_delay_bound_seconds);
     while (GetTime() < window.end) {
       const double next_time = driver_->GetNextScheduledTime();
@@ -400,6 +442,7 @@ class FloodRunner {
   std::atomic<bool> is_bursting_ = false;
   Status pause_status_;
   Status burst_status_;
+  Status small_batch_status_;
   std::vector<std::jthread> fault_threads_;
 };
 
@@ -420,9 +463,10 @@ Status RunFlood(const Client& client, ProcessGroup& group, const FloodOptions& o
     }
   }
   // The options that must be equal in all processes.
-  const nlohmann::json settings = {
-      options.share.count,    options.workload.hot_mode, options.batch_size,   options.rate,
-      options.warmup_seconds, options.measured_seconds,  options.checks_export};
+  const nlohmann::json settings = {options.share.count,    options.workload.hot_mode,
+                                   options.batch_size,     options.rate,
+                                   options.warmup_seconds, options.measured_seconds,
+                                   options.checks_export,  options.tests_overload};
   ARROW_RETURN_NOT_OK(group.Join(settings));
   ARROW_ASSIGN_OR_RAISE(state, group.Broadcast("table", state));
   run.options.workload = state.workload;

@@ -46,6 +46,9 @@ void AddSample(const ClusterSample& sample, Report& line) {
         {"total_cpu_microseconds", sample.usage.cpu_microseconds}}) {
     line[name] = std::llround(value);
   }
+  line["commit_wait_reason"] = sample.commit_wait_reason;
+  if (sample.slowest_node) line["slowest_node"] = *sample.slowest_node;
+  if (!sample.node_counters.empty()) line["nodes"] = Report::parse(sample.node_counters);
 }
 
 }  // namespace

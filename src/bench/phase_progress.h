@@ -9,7 +9,7 @@
 #include <string>
 
 #include "bench/clock.h"
-#include "client/progress_bar.h"
+#include "console/progress_bar.h"
 
 namespace buftree::bench {
 

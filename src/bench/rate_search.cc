@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace buftree::bench {
 namespace {
@@ -13,6 +14,11 @@ constexpr double kAverageSeconds = 8;
 constexpr size_t kThroughputSeconds = 3;
 constexpr double kSustainableFraction = 0.9;
 
+constexpr double kTrialIncrease = 1.12;
+constexpr double kTrialReduction = 0.85;
+constexpr int kMaxIncreaseCount = 4;
+constexpr int kMaxReductionCount = 3;
+
 }  // namespace
 
 double RateSearch::GetRecentThroughput(size_t second_count) const {
@@ -21,9 +27,9 @@ double RateSearch::GetRecentThroughput(size_t second_count) const {
   return std::accumulate(throughputs_.end() - second_count, throughputs_.end(), 0.0) / second_count;
 }
 
-void RateSearch::AddSecond(double acknowledged_operation_count, bool is_overloaded) {
+void RateSearch::AddSecond(double acknowledged_operation_count, Signals signals) {
   throughputs_.push_back(acknowledged_operation_count);
-  if (!HasSeenOverload() && !is_overloaded) {
+  if (!HasSeenOverload() && !signals.IsOverloaded()) {
     ++growth_second_count_;
     rate_ *= kGrowthFactor;
     return;
@@ -34,7 +40,12 @@ void RateSearch::AddSecond(double acknowledged_operation_count, bool is_overload
     average_rate_ += (rate_ - average_rate_) / kAverageSeconds;
   }
   average_rate_ = std::max(average_rate_, min_rate_);
-  rate_ = average_rate_ * (is_overloaded ? 1 - kSwing : 1 + kSwing);
+  // Late results take kSwing off the average per bound.
+  const double late_swing = kSwing * std::min(1.0, kAverageSeconds / result_delay_bound_seconds_);
+  const double swing = signals.has_full_queue     ? -kSwing
+                       : signals.has_late_results ? -late_swing
+                                                  : kSwing;
+  rate_ = average_rate_ * (1 + swing);
 }
 
 double RateSearch::EstimateSustainableRate() const {
@@ -42,6 +53,19 @@ double RateSearch::EstimateSustainableRate() const {
   const size_t second_count =
       std::max(std::min(regulated_count, throughputs_.size() / 2), kThroughputSeconds);
   return std::max(min_rate_, kSustainableFraction * GetRecentThroughput(second_count));
+}
+
+bool RateTrials::AddTrial(Outcome outcome) {
+  if (outcome == Outcome::kOverloaded) {
+    if (++reduction_count_ > kMaxReductionCount) return false;
+    rate_ = held_rate_ > 0 ? std::exchange(held_rate_, 0) : rate_ * kTrialReduction;
+    return true;
+  }
+  if (outcome == Outcome::kHeld || reduction_count_ > 0 || ++increase_count_ > kMaxIncreaseCount) {
+    return false;
+  }
+  held_rate_ = std::exchange(rate_, rate_ * kTrialIncrease);
+  return true;
 }
 
 }  // namespace buftree::bench

@@ -1,6 +1,7 @@
 #include "bench/workload.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace buftree::bench {
@@ -36,6 +37,12 @@ uint64_t BatchPlan::CountOperations(OperationKind kind) const {
          (hot_row_count > 0
               ? hot.stream->CountOperations(kind, {hot.step, hot.step + hot_row_count})
               : 0);
+}
+
+uint64_t CountRows(const LoadPlan& plan) {
+  uint64_t row_count = 0;
+  for (const LoadPart& part : plan) row_count += part.indexes.size();
+  return row_count;
 }
 
 Result<Workload> Workload::Create(const WorkloadOptions& options) {
@@ -94,19 +101,22 @@ void Workload::AddStream(uint32_t client_index, HotMode mode, uint64_t load_coun
   next_steps_.push_back({streams_.back().get(), 0});
 }
 
-std::vector<LoadPlan> Workload::PlanLoad(uint64_t max_row_count, ProcessShare share) const {
+std::vector<LoadPlan> Workload::PlanLoad(uint64_t batch_size, ProcessShare share) const {
+  const uint64_t batch_count =
+      (options_.record_count - 1) / (batch_size * options_.client_count) + 1;
   std::vector<LoadPlan> plans;
-  for (const auto& stream : streams_) {
-    if (!share.HasClient(stream->stream_id() / stream_modes_.size())) continue;
-    for (uint64_t begin = 0; begin < stream->load_count(); begin += max_row_count) {
-      plans.push_back(
-          {stream.get(), {begin, std::min(begin + max_row_count, stream->load_count())}});
+  for (uint64_t batch_index = 0; batch_index < batch_count; ++batch_index) {
+    for (uint32_t client_index = 0; client_index < options_.client_count; ++client_index) {
+      if (!share.HasClient(client_index)) continue;
+      LoadPlan& plan = plans.emplace_back();
+      for (const auto& stream :
+           std::span(streams_).subspan(client_index * stream_modes_.size(), stream_modes_.size())) {
+        plan.push_back({stream.get(),
+                        {stream->load_count() * batch_index / batch_count,
+                         stream->load_count() * (batch_index + 1) / batch_count}});
+      }
     }
   }
-  // The streams advance together, as they would have in a flood.
-  std::ranges::stable_sort(plans, {}, [](const LoadPlan& plan) {
-    return static_cast<double>(plan.indexes.end) / plan.stream->load_count();
-  });
   return plans;
 }
 

@@ -75,11 +75,16 @@ struct BatchPlan {
   [[nodiscard]] uint64_t CountOperations(OperationKind kind) const;
 };
 
-// A batch of the load: the first versions of some records.
-struct LoadPlan {
+// The first versions of some records of one stream.
+struct LoadPart {
   const RecordStream* stream;
   Interval indexes;
 };
+
+// A batch of the load.
+using LoadPlan = std::vector<LoadPart>;
+
+uint64_t CountRows(const LoadPlan& plan);
 
 using StepsByStream = std::map<uint32_t, uint64_t>;
 
@@ -92,9 +97,9 @@ class Workload {
 
   [[nodiscard]] const WorkloadOptions& options() const { return options_; }
 
-  // Returns batches that together load the records of the clients of `share`, in any order.
-  [[nodiscard]] std::vector<LoadPlan> PlanLoad(uint64_t max_row_count,
-                                               ProcessShare share = {}) const;
+  // Returns batches that together load the records of the clients of `share`, in any order. As
+  // in a flood, each has its share of every stream of one client, rounded up or down.
+  [[nodiscard]] std::vector<LoadPlan> PlanLoad(uint64_t batch_size, ProcessShare share = {}) const;
 
   // Returns the next batch of `client_index`, whose batches must commit in the order of these
   // calls. A moving hot range changes its merchant with `hot_phase`.

@@ -9,11 +9,15 @@ void AddTableCommands(CLI::App& app);
 
 void AddSubmitCommand(CLI::App& app);
 void AddResultsCommand(CLI::App& app);
+void AddSessionCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
 void AddSortCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddMonitorCommand(CLI::App& app);
 void AddDeployCommands(CLI::App& app);
+
+// Adds `cancel`, `list-pins` and `release-pins`.
+void AddPinCommands(CLI::App& app);
 
 // Adds `drain-node` and `remove-node`.
 void AddNodeMembershipCommands(CLI::App& app);

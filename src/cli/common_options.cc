@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/parse_number.h"
-#include "client/command.h"
 #include "cluster/local_cluster.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace {
@@ -71,6 +71,8 @@ void AddInputOptions(CLI::App& command, InputOptions& options) {
                   "Skip a column of the file; may be repeated")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  command.add_flag("--no-partition-columns", options.ignores_partitions,
+                   "Do not read directories named COLUMN=VALUE as columns");
 }
 
 void AddInferenceOptions(CLI::App& command, InputOptions& options) {
@@ -85,6 +87,16 @@ void AddInferenceOptions(CLI::App& command, InputOptions& options) {
 Result<uint64_t> ParseSequence(std::string_view text) {
   if (const auto sequence = ParseNumber<uint64_t>(text)) return *sequence;
   return Status::Invalid("'", text, "' is not a sequence number");
+}
+
+CLI::Option* AddColumnsOption(CLI::App& command, ColumnNames& names) {
+  return command
+      .add_option_function<std::vector<std::string>>(
+          "--columns", [&names](const std::vector<std::string>& values) { names = values; },
+          "Write only the key columns and these")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("A,B");
 }
 
 }  // namespace buftree

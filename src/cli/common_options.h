@@ -9,7 +9,8 @@
 
 #include "base/status.h"
 #include "client/client.h"
-#include "client/input_file.h"
+#include "input/input_file.h"
+#include "record/column_selection.h"
 
 namespace buftree {
 
@@ -33,5 +34,8 @@ void AddInferenceOptions(CLI::App& command, InputOptions& options);
 
 // Accepts decimal digits only. CLI11 would read 010 as octal.
 Result<uint64_t> ParseSequence(std::string_view text);
+
+// Adds --columns. `names` outlives parsing.
+CLI::Option* AddColumnsOption(CLI::App& command, ColumnNames& names);
 
 }  // namespace buftree

@@ -14,8 +14,9 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/text_table.h"
-#include "client/command.h"
+#include "cluster/control_recovery.h"
 #include "cluster/rolling_restart.h"
+#include "console/command.h"
 #include "deploy/deployment.h"
 #include "deploy/machine_control.h"
 #include "deploy/systemd_units.h"
@@ -30,6 +31,7 @@ struct DeployOptions {
   ConnectionOptions connection;
   std::vector<std::string> restart_command;
   RestartOptions restart;
+  RecoverOptions recover;
 };
 
 Status ShowDeployment(const Deployment& deployment, const DeployOptions&) {
@@ -130,6 +132,15 @@ Status RunRestart(const Deployment& deployment, const DeployOptions& options) {
   return RunRollingRestart(client, steps, restart, options.restart);
 }
 
+Status RunRecover(const Deployment& deployment, const DeployOptions& options) {
+  std::string credentials = deployment.credentials_pattern;
+  if (!credentials.empty()) {
+    ARROW_ASSIGN_OR_RAISE(const Machine* machine, deployment.FindMachine(options.machine));
+    credentials = SubstituteMachine(credentials, machine->name);
+  }
+  return RecoverControlLog(deployment.coordinator_addresses, credentials, options.recover);
+}
+
 }  // namespace
 
 void AddDeployCommands(CLI::App& app) {
@@ -171,6 +182,10 @@ void AddDeployCommands(CLI::App& app) {
       "buftree deploy start cluster.toml --machine db7", RunStart));
   add_machine_option(add_command("stop", "Stop the processes that `deploy start` has started",
                                  "buftree deploy stop cluster.toml --machine db7", RunStop));
+  AddRecoverOptions(add_machine_option(add_command(
+                        "recover", "Rebuild a lost control log from the backup on the nodes",
+                        "buftree deploy recover /etc/buftree/cluster.toml", RunRecover)),
+                    options->recover);
 
   CLI::App& restart = add_command(
       "restart", "Restart one machine at a time, each only while the cluster is healthy",

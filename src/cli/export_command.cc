@@ -2,13 +2,16 @@
 #include <format>
 #include <memory>
 #include <string>
+#include <vector>
+
+#include <arrow/scalar.h>
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "client/command.h"
-#include "client/export_directory.h"
-#include "client/output_directory.h"
-#include "client/progress_bar.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "output/export_directory.h"
+#include "output/output_directory.h"
 
 namespace buftree {
 namespace {
@@ -16,6 +19,8 @@ namespace {
 struct ExportCommandOptions {
   ConnectionOptions connection;
   std::string table;
+  ColumnNames columns;
+  std::vector<std::string> bounds;
   ExportOptions output;
 };
 
@@ -27,10 +32,28 @@ Result<ExportShare> ParseShare(std::string_view text) {
   return Status::Invalid("'", text, "' is not of the form I/N with I from 1 to N");
 }
 
+Result<ExportSelection> MakeSelection(const ExportCommandOptions& options) {
+  ExportSelection selection;
+  if (options.columns) selection["columns"] = *options.columns;
+  for (const std::string& bound : options.bounds) {
+    const size_t equals_index = bound.find('=');
+    const std::string name = bound.substr(0, equals_index);
+    if (equals_index == std::string::npos || selection["range"].contains(name)) {
+      return Status::Invalid("--range '", bound,
+                             "' is not of the form COLUMN=VALUE, or repeats a column");
+    }
+    if (!arrow::StringScalar(bound).ValidateFull().ok())
+      return Status::Invalid("--range is not valid UTF-8");
+    selection["range"][name] = bound.substr(equals_index + 1);
+  }
+  return selection;
+}
+
 Status ExportTable(const ExportCommandOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
   ProgressBar progress("export:");
   ExportOptions output = options.output;
+  ARROW_ASSIGN_OR_RAISE(output.selection, MakeSelection(options));
   output.report_progress = [&progress](uint64_t row_count, double fraction) {
     progress.SetProgress(fraction, std::format("{} rows", row_count));
   };
@@ -61,6 +84,8 @@ void AddExportCommand(CLI::App& app) {
       AddCommand(app, "export", "Write a table as sorted Parquet files, as of one sequence number",
                  "buftree export payments --output snapshot\n"
                  "buftree export payments --output snapshot --at 42 --overwrite\n"
+                 "buftree export payments --output day --columns amount --range merchant_id=7 \\\n"
+                 "    --range ts=2027-01-07 --range end_ts=2027-01-08\n"
                  "buftree export payments --output /shared/snapshot --resume  # on each writer",
                  [options] { return ExportTable(*options); });
   command.add_option("TABLE", options->table, "The table")->required();
@@ -71,6 +96,12 @@ void AddExportCommand(CLI::App& app) {
       command, "--at", ParseSequence, [&output](uint64_t sequence) { output.sequence = sequence; },
       "The last batch to include (default: the latest acknowledged one)")
       ->type_name("SEQUENCE");
+  AddColumnsOption(command, options->columns);
+  command
+      .add_option("--range", options->bounds,
+                  "One key column or end_ column of a range operation; only its keys are written")
+      ->allow_extra_args(false)
+      ->type_name("COLUMN=VALUE");
   CLI::Option* overwrite =
       command.add_flag("--overwrite", output.overwrites, "Replace an earlier export in DIR");
   command

@@ -6,8 +6,8 @@
 
 #include "bench/commands.h"
 #include "cli/commands.h"
-#include "client/command.h"
 #include "cluster/commands.h"
+#include "console/command.h"
 
 namespace {
 
@@ -34,6 +34,8 @@ int main(int argument_count, char** arguments) {
   buftree::AddTableCommands(app);
   buftree::AddSubmitCommand(app);
   buftree::AddResultsCommand(app);
+  buftree::AddSessionCommand(app);
+  buftree::AddPinCommands(app);
   buftree::AddExportCommand(app);
   buftree::AddSortCommand(app);
   buftree::AddStatusCommand(app);

@@ -3,14 +3,14 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "client/command.h"
 #include "cluster/server_process.h"
+#include "console/command.h"
 #include "monitor/monitor_server.h"
 
 namespace buftree {
 namespace {
 
-// A scrape of an unreachable cluster must end before Prometheus's timeout of 10 s.
+// Short, so that a request gets the cause of an outage instead of the monitor's own timeout.
 constexpr std::chrono::seconds kRetryTimeout(2);
 
 struct MonitorArguments {

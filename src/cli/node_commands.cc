@@ -10,10 +10,10 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "client/command.h"
-#include "client/progress_bar.h"
 #include "cluster/cluster_health.h"
 #include "cluster/local_cluster.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
 
 namespace buftree {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "client/command.h"
-#include "client/progress_bar.h"
-#include "client/result_directory.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "output/result_directory.h"
 
 namespace buftree {
 namespace {
@@ -14,15 +14,16 @@ struct ResultsOptions {
   ConnectionOptions connection;
   uint64_t sequence = 0;
   std::string directory;
+  ColumnNames columns;
 };
 
 Status FetchResults(const ResultsOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
   ARROW_ASSIGN_OR_RAISE(const TableDescription table, client.FindResultTable(options.sequence));
   ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema.dump()));
-  ARROW_ASSIGN_OR_RAISE(
-      const auto results,
-      ResultDirectory::Open(client, table.name, schema, {.directory = options.directory}));
+  ARROW_ASSIGN_OR_RAISE(const auto results, ResultDirectory::Open(client, table.name, schema,
+                                                                  {.directory = options.directory,
+                                                                   .columns = options.columns}));
   ProgressBar progress("results:");
   progress.SetProgress(std::nullopt, "waiting for the cluster");
   results->FetchResult(options.sequence);
@@ -46,6 +47,7 @@ void AddResultsCommand(CLI::App& app) {
   command.add_option("--results", options->directory, "Write DIR/<sequence>.parquet")
       ->type_name("DIR")
       ->required();
+  AddColumnsOption(command, options->columns);
   AddConnectionOptions(command, options->connection);
 }
 

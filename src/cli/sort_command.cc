@@ -1,17 +1,21 @@
 #include <algorithm>
 #include <format>
 #include <memory>
+#include <ranges>
 #include <string>
 #include <vector>
+
+#include <parquet/types.h>
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/sort_store.h"
-#include "client/command.h"
-#include "client/local_file.h"
-#include "client/output_directory.h"
-#include "client/progress_bar.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "input/input_survey.h"
+#include "os/local_file.h"
 #include "os/machine.h"
+#include "output/output_directory.h"
 #include "sort/file_sorter.h"
 
 namespace buftree {
@@ -39,14 +43,21 @@ Result<arrow::Compression::type> ParseCompression(std::string_view text) {
 }
 
 Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options) {
-  std::vector<InputFile> files;
+  std::vector<std::string> paths;
   for (const std::string& path : options.paths) {
+    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> file_paths, ListPartitionedFiles(path));
+    paths.append_range(file_paths.empty() ? std::vector{path} : file_paths);
+  }
+  InputOptions input_options = options.input;
+  input_options.peer_files = MakePeerFiles(paths);
+  std::vector<InputFile> files;
+  for (const std::string& path : paths) {
     std::error_code ignored_error;
     if (std::filesystem::equivalent(std::filesystem::canonical(path, ignored_error).parent_path(),
                                     options.output.directory, ignored_error)) {
       return Status::Invalid("'", path, "' is in the output directory; choose another --output");
     }
-    ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(path, options.input));
+    ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(path, input_options));
     files.push_back(std::move(file));
   }
   return files;
@@ -66,6 +77,24 @@ void DrawProgress(ProgressBar& bar, const SortInput& input, const SortProgress& 
   }
 }
 
+Status CheckFitsFormat(const SortInput& input, std::string_view extension) {
+  // CSV would have their raw bytes.
+  const auto lacks_text = [](const auto& type) {
+    return type != nullptr && (type->is_UUID() || type->is_interval());
+  };
+  for (const auto& [field, declared] :
+       std::views::zip(input.schema->fields(), input.declared_columns)) {
+    if (extension == "parquet") {
+      ARROW_RETURN_NOT_OK(CheckFitsParquet(field));
+    } else if (field->type()->num_fields() > 0 ||
+               std::ranges::any_of(declared.leaf_types, lacks_text)) {
+      return Status::Invalid("column '", field->name(), "' has the type ", declared.FormatType(),
+                             ", which CSV cannot store; pass --format parquet or --ignore-column");
+    }
+  }
+  return Status::OK();
+}
+
 Status RunSort(const SortCommandOptions& options) {
   if (options.memory_bytes < kMinMemoryBytes) {
     return Status::Invalid("--memory must be at least ", FormatByteSize(kMinMemoryBytes));
@@ -77,6 +106,8 @@ Status RunSort(const SortCommandOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const std::vector<InputFile> files, OpenFiles(options));
   ARROW_ASSIGN_OR_RAISE(const SortInput input,
                         OpenSortInput(files, options.key_names, limits.GetSplitBytes()));
+  ARROW_RETURN_NOT_OK(CheckFitsFormat(input, options.output.extension));
+  for (const std::string& warning : input.warnings) progress.PrintNotice("warning: " + warning);
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, ClaimOutputDirectory(directory, options.overwrites));
 
   CleanupGuard guard;
@@ -96,6 +127,7 @@ Status RunSort(const SortCommandOptions& options) {
   };
   ARROW_ASSIGN_OR_RAISE(const Manifest manifest, SortFiles(input, limits, output));
   ARROW_RETURN_NOT_OK(WriteManifest(directory, manifest));
+  RemoveReplacedOutput(directory);
   progress.PrintLine(std::format("sorted {} rows into {} ({} {})", manifest.CountRows(),
                                  directory.string(), manifest.parts.size(),
                                  manifest.parts.size() == 1 ? "part" : "parts"));
@@ -113,7 +145,8 @@ void AddSortCommand(CLI::App& app) {
       [options] { return RunSort(*options); });
   command
       .add_option("FILE", options->paths,
-                  "Parquet, CSV, JSON Lines or Arrow IPC, with equal columns; - is standard input")
+                  "Parquet, CSV, JSON Lines or Arrow IPC, with equal columns; - is standard input; "
+                  "a partitioned directory stands for its files")
       ->required();
   command.add_option("--key", options->key_names, "The columns to sort by, ascending, nulls last")
       ->type_name("A,B,C")

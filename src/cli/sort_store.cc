@@ -4,7 +4,7 @@
 #include <random>
 #include <utility>
 
-#include "client/local_file.h"
+#include "os/local_file.h"
 #include "sort/cluster_block_store.h"
 #include "sort/file_block_store.h"
 

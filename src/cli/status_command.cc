@@ -5,8 +5,8 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/status_text.h"
-#include "client/command.h"
 #include "cluster/cluster_health.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace {
@@ -44,11 +44,12 @@ void AddStatusCommand(CLI::App& app) {
                                  [options] { return ShowStatus(*options); });
   command.add_flag("--json", options->prints_json, "Print JSON, with every counter");
   command.add_flag("--all", options->lists_all_processes,
-                   "List every process; by default a large cluster's are summarized");
-  CLI::Option* wait = command.add_flag(
-      "--wait", options->waits, "First wait until the cluster is healthy, so that a host may stop");
+                   "List every process and table; by default a large cluster's are summarized");
+  CLI::Option* wait =
+      command.add_flag("--wait", options->waits,
+                       "First wait until every process and copy exists, so that a host may stop");
   AddDurationOption(command, "--timeout", options->timeout,
-                    "Exit with code 3 if it is not healthy within this time")
+                    "Exit with code 3 if that takes longer than this")
       ->needs(wait);
   AddConnectionOptions(command, options->connection);
 }

@@ -13,8 +13,8 @@
 #include <fmt/ranges.h>
 
 #include "cli/text_table.h"
-#include "client/command.h"
 #include "cluster/cluster_health.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace {
@@ -23,6 +23,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxFullListCount = 32;
 constexpr size_t kMaxShortListCount = 16;
+constexpr size_t kMaxTableCount = 4;
 
 struct CounterColumn {
   std::string FormatValue(uint64_t value) const {
@@ -43,11 +44,9 @@ constexpr auto kCounterColumns = std::to_array<CounterColumn>({
     {"waiting_query_count", "QUERIES"},
 });
 
-// Host names come from other machines, and must not carry escape sequences to the terminal.
 std::string FormatField(const json& object, const char* name) {
   const json& value = object.at(name);
-  std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-  std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, '?');
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
   return text.empty() ? "-" : text;
 }
 
@@ -71,20 +70,64 @@ std::string SummarizeRole(const json& processes, const std::string& role) {
   return text + std::format("on {} host{}", hosts.size(), hosts.size() == 1 ? "" : "s");
 }
 
+// Returns, for example, "0.3.0 (9 processes)".
+std::string SummarizeVersions(const json& processes) {
+  std::map<std::string, size_t> counts;
+  for (const json& process : processes) {
+    if (process.at("state") != "down") ++counts[FormatField(process, "version")];
+  }
+  const auto format_count = [](const auto& entry) {
+    return std::format("{} ({} processes)", entry.first, entry.second);
+  };
+  return fmt::format("{}", fmt::join(counts | std::views::transform(format_count), ", "));
+}
+
+std::string FormatSeconds(const json& microseconds) {
+  return std::format("{:.1f} s", microseconds.get<double>() / 1e6);
+}
+
+// Those with late results come first, and then the largest.
+void PrintTables(json tables, bool lists_all) {
+  if (tables.empty()) return;
+  std::ranges::stable_sort(tables.get_ref<json::array_t&>(), std::greater(), [](const json& table) {
+    return std::pair(table.at("late_batch_count"), table.at("stored_bytes"));
+  });
+  TextTable rows = {
+      {"TABLE", "SIZE", "SHARDS", "OPERATIONS", "UNCONFIRMED", "LATE", "LONGEST WAIT"}};
+  for (const json& table : tables) {
+    if (!lists_all && rows.size() > kMaxTableCount) break;
+    const auto get = [&](const char* name) { return FormatField(table, name); };
+    const json& size = table.at("stored_bytes");
+    rows.push_back({get("table"), size.is_null() ? "-" : FormatByteSize(size), get("shard_count"),
+                    get("operation_count"), get("unconfirmed_batch_count"), get("late_batch_count"),
+                    FormatSeconds(table.at("result_delay_microseconds"))});
+  }
+  PrintTextTable(rows);
+  if (const size_t omitted_count = tables.size() + 1 - rows.size(); omitted_count > 0) {
+    std::cout << std::format("and {} more tables, which --all lists\n", omitted_count);
+  }
+  std::cout << '\n';
+}
+
 void PrintSummary(const json& status) {
   const auto get = [&](const char* name) { return FormatField(status, name); };
-  const std::vector<std::string> problems = ListProblems(status);
+  const Health health = AssessHealth(status);
+  const std::string state = health.problems.empty() ? health.state : "NOT HEALTHY: " + health.state;
   TextTable rows = {{"cluster", std::format("{}, {}, replication factor {}",
                                             status.at("is_ready") == true ? "ready" : "NOT READY",
-                                            problems.empty() ? "healthy" : "NOT HEALTHY",
-                                            get("replication_factor"))}};
-  for (const std::string& problem : problems) rows.push_back({"problem", problem});
-  for (const std::string& warning : ListWarnings(status)) rows.push_back({"warning", warning});
+                                            state, get("replication_factor"))}};
+  for (const std::string& problem : health.problems) rows.push_back({"problem", problem});
+  for (const std::string& warning : health.warnings) rows.push_back({"warning", warning});
   rows.append_range(TextTable{
       {"nodes", SummarizeRole(status.at("processes"), "node")},
       {"gateways", SummarizeRole(status.at("processes"), "gateway")},
-      {"batches", std::format("latest sequence {}, {} with unconfirmed results", get("sequence"),
-                              get("unconfirmed_batch_count"))},
+      {"versions", SummarizeVersions(status.at("processes"))},
+      {"batches",
+       std::format("latest sequence {}, {} operations", get("sequence"), get("operation_count"))},
+      {"results", std::format("{} unconfirmed, {} late, longest wait {}, deadline {}",
+                              get("unconfirmed_batch_count"), get("late_batch_count"),
+                              FormatSeconds(status.at("result_delay_microseconds")),
+                              FormatSeconds(status.at("result_deadline_microseconds")))},
       {"rounds", std::format("{} planned, {} closed, {} answered, {} durable", get("planned_round"),
                              get("closed_round"), get("answered_round"), get("durable_round"))},
       {"backlog", std::format("{} of {}", FormatByteSize(status.at("backlog_bytes")),
@@ -95,9 +138,11 @@ void PrintSummary(const json& status) {
   });
   const json hot_ranges = status.value("hot_ranges", json::array());
   for (const json& range : hot_ranges | std::views::take(4)) {
-    rows.push_back({"hot range",
-                    std::format("in table {}, {} stripes, {}", FormatField(range, "table"),
-                                FormatField(range, "stripe_count"), FormatField(range, "state"))});
+    rows.push_back(
+        {"striped",
+         std::format("a range in table {}, {} stripes on {} nodes, {}", FormatField(range, "table"),
+                     FormatField(range, "stripe_count"), range.value("nodes", json::array()).size(),
+                     FormatField(range, "state"))});
   }
   PrintTextTable(rows);
 }
@@ -146,6 +191,7 @@ void PrintNodeDistribution(const json& processes) {
 void PrintStatusText(const json& status, bool lists_all_processes) {
   PrintSummary(status);
   std::cout << '\n';
+  PrintTables(status.at("tables"), lists_all_processes);
   const json& processes = status.at("processes");
   std::vector<const json*> listed;
   for (const json& process : processes) listed.push_back(&process);

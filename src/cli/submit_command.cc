@@ -5,21 +5,26 @@
 #include <condition_variable>
 #include <filesystem>
 #include <format>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <ranges>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "client/command.h"
-#include "client/manifest.h"
-#include "client/operation_reader.h"
-#include "client/progress_bar.h"
-#include "client/result_directory.h"
 #include "client/session.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "input/input_survey.h"
+#include "input/operation_reader.h"
+#include "os/files.h"
+#include "output/manifest.h"
+#include "output/result_directory.h"
 
 namespace buftree {
 namespace {
@@ -31,7 +36,9 @@ struct SubmitOptions {
   std::string table;
   std::vector<std::string> paths;
   std::string results_directory;
+  ColumnNames result_columns;
   std::string session_name;
+  std::optional<Duration> result_deadline;
   InputOptions input;
   bool prints_json = false;
 };
@@ -69,6 +76,8 @@ class Submission {
 
   Status Run() {
     Status status = ListFiles();
+    peer_files_ = MakePeerFiles(files_ | std::views::transform(&BatchFile::path) |
+                                std::ranges::to<std::vector>());
     if (status.ok()) status = Prepare();
     if (status.ok()) status = SubmitFiles();
     const Status omission =
@@ -78,16 +87,23 @@ class Submission {
   }
 
  private:
-  // Replaces each export directory by its parts.
+  // Replaces each export directory by its parts, and each partitioned directory by its files.
   Status ListFiles() {
     Status status;
     for (const std::string& path : options_.paths) {
       std::error_code ignored_error;
       const bool is_directory = std::filesystem::is_directory(path, ignored_error);
-      if (is_directory && status.ok()) status = AddExportParts(path);
+      if (is_directory && status.ok()) status = AddDirectory(path);
       if (!is_directory || !status.ok()) files_.push_back({path});
     }
     return status;
+  }
+
+  Status AddDirectory(const std::filesystem::path& directory) {
+    if (PathExists(directory / kManifestName)) return AddExportParts(directory);
+    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> paths, ListPartitionedFiles(directory));
+    for (const std::string& path : paths) files_.push_back({path});
+    return paths.empty() ? AddExportParts(directory) : Status::OK();
   }
 
   Status AddExportParts(const std::filesystem::path& directory) {
@@ -96,6 +112,7 @@ class Submission {
       ARROW_RETURN_NOT_OK(VerifyPart(directory, part, /*reads_contents=*/false));
     }
     if (!manifest.table.empty()) {
+      if (manifest.selection.contains("columns")) partial_exports_[directory] = manifest.schema;
       if (export_schema_.is_null()) export_schema_ = manifest.schema;
       // An export's parts have no key in common. In key order they would all go to the nodes of one
       // range at a time.
@@ -112,7 +129,8 @@ class Submission {
     // First, so that an unreachable cluster is an unknown outcome if the session is a repeated one.
     ARROW_ASSIGN_OR_RAISE(auto session,
                           Session::Open(client, {.name = options_.session_name,
-                                                 .max_pending_batch_count = kMaxPendingFileCount}));
+                                                 .max_pending_batch_count = kMaxPendingFileCount,
+                                                 .result_deadline = options_.result_deadline}));
     Status status = PrepareTable(client);
     if (IsRefusal(status) && !options_.session_name.empty()) {
       return MakeUnknownOutcome(status.message());
@@ -128,11 +146,19 @@ class Submission {
       table = client.DescribeTable(options_.table);
     }
     ARROW_RETURN_NOT_OK(table);
+    for (const auto& [directory, schema] : partial_exports_) {
+      if (schema == table->schema) continue;
+      return Status::Invalid(
+          "'", directory,
+          "' was exported with --columns, and would set the other columns of table '",
+          options_.table, "' to null; if that is intended, name its parts instead");
+    }
     ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
     if (options_.results_directory.empty()) return Status::OK();
-    return ResultDirectory::Open(
-               client, options_.table, *schema_,
-               {.directory = options_.results_directory, .accepts_existing_files = true})
+    return ResultDirectory::Open(client, options_.table, *schema_,
+                                 {.directory = options_.results_directory,
+                                  .accepts_existing_files = true,
+                                  .columns = options_.result_columns})
         .Value(&results_);
   }
 
@@ -154,9 +180,28 @@ class Submission {
     return status.WithMessage(status.message(), "\nerror: ", results_status.message());
   }
 
+  Result<InputFile> OpenFile(const BatchFile& batch_file, const TableSchema& table) {
+    InputOptions options = options_.input;
+    options.peer_files = peer_files_;
+    // An export's parts have every column, wherever they are stored.
+    options.ignores_partitions |= batch_file.part.has_value();
+    ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(batch_file.path, std::move(options)));
+    std::vector<std::string> names = table.GetArrowSchema()->field_names();
+    names.emplace_back(kOpColumn);
+    for (const std::string& name : file.RemovePartitionColumnsExcept(names)) {
+      if (!unused_partition_names_.insert(name).second) continue;
+      progress_.PrintNotice(std::format(
+          "warning: {}: the table has no column '{}' for the directory of that name; pass "
+          "--rename OLD=NEW or --ignore-column NAME",
+          batch_file.path, name));
+    }
+    return file;
+  }
+
   BatchSource MakeSource(const BatchFile& batch_file) {
-    return [this, &batch_file, file = InputFile::Open(batch_file.path, options_.input)]()
-               -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
+    return [this, &batch_file,
+            file = OpenFile(batch_file,
+                            *schema_)]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
       ARROW_RETURN_NOT_OK(file);
       if (batch_file.part) {
         const auto directory = std::filesystem::path(batch_file.path).parent_path();
@@ -231,8 +276,12 @@ class Submission {
   const bool prints_json_;
   ProgressBar progress_{"submit:"};
   std::vector<BatchFile> files_;
+  std::shared_ptr<PeerFiles> peer_files_;
   // Of the first export among the files. It defines the table if that does not exist.
   nlohmann::json export_schema_;
+  // The schemas of the exports of only some columns, by directory.
+  std::map<std::string, nlohmann::json> partial_exports_;
+  std::set<std::string> unused_partition_names_;
   size_t reported_count_ = 0;
   std::atomic<size_t> saved_count_ = 0;
   std::atomic<size_t> query_batch_count_ = 0;
@@ -256,7 +305,7 @@ void AddSubmitCommand(CLI::App& app) {
   command
       .add_option("FILE", options->paths,
                   "Parquet, CSV, JSON Lines or Arrow IPC, one batch each; - is standard input; "
-                  "an export's directory stands for its parts")
+                  "an export's or a partitioned directory stands for its files")
       ->required();
   const CLI::Validator is_not_empty(
       [](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, "");
@@ -270,8 +319,11 @@ void AddSubmitCommand(CLI::App& app) {
                   "Repeating the command with the same ID applies no file twice")
       ->type_name("ID")
       ->check(is_not_empty);
+  AddDurationOption(command, "--result-deadline", options->result_deadline,
+                    "How soon each batch's results are needed (default: at once if that is cheap)");
   command.add_flag("--json", options->prints_json,
                    "Print JSON lines even if standard output is a terminal");
+  AddColumnsOption(command, options->result_columns)->needs("--results");
   AddInputOptions(command, options->input);
   AddConnectionOptions(command, options->connection);
 }

@@ -11,11 +11,11 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/text_table.h"
-#include "client/command.h"
-#include "client/local_file.h"
-#include "client/progress_bar.h"
-#include "client/schema_inference.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "input/schema_inference.h"
 #include "os/files.h"
+#include "os/local_file.h"
 #include "record/schema.h"
 
 namespace buftree {

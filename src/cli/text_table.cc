@@ -18,6 +18,8 @@ void PrintTextTable(const TextTable& rows) {
     for (size_t column = 0; column < widths.size(); ++column) {
       line += std::format("{:<{}}", row[column], widths[column] + 2);
     }
+    // Names come from other machines, and must not carry escape sequences to the terminal.
+    std::ranges::replace_if(line, [](unsigned char character) { return character < ' '; }, '?');
     std::cout << line.erase(line.find_last_not_of(' ') + 1) << '\n';
   }
 }

@@ -43,8 +43,8 @@ Status ValidateResultRows(const arrow::RecordBatch& rows) {
 // one action is sent with the next.
 class FollowingResultStream final : public ResultStream {
  public:
-  FollowingResultStream(Client client, std::string table, ResultHandlers handlers)
-      : client_(std::move(client)), table_(std::move(table)), handlers_(std::move(handlers)) {}
+  FollowingResultStream(Client client, std::string ticket, ResultHandlers handlers)
+      : client_(std::move(client)), ticket_(std::move(ticket)), handlers_(std::move(handlers)) {}
 
   ~FollowingResultStream() override {
     const Lock lock(mutex_);
@@ -121,10 +121,8 @@ class FollowingResultStream final : public ResultStream {
   Status ReadFromOneGateway(RetryPolicy& retry_policy) {
     GatewayPool& gateways = client_.gateways();
     auto& gateway = gateways.SelectGateway(GatewayPool::Rotation::kResults, retry_policy);
-    const flight::Ticket ticket(
-        SerializeJson({{"type", "results"}, {"table", table_}, {"follow", true}}));
     ARROW_ASSIGN_OR_RAISE(const auto reader, gateway.TranslateError(gateway.flight_client().DoGet(
-                                                 GetStreamCallOptions(), ticket)));
+                                                 GetStreamCallOptions(), ticket_)));
     Status status;
     for (size_t message_count = 0; status.ok(); ++message_count) {
       status = ReadMessage(gateway, *reader);
@@ -162,7 +160,8 @@ class FollowingResultStream final : public ResultStream {
     if (const Lock lock(mutex_); ShouldStop()) return Status::Cancelled("the stream has ended");
     ARROW_RETURN_NOT_OK(CompleteBatches(metadata, "complete", Status::OK()));
     return CompleteBatches(metadata, "expired",
-                           Status::Invalid("the results were confirmed elsewhere or have expired"));
+                           Status::Invalid("the results were confirmed elsewhere, cancelled, "
+                                           "released by an operator, or have expired"));
   }
 
   Status CompleteBatches(const nlohmann::json& metadata, const char* field, const Status& outcome) {
@@ -240,7 +239,7 @@ class FollowingResultStream final : public ResultStream {
   }
 
   const Client client_;
-  const std::string table_;
+  const flight::Ticket ticket_;
   const ResultHandlers handlers_;
 
   // Held during every call of handlers_, and taken before mutex_.
@@ -264,10 +263,15 @@ class FollowingResultStream final : public ResultStream {
 
 }  // namespace
 
-Result<std::unique_ptr<ResultStream>> ResultStream::Open(const Client& client, std::string table,
-                                                         ResultHandlers handlers) {
+Result<std::unique_ptr<ResultStream>> ResultStream::Open(const Client& client,
+                                                         const std::string& table,
+                                                         ResultHandlers handlers,
+                                                         const ColumnNames& columns) {
+  nlohmann::json ticket = {{"type", "results"}, {"table", table}, {"follow", true}};
+  if (columns) ticket["columns"] = *columns;
   ARROW_RETURN_NOT_OK(client.DescribeTable(table));
-  return std::make_unique<FollowingResultStream>(client, std::move(table), std::move(handlers));
+  return std::make_unique<FollowingResultStream>(client, SerializeJson(ticket),
+                                                 std::move(handlers));
 }
 
 }  // namespace buftree

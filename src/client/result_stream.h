@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "client/client.h"
+#include "record/column_selection.h"
 
 namespace buftree {
 
@@ -35,8 +36,10 @@ struct ResultHandlers {
 // several to spread the load over gateways and threads. Thread-safe.
 class ResultStream {
  public:
-  static Result<std::unique_ptr<ResultStream>> Open(const Client& client, std::string table,
-                                                    ResultHandlers handlers);
+  // The rows have the key columns and `columns`.
+  static Result<std::unique_ptr<ResultStream>> Open(const Client& client, const std::string& table,
+                                                    ResultHandlers handlers,
+                                                    const ColumnNames& columns = std::nullopt);
 
   // Abandons incomplete batches without calling their handler, and unsent confirmations.
   virtual ~ResultStream() = default;

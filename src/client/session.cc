@@ -2,12 +2,12 @@
 
 #include <condition_variable>
 #include <cstdint>
-#include <deque>
 #include <format>
 #include <mutex>
 #include <random>
-#include <thread>
 #include <utility>
+
+#include <arrow/util/thread_pool.h>
 
 #include "base/check.h"
 #include "client/gateway_pool.h"
@@ -60,21 +60,20 @@ class PipelinedSession final : public Session {
       return !error_.ok() || next_counter_ - head_counter_ < options_.max_pending_batch_count;
     });
     ARROW_RETURN_NOT_OK(error_);
-    // The threads of batches before the head no longer use mutex_.
-    while (threads_.size() > next_counter_ - head_counter_) threads_.pop_front();
-    threads_.emplace_back(
-        [this](Batch batch, const AcknowledgementHandler& handler) { RunBatch(batch, handler); },
-        Batch{next_counter_++, std::move(table), std::move(source),
-              client_.gateways().MakeRetryPolicy()},
-        std::move(handle_outcome));
-    return Status::OK();
+    Batch batch{next_counter_++, std::move(table), std::move(source),
+                client_.gateways().MakeRetryPolicy()};
+    return threads_->Spawn(
+        [this, batch = std::move(batch), handler = std::move(handle_outcome)]() mutable {
+          RunBatch(batch, handler);
+        });
   }
 
   Status Finish() override {
     std::unique_lock lock(mutex_);
     state_changed_.wait(lock, [&] { return head_counter_ == next_counter_; });
     if (std::exchange(is_finished_, true)) return error_;
-    threads_.clear();
+    // Their batches are before the head, so the threads no longer use mutex_.
+    ARROW_RETURN_NOT_OK(threads_->Shutdown());
     if (has_random_name_ && !IsUnknownOutcome(error_)) {
       client_.gateways().CallCleanupAction("close_session", {{"session", options_.name}});
     }
@@ -136,12 +135,16 @@ class PipelinedSession final : public Session {
   }
 
   UploadOutcome Upload(const Batch& batch, uint64_t attempt_number, Lock& lock) {
-    const nlohmann::json command = {
+    nlohmann::json command = {
         {"table", batch.table},
         {"session", options_.name},
         {"attempt", attempt_number},
         {"counter", batch.counter},
         {"forget_below", options_.forgets_acknowledged_batches ? head_counter_ : 0}};
+    if (options_.result_deadline) {
+      command["result_deadline_milliseconds"] =
+          std::chrono::ceil<std::chrono::milliseconds>(*options_.result_deadline).count();
+    }
     const auto is_obsolete = [&] {
       const Lock state_lock(mutex_);
       return attempt_number_ != attempt_number || !error_.ok();
@@ -203,7 +206,10 @@ class PipelinedSession final : public Session {
   uint64_t next_counter_ = 0;
   Status error_;
   bool is_finished_ = false;
-  std::deque<std::jthread> threads_;
+  // A new thread per batch would start with an empty allocator cache.
+  const std::shared_ptr<arrow::internal::ThreadPool> threads_ =
+      arrow::internal::ThreadPool::Make(static_cast<int>(options_.max_pending_batch_count))
+          .ValueOrDie();
 };
 
 }  // namespace

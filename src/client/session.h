@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -20,6 +21,8 @@ struct SessionOptions {
   // Lets the cluster forget acknowledged batches, so that an endless session has bounded state.
   // They cannot be submitted again under this session's name.
   bool forgets_acknowledged_batches = false;
+  // How soon after its commit each batch's results are expected; see docs/architecture.md.
+  std::optional<Duration> result_deadline;
 };
 
 // Receives a batch's outcome. Invalid and a refusal mean that the batch is not applied and never

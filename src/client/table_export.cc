@@ -82,8 +82,10 @@ void EndExport(const Client& client, const std::string& export_id) {
 Result<std::unique_ptr<TableExport>> TableExport::Begin(const Client& client,
                                                         const std::string& table,
                                                         std::optional<uint64_t> sequence,
-                                                        Duration idle_timeout) {
+                                                        Duration idle_timeout,
+                                                        const ExportSelection& selection) {
   nlohmann::json command = {{"type", "export"}, {"table", table}};
+  command.update(selection);
   if (sequence) command["sequence"] = *sequence;
   if (idle_timeout > Duration::zero()) {
     command["idle_timeout_seconds"] = std::chrono::ceil<std::chrono::seconds>(idle_timeout).count();
@@ -106,7 +108,8 @@ std::unique_ptr<TableExport> TableExport::Attach(const Client& client, ExportPin
 
 Result<std::unique_ptr<TableExport>> TableExport::Resume(const Client& client,
                                                          const std::string& table,
-                                                         const ExportPin& pin) {
+                                                         const ExportPin& pin,
+                                                         const ExportSelection& selection) {
   std::unique_ptr<TableExport> table_export = Attach(client, pin);
   ARROW_ASSIGN_OR_RAISE(const std::string first_key, GetLowerBound(pin.tickets.at(0)));
   const nlohmann::json empty_range = {
@@ -115,7 +118,7 @@ Result<std::unique_ptr<TableExport>> TableExport::Resume(const Client& client,
       SerializeJson(empty_range), [](const auto&, const auto&) { return Status::OK(); });
   if (status.ok()) return table_export;
   if (!status.IsInvalid()) return status;
-  ARROW_ASSIGN_OR_RAISE(table_export, Begin(client, table, pin.sequence));
+  ARROW_ASSIGN_OR_RAISE(table_export, Begin(client, table, pin.sequence, {}, selection));
   // Each table that is created has keys of its own.
   ARROW_ASSIGN_OR_RAISE(const std::string new_first_key,
                         GetLowerBound(table_export->pin_.tickets.at(0)));

@@ -15,6 +15,9 @@
 
 namespace buftree {
 
+// The optional fields "columns" and "range" of the export command in docs/protocol.md.
+using ExportSelection = nlohmann::json::object_t;
+
 // What another process needs to continue an export.
 struct ExportPin {
   std::string id;
@@ -37,7 +40,8 @@ class TableExport {
   // unused for `idle_timeout` and at least 10 minutes.
   static Result<std::unique_ptr<TableExport>> Begin(const Client& client, const std::string& table,
                                                     std::optional<uint64_t> sequence = std::nullopt,
-                                                    Duration idle_timeout = {});
+                                                    Duration idle_timeout = {},
+                                                    const ExportSelection& selection = {});
 
   // Reads the tickets of a pin that another process keeps. Its id may be empty.
   static std::unique_ptr<TableExport> Attach(const Client& client, ExportPin pin);
@@ -45,7 +49,8 @@ class TableExport {
   // As Attach. If the pin has expired, pins its sequence number again until
   // destruction, or returns Invalid if the cluster no longer has that version of the table.
   static Result<std::unique_ptr<TableExport>> Resume(const Client& client, const std::string& table,
-                                                     const ExportPin& pin);
+                                                     const ExportPin& pin,
+                                                     const ExportSelection& selection);
 
   TableExport(const TableExport&) = delete;
   TableExport& operator=(const TableExport&) = delete;

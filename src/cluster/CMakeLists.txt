@@ -1,5 +1,5 @@
-add_buftree_module(cluster buftree_client buftree_coordinator buftree_etcd buftree_flight
-                   buftree_gateway buftree_node)
+add_buftree_module(cluster buftree_client buftree_console buftree_coordinator buftree_etcd
+                   buftree_flight buftree_gateway buftree_node)
 
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)

@@ -7,7 +7,10 @@
 
 #include <fmt/ranges.h>
 
-#include "client/progress_bar.h"
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "control/recovery_transitions.h"
+#include "security/credentials.h"
 
 namespace buftree {
 namespace {
@@ -32,6 +35,11 @@ bool IsEtcdVoter(const json& counters) {
   return !counters.empty() && counters.value("is_etcd_voter", 1) == 1;
 }
 
+bool HasNonzeroCounter(const json& process, const char* name) {
+  return process.contains("counters") && process["counters"].contains(name) &&
+         process["counters"][name] != 0;
+}
+
 // A gateway has no state, and a drained node no data.
 bool IsRequired(const json& process) {
   return process.at("role") != "gateway" && process.value("mode", "") != "drained";
@@ -39,7 +47,11 @@ bool IsRequired(const json& process) {
 
 std::string FindProblem(const json& process) {
   if (!IsRequired(process)) return "";
+  if (const std::string fault = process.value("disk_fault", "none"); fault != "none") {
+    return fault + " disk";
+  }
   if (!IsProcessServing(process)) return process.at("state");
+  if (HasNonzeroCounter(process, "needs_etcd_rebuild")) return "etcd is being rebuilt";
   const bool lacks_vote = process.at("role") == "coordinator" && !IsEtcdVoter(process["counters"]);
   return lacks_vote ? "etcd is not a voter" : "";
 }
@@ -47,7 +59,32 @@ std::string FindProblem(const json& process) {
 std::string FindWarning(const json& process) {
   if (process.value("mode", "active") != "active") return process.at("mode");
   if (!IsRequired(process) && !IsProcessServing(process)) return process.at("state");
+  if (HasNonzeroCounter(process, "etcd_damage_count")) return "etcd's directory was damaged";
   return process.value("is_slow", false) ? "slow disk" : "";
+}
+
+std::string FindDiskWarning(const json& process) {
+  const json counters = process.value("counters", json::object());
+  if (counters.value("is_backfill_suspended", 0) != 0) return "copies wait for disk space";
+  return counters.value("damage_count", 0) != 0 ? "found damaged data" : "";
+}
+
+std::string FindOldCopyWarning(const json& process) {
+  if (HasNonzeroCounter(process, "has_damaged_tree")) {
+    return "damaged-* files are kept until they are replaced";
+  }
+  return HasNonzeroCounter(process, "set_aside_bytes")
+             ? "an outdated or damaged copy is set aside until it is replaced"
+             : "";
+}
+
+std::string FindCertificateWarning(const json& process) {
+  const std::chrono::seconds lifetime(
+      process.value("counters", json::object())
+          .value("certificate_lifetime_seconds", std::chrono::seconds::max().count()));
+  if (lifetime > kCertificateWarningPeriod) return "";
+  return fmt::format("the certificate expires in {} days",
+                     std::chrono::floor<std::chrono::days>(lifetime).count());
 }
 
 // Adds one phrase for each non-empty result of `find_condition`, with the processes that have it.
@@ -63,6 +100,79 @@ void AddProcessPhrases(const json& status, std::string (*find_condition)(const j
   }
 }
 
+bool HasEnoughHosts(const json& status) {
+  return status.at("available_host_count") >= status.at("replication_factor");
+}
+
+void AddCountPhrase(const json& status, const char* field, const char* description,
+                    std::vector<std::string>& phrases) {
+  const auto count = status.value(field, uint64_t{0});
+  if (count > 0) phrases.push_back(fmt::format("{}: {}", description, count));
+}
+
+std::vector<std::string> ListOutages(const json& status) {
+  std::vector<std::string> problems;
+  if (status.at("is_halted") == true) {
+    problems.push_back(fmt::format("halted: the control log lost entries; {}", kRecoveryAdvice));
+  }
+  if (!HasEnoughHosts(status)) {
+    problems.push_back(fmt::format("every batch is refused: it needs {} hosts, and has {}",
+                                   status["replication_factor"].dump(),
+                                   status["available_host_count"].dump()));
+  }
+  AddCountPhrase(status, "unreachable_shard_count", "unreachable shards", problems);
+  AddCountPhrase(status, "damaged_shard_count", "shards whose last copy is damaged", problems);
+  return problems;
+}
+
+std::vector<std::string> ListMissingCopies(const json& status) {
+  std::vector<std::string> problems;
+  AddProcessPhrases(status, FindProblem, problems);
+  AddCountPhrase(status, "underreplicated_shard_count", "under-replicated shards", problems);
+  AddCountPhrase(status, "underreplicated_segment_count", "under-replicated log segments",
+                 problems);
+  if (problems.empty() && status.at("is_ready") == false && ListOutages(status).empty()) {
+    problems.emplace_back("a node is silent, or too few hosts can take data");
+  }
+  return problems;
+}
+
+std::vector<std::string> ListWarnings(const json& status) {
+  std::vector<std::string> warnings;
+  const std::string wait_reason = status.value("commit_wait_reason", "none");
+  if (wait_reason != "none") warnings.push_back("commits wait for: " + wait_reason);
+  AddProcessPhrases(status, FindWarning, warnings);
+  AddProcessPhrases(status, FindDiskWarning, warnings);
+  AddProcessPhrases(status, FindOldCopyWarning, warnings);
+  AddProcessPhrases(status, FindCertificateWarning, warnings);
+  return warnings;
+}
+
+std::string DescribeLowDiskSpace(const json& status) {
+  std::map<uint64_t, std::string> names_by_bytes;
+  for (const json& process : status.at("processes")) {
+    const json& counters = process.at("counters");
+    if (process.at("state") == "down" || !counters.contains("available_disk_bytes")) continue;
+    names_by_bytes.emplace(counters["available_disk_bytes"], GetProcessName(process));
+  }
+  std::string text = "disk space is low, so inserts are refused";
+  if (names_by_bytes.empty()) return text;
+  const auto& [byte_count, name] = *names_by_bytes.begin();
+  return text + fmt::format("; {} has {} free", name, FormatByteSize(byte_count));
+}
+
+std::string DescribeLateResults(const json& status) {
+  std::vector<std::string> table_names;
+  for (const json& table : status.at("tables")) {
+    if (table.at("late_batch_count") > 0) table_names.push_back(table.at("table"));
+  }
+  const auto get_seconds = [&](const char* field) { return status.at(field).get<double>() / 1e6; };
+  return fmt::format(
+      "late results: {}, of {}; the oldest has waited {:.1f} s, and the default deadline is {:g} s",
+      status.at("late_batch_count").dump(), FormatNames(table_names),
+      get_seconds("result_delay_microseconds"), get_seconds("result_deadline_microseconds"));
+}
+
 }  // namespace
 
 std::string GetProcessName(const json& process) {
@@ -73,36 +183,39 @@ bool IsProcessServing(const json& process) {
   return process.at("state") != "down" && process.at("state") != "joining";
 }
 
-std::vector<std::string> ListProblems(const json& status) {
-  std::vector<std::string> problems;
-  if (status.at("is_halted") == true) problems.emplace_back("halted: the control log lost entries");
-  const auto add_count = [&](const char* field, const char* description) {
-    const auto count = status.at(field).get<uint64_t>();
-    if (count > 0) problems.push_back(fmt::format("{}: {}", description, count));
-  };
-  add_count("unreachable_shard_count", "unreachable shards");
-  AddProcessPhrases(status, FindProblem, problems);
-  add_count("underreplicated_shard_count", "under-replicated shards");
-  add_count("underreplicated_segment_count", "under-replicated log segments");
-  if (problems.empty() && status.at("is_ready") == false) {
-    problems.emplace_back("a node is silent, or too few hosts are up to save a batch");
-  }
-  return problems;
+bool AcceptsBatches(const json& status) {
+  return status.at("is_halted") == false && HasEnoughHosts(status);
 }
 
-std::vector<std::string> ListWarnings(const json& status) {
-  std::vector<std::string> warnings;
-  if (status.at("is_disk_space_low") == true) {
-    warnings.emplace_back("disk space is low, so inserts are refused");
+Health AssessHealth(const json& status) {
+  Health health{.state = "healthy", .warnings = ListWarnings(status)};
+  const auto add_condition = [&](const char* state, Severity severity,
+                                 const std::vector<std::string>& problems) {
+    if (health.problems.empty() && !problems.empty()) {
+      health.state = state;
+      health.severity = severity;
+    }
+    health.problems.append_range(problems);
+  };
+  add_condition("unavailable", Severity::kError, ListOutages(status));
+  if (status.at("is_disk_space_low") == true && AcceptsBatches(status)) {
+    add_condition("inserts refused", Severity::kError, {DescribeLowDiskSpace(status)});
   }
-  const std::string wait_reason = status.value("commit_wait_reason", "none");
-  if (wait_reason != "none") warnings.push_back("commits wait for: " + wait_reason);
-  AddProcessPhrases(status, FindWarning, warnings);
-  return warnings;
+  add_condition("degraded", Severity::kWarning, ListMissingCopies(status));
+  if (status.value("late_batch_count", 0) > 0) {
+    add_condition("results late", Severity::kWarning, {DescribeLateResults(status)});
+  }
+  if (status.at("replication_factor") == 1) {
+    add_condition("not replicated", Severity::kWarning,
+                  {"the replication factor is 1, so the loss of a node's disk loses data"});
+  }
+  return health;
 }
 
 std::string SummarizeProblems(const json& status) {
-  return fmt::format("{}", fmt::join(ListProblems(status), "; "));
+  std::vector<std::string> problems = ListOutages(status);
+  problems.append_range(ListMissingCopies(status));
+  return fmt::format("{}", fmt::join(problems, "; "));
 }
 
 Result<json> WaitForStatus(const Client& client, const std::string& label,

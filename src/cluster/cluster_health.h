@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -21,14 +22,26 @@ std::string GetProcessName(const nlohmann::json& process);
 // Returns false for a process that is down or has not caught up.
 bool IsProcessServing(const nlohmann::json& process);
 
-// Returns one short phrase for each problem. A cluster without any is healthy: every coordinator
-// and every node with data serves, and every copy exists, so that any one host may stop.
-std::vector<std::string> ListProblems(const nlohmann::json& status);
+enum class Severity : uint8_t { kNone, kWarning, kError };
 
-// As ListProblems, for what needs attention but does not reduce redundancy.
-std::vector<std::string> ListWarnings(const nlohmann::json& status);
+// What `status`, the status page and the metrics say about a cluster.
+struct Health {
+  // The worst condition, such as "results late", or else "healthy".
+  std::string state;
+  Severity severity = Severity::kNone;
+  // One phrase for each thing that clients notice or that reduces redundancy, the worst first.
+  std::vector<std::string> problems;
+  // What else needs attention.
+  std::vector<std::string> warnings;
+};
 
-// Returns the problems on one line, which is empty for a healthy cluster.
+Health AssessHealth(const nlohmann::json& status);
+
+// Returns whether a batch could be saved, if its keys are reachable and it has no inserts.
+bool AcceptsBatches(const nlohmann::json& status);
+
+// Returns the missing processes and copies on one line. It is empty if every coordinator and every
+// node with data serves, and every copy exists, so that any one host may stop.
 std::string SummarizeProblems(const nlohmann::json& status);
 
 // Returns what is still awaited, or an empty string if nothing is. An error ends the wait.

@@ -5,10 +5,11 @@
 #include <thread>
 
 #include "client/client.h"
-#include "client/progress_bar.h"
 #include "cluster/cluster_health.h"
 #include "cluster/local_process.h"
 #include "cluster/rolling_restart.h"
+#include "console/progress_bar.h"
+#include "control/recovery_transitions.h"
 #include "etcd/membership.h"
 #include "os/files.h"
 #include "os/port_allocator.h"
@@ -33,6 +34,8 @@ struct TrackedProcess {
 struct Obstacle {
   std::string reason;
   const LocalProcess* process;
+  // Waiting does not remove it.
+  bool is_permanent = false;
 };
 
 class ClusterLauncher {
@@ -52,6 +55,7 @@ class ClusterLauncher {
       ARROW_RETURN_NOT_OK(StartMissingProcesses());
       const std::optional<Obstacle> obstacle = FindObstacle();
       if (!obstacle) return Status::OK();
+      if (obstacle->is_permanent) return Status::IOError(obstacle->reason);
       progress.SetProgress(std::nullopt, obstacle->reason);
       if (Clock::now() >= deadline) {
         return Status::IOError("the cluster is not ready after ",
@@ -61,6 +65,11 @@ class ClusterLauncher {
       }
       std::this_thread::sleep_for(kPollInterval);
     }
+  }
+
+  Status StartProcesses() {
+    ARROW_RETURN_NOT_OK(FindProcesses());
+    return StartMissingProcesses();
   }
 
   Status RestartHosts(const RestartOptions& restart_options) {
@@ -131,6 +140,9 @@ class ClusterLauncher {
     if (!etcd_status.ok()) return Obstacle{"etcd: " + etcd_status.message(), coordinator};
     const Result<nlohmann::json> status = client_.GetStatus();
     if (!status.ok()) return Obstacle{"status: " + status.status().message(), coordinator};
+    if (status->at("is_halted") == true) {
+      return Obstacle{MakeHaltedError().message(), coordinator, /*is_permanent=*/true};
+    }
 
     // The pid distinguishes a process from its predecessor, which may still be listed as up.
     std::map<std::string, int> pids;
@@ -158,10 +170,8 @@ Status RunLauncher(const ClusterConfig& config, const LocalClusterOptions& optio
                    const std::function<Status(ClusterLauncher&)>& run) {
   constexpr Duration kRequestTimeout = std::chrono::seconds(1);
   std::optional<HostCredentials> host_credentials;
-  if (IsSecureCluster(options.directory)) {
-    ARROW_ASSIGN_OR_RAISE(host_credentials,
-                          HostCredentials::Load(GetHostDirectory(
-                              GetCredentialsDirectory(options.directory), kDefaultHostName)));
+  if (const auto directory = FindHostCredentials(options.directory); !directory.empty()) {
+    ARROW_ASSIGN_OR_RAISE(host_credentials, HostCredentials::Load(directory));
   }
   ARROW_ASSIGN_OR_RAISE(const auto credentials, ResolveCredentials(options.directory, {}));
   ARROW_ASSIGN_OR_RAISE(Client client, Client::Connect(GetFlightAddresses(config),
@@ -176,6 +186,15 @@ Status RunLauncher(const ClusterConfig& config, const LocalClusterOptions& optio
 
 Status LaunchCluster(const ClusterConfig& config, const LocalClusterOptions& options) {
   return RunLauncher(config, options, &ClusterLauncher::Launch);
+}
+
+Status StartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options) {
+  return RunLauncher(config, options, &ClusterLauncher::StartProcesses);
+}
+
+std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory) {
+  if (!IsSecureCluster(cluster_directory)) return {};
+  return GetHostDirectory(GetCredentialsDirectory(cluster_directory), kDefaultHostName);
 }
 
 Status RestartClusterHosts(const ClusterConfig& config, const LocalClusterOptions& options,

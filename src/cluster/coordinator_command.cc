@@ -5,13 +5,14 @@
 
 #include <asio/ip/tcp.hpp>
 
-#include "client/command.h"
 #include "cluster/commands.h"
 #include "cluster/server_process.h"
 #include "cluster/tuning_options.h"
+#include "console/command.h"
 #include "coordinator/coordinator.h"
 #include "etcd/etcd_control_store.h"
 #include "etcd/member_supervisor.h"
+#include "net/heartbeat_sender.h"
 
 namespace buftree {
 namespace {
@@ -63,6 +64,19 @@ Result<MemberOptions> MakeMemberOptions(ServerProcess& process, const std::strin
   return options;
 }
 
+Result<std::unique_ptr<HeartbeatSender>> StartHeartbeats(const ServerProcess& process,
+                                                         const CoordinatorArguments& arguments) {
+  constexpr int kHeartbeatsPerTimeout = 6;
+  TcpOptions network = arguments.server.network;
+  if (const auto& credentials = process.credentials()) {
+    ARROW_ASSIGN_OR_RAISE(network.tls, MakeTlsContext(*credentials, TlsPeers::kProcesses));
+  }
+  std::vector<std::string> peers = process.options().coordinator_addresses;
+  std::erase(peers, network.advertised_address);
+  return HeartbeatSender::Start(std::move(network), std::move(peers),
+                                arguments.coordinator.takeover_timeout / kHeartbeatsPerTimeout);
+}
+
 EtcdRecovery GetRecovery(const CoordinatorArguments& arguments) {
   if (arguments.is_sole_survivor) return EtcdRecovery::kSoleSurvivor;
   return arguments.trusts_etcd_directory ? EtcdRecovery::kTrustDirectory : EtcdRecovery::kNone;
@@ -80,17 +94,22 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   TcpOptions& network = arguments.server.network;
   network.advertised_address = addresses[id];
   if (network.listen_address.empty()) network.listen_address = addresses[id];
+  arguments.server.has_network_thread = true;
+  arguments.server.has_probe_responder = true;
   ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("coordinator", arguments.server));
+  ARROW_ASSIGN_OR_RAISE(const auto heartbeat_sender, StartHeartbeats(*process, arguments));
 
   std::unique_ptr<MemberSupervisor> supervisor;
   if (arguments.store.endpoints.empty()) {
-    ARROW_ASSIGN_OR_RAISE(const auto member, MakeMemberOptions(*process, network.listen_address));
+    ARROW_ASSIGN_OR_RAISE(auto member, MakeMemberOptions(*process, network.listen_address));
+    member.key_prefix = arguments.store.key_prefix;
     ARROW_ASSIGN_OR_RAISE(supervisor, MemberSupervisor::Start(member, GetRecovery(arguments)));
     arguments.store.endpoints = GetEtcdEndpoints(member.coordinator_addresses);
     std::swap(arguments.store.endpoints.front(), arguments.store.endpoints[id]);
   }
   arguments.store.may_have_single_voter =
       arguments.store.endpoints.size() == 1 || GetRecovery(arguments) != EtcdRecovery::kNone;
+  arguments.store.asks_second_member = supervisor && !arguments.store.may_have_single_voter;
   arguments.store.credentials = process->credentials();
   if (!arguments.etcd_credentials_directory.empty()) {
     ARROW_ASSIGN_OR_RAISE(arguments.store.credentials,
@@ -103,6 +122,12 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   if (supervisor) {
     arguments.coordinator.process.counter_readers["is_etcd_voter"] = [&supervisor] {
       return supervisor->IsVoter();
+    };
+    arguments.coordinator.process.counter_readers["needs_etcd_rebuild"] = [&supervisor] {
+      return supervisor->NeedsRebuild();
+    };
+    arguments.coordinator.process.counter_readers["etcd_damage_count"] = [&supervisor] {
+      return supervisor->GetDamageCount();
     };
     arguments.coordinator.process.counter_readers["is_etcd_leader"] = [&supervisor] {
       return supervisor->IsLeader();

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "client/command.h"
 #include "cluster/commands.h"
+#include "console/command.h"
 #include "security/credential_issuer.h"
 
 namespace buftree {

@@ -1,9 +1,9 @@
 #include <memory>
 #include <string>
 
-#include "client/command.h"
 #include "cluster/commands.h"
 #include "cluster/server_process.h"
+#include "console/command.h"
 #include "flight/flight_server.h"
 #include "gateway/gateway.h"
 

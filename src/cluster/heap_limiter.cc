@@ -1,31 +1,42 @@
 #include "cluster/heap_limiter.h"
 
+#include <cstdlib>
+
+#ifdef BUFTREE_USES_TCMALLOC
 #include <link.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
-#include <cstdlib>
 #include <span>
+#include <vector>
 
-#ifdef BUFTREE_USES_TCMALLOC
 #include <gperftools/malloc_extension.h>
-#endif
+#include <gperftools/malloc_hook.h>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "io/resource_usage.h"
+#endif
 
 namespace buftree {
 namespace {
 
-constexpr std::chrono::milliseconds kCheckInterval(50);
-// Near the limit, released pages are soon touched again.
-constexpr std::chrono::milliseconds kShortCheckInterval(10);
-
 #ifdef BUFTREE_USES_TCMALLOC
-// A huge page makes memory resident that is reserved and unused, which a small budget cannot spare.
-constexpr uint64_t kMinMemoryBytesForHugePages = 256 * kMiB;
+// Huge pages and large thread caches keep unused memory resident, which a small budget cannot
+// spare.
+constexpr uint64_t kMinBytesWithSpareMemory = 128 * kMiB;
+// The libraries' relocated data, the stacks and the allocator's metadata.
+constexpr uint64_t kStaticBytes = 8 * kMiB;
+// About this much code returns soon after it has been released.
+constexpr uint64_t kMinCodeBytes = 16 * kMiB;
+constexpr int kMaxReleaseAttemptCount = 64;
+// A measurement takes a system call.
+constexpr std::chrono::milliseconds kCodeMeasurementInterval(20);
+constexpr std::chrono::milliseconds kCodeReleaseInterval(250);
 
 // Grows the heap by transparent huge pages, which save page faults and TLB misses.
 class HugePageAllocator final : public SysAllocator {
@@ -46,59 +57,130 @@ class HugePageAllocator final : public SysAllocator {
   SysAllocator& source_;
 };
 
-void ConfigureAllocator(uint64_t memory_bytes) {
-  MallocExtension& allocator = *MallocExtension::instance();
-  if (memory_bytes >= kMinMemoryBytesForHugePages) {
-    // Never deleted, because threads may allocate until the process ends.
-    static auto* const huge_pages = new HugePageAllocator(*allocator.GetSystemAllocator());
-    allocator.SetSystemAllocator(huge_pages);
-  }
-  allocator.SetNumericProperty("tcmalloc.max_total_thread_cache_bytes", memory_bytes / 64);
-  allocator.SetNumericProperty("tcmalloc.min_per_thread_cache_bytes", memory_bytes / 2048);
-  allocator.SetMemoryReleaseRate(0);
+uint64_t GetHeapBytes(const char* property) {
+  size_t byte_count = 0;
+  BUFTREE_CHECK(MallocExtension::instance()->GetNumericProperty(property, &byte_count));
+  return byte_count;
 }
 
-void ReleaseFreePages(uint64_t byte_count) {
-  MallocExtension::instance()->ReleaseToSystem(byte_count);
-}
-#else
-// A sanitizer has its own allocator.
-void ConfigureAllocator(uint64_t /*memory_bytes*/) {}
-void ReleaseFreePages(uint64_t /*byte_count*/) {}
-#endif
+using PageRanges = std::vector<std::span<char>>;
 
-// Loading the libraries touches about 30 MiB of code and symbols that a server never uses again.
-// The pages are unmodified, so any that is needed returns from its file.
-int ReleaseReadOnlyPages(dl_phdr_info* library, size_t /*size*/, void* /*data*/) {
+int AddReadOnlyPages(dl_phdr_info* library, size_t /*size*/, void* ranges) {
   const auto page_bytes = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
   for (const auto& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
     const uintptr_t address = library->dlpi_addr + segment.p_vaddr;
     const uintptr_t begin = (address + page_bytes - 1) / page_bytes * page_bytes;
     const uintptr_t end = (address + segment.p_filesz) / page_bytes * page_bytes;
-    if (begin < end) madvise(reinterpret_cast<void*>(begin), end - begin, MADV_DONTNEED);
+    if (begin >= end) continue;
+    static_cast<PageRanges*>(ranges)->emplace_back(reinterpret_cast<char*>(begin), end - begin);
   }
   return 0;
 }
 
-void TrimHeapUntilStopped(const std::stop_token& stop_token, uint64_t memory_bytes) {
-  const uint64_t target_bytes = memory_bytes / 4 * 3;
-  while (!stop_token.stop_requested()) {
-    const uint64_t resident_bytes = MeasureResidentBytes();
-    if (resident_bytes > target_bytes) ReleaseFreePages(resident_bytes - target_bytes);
-    const bool is_near_limit = resident_bytes > target_bytes / 16 * 15;
-    std::this_thread::sleep_for(is_near_limit ? kShortCheckInterval : kCheckInterval);
+// Thread-safe. Only its constructor allocates.
+class HeapLimiter {
+ public:
+  explicit HeapLimiter(uint64_t memory_bytes)
+      : target_bytes_(memory_bytes / 8 * 7),
+        check_interval_bytes_(std::min(memory_bytes / 512, 4 * kMiB)) {
+    dl_iterate_phdr(AddReadOnlyPages, &code_pages_);
+    // Loading the libraries touches about 30 MiB of code and symbols that a server never uses.
+    ReleaseCodePages();
   }
+
+  // Runs after an allocation, and before its memory is touched.
+  void CountAllocation(size_t size) {
+    static constinit thread_local size_t unchecked_bytes = 0;
+    unchecked_bytes += size;
+    if (unchecked_bytes < check_interval_bytes_) [[likely]] {
+      return;
+    }
+    unchecked_bytes = 0;
+    ReleaseExcess();
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // Returns true, and sets `last_time` to now, if `interval` has passed since then.
+  static bool RenewIfDue(std::atomic<Clock::time_point>& last_time, Clock::duration interval) {
+    const Clock::time_point now = Clock::now();
+    if (now < last_time.load() + interval) return false;
+    last_time = now;
+    return true;
+  }
+
+  // Unlike the resident size, this includes pages that are allocated and not yet touched.
+  uint64_t ComputeExcessBytes() const {
+    const uint64_t total_bytes =
+        kStaticBytes + code_bytes_ + GetHeapBytes("tcmalloc.pageheap_committed_bytes");
+    return total_bytes - std::min(total_bytes, target_bytes_);
+  }
+
+  void ReleaseExcess() {
+    if (RenewIfDue(measurement_time_, kCodeMeasurementInterval)) {
+      code_bytes_ = std::max(MeasureResidentFileBytes(), kMinCodeBytes);
+    }
+    // ReleaseToSystem deducts what its previous call released too much, so it may release nothing.
+    for (int attempt = 0; attempt < kMaxReleaseAttemptCount; ++attempt) {
+      const uint64_t excess_bytes = ComputeExcessBytes();
+      if (excess_bytes == 0) return;
+      if (GetHeapBytes("tcmalloc.pageheap_free_bytes") == 0) break;
+      // A fault or khugepaged would make released pages resident again as part of a huge page.
+      if (allows_huge_pages_.exchange(false)) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+      MallocExtension::instance()->ReleaseToSystem(excess_bytes);
+    }
+    if (RenewIfDue(code_release_time_, kCodeReleaseInterval)) ReleaseCodePages();
+  }
+
+  // The pages are unmodified, so any that is needed returns from its file.
+  void ReleaseCodePages() {
+    for (const std::span<char> pages : code_pages_) {
+      madvise(pages.data(), pages.size(), MADV_DONTNEED);
+    }
+  }
+
+  const uint64_t target_bytes_;
+  const size_t check_interval_bytes_;
+  PageRanges code_pages_;
+  std::atomic<uint64_t> code_bytes_ = kMinCodeBytes;
+  std::atomic<bool> allows_huge_pages_ = true;
+  std::atomic<Clock::time_point> measurement_time_;
+  std::atomic<Clock::time_point> code_release_time_;
+};
+
+// Never deleted, because threads may allocate until the process ends.
+constinit HeapLimiter* heap_limiter = nullptr;
+
+void ConfigureAllocator(uint64_t memory_bytes) {
+  MallocExtension& allocator = *MallocExtension::instance();
+  const bool has_spare_memory = memory_bytes >= kMinBytesWithSpareMemory;
+  if (has_spare_memory) {
+    static auto* const huge_pages = new HugePageAllocator(*allocator.GetSystemAllocator());
+    allocator.SetSystemAllocator(huge_pages);
+  }
+  // A freed buffer of up to 256 KiB enters its thread's cache. If it does not fit, the small
+  // objects are evicted with it.
+  const uint64_t cache_bytes = memory_bytes / (has_spare_memory ? 32 : 64);
+  allocator.SetNumericProperty("tcmalloc.max_total_thread_cache_bytes", cache_bytes);
+  allocator.SetNumericProperty("tcmalloc.min_per_thread_cache_bytes", cache_bytes / 32);
+  allocator.SetMemoryReleaseRate(0);
+  heap_limiter = new HeapLimiter(memory_bytes);
+  BUFTREE_CHECK(MallocHook::AddNewHook(
+      [](const void* /*memory*/, size_t size) { heap_limiter->CountAllocation(size); }));
 }
+#else
+// A sanitizer has its own allocator.
+void ConfigureAllocator(uint64_t /*memory_bytes*/) {}
+#endif
 
 }  // namespace
 
-HeapLimiter::HeapLimiter(uint64_t memory_bytes) {
+void LimitHeap(uint64_t memory_bytes) {
   // Arrow's own allocator would keep a second set of free pages.
   setenv("ARROW_DEFAULT_MEMORY_POOL", "system", /*replace=*/1);
   ConfigureAllocator(memory_bytes);
-  dl_iterate_phdr(ReleaseReadOnlyPages, nullptr);
-  thread_ = std::jthread(TrimHeapUntilStopped, memory_bytes);
 }
 
 }  // namespace buftree

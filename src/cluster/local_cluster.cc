@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_launcher.h"
+#include "cluster/control_recovery.h"
 #include "cluster/local_process.h"
 #include "os/files.h"
 #include "security/credential_issuer.h"
@@ -26,6 +27,14 @@ Result<LocalClusterOptions> ResolvePaths(LocalClusterOptions options) {
     ARROW_ASSIGN_OR_RAISE(options.executable, GetOwnExecutable());
   }
   return options;
+}
+
+Result<LocalClusterOptions> ResolveExistingCluster(const std::filesystem::path& directory,
+                                                   Duration start_timeout) {
+  ARROW_ASSIGN_OR_RAISE(LocalClusterOptions resolved,
+                        ResolvePaths({.directory = directory, .start_timeout = start_timeout}));
+  if (PathExists(resolved.directory / kClusterConfigFileName)) return resolved;
+  return Status::Invalid(directory.string(), " holds no cluster");
 }
 
 // Serializes the `cluster` commands on one directory.
@@ -85,12 +94,25 @@ Status StopLocalCluster(const std::filesystem::path& directory) {
   return StopProcesses(handles);
 }
 
+Status RecoverLocalCluster(const std::filesystem::path& directory, const RecoverOptions& options) {
+  ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, options.timeout));
+  ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
+  ARROW_ASSIGN_OR_RAISE(const ClusterConfig config, PlanCluster(resolved));
+  ARROW_RETURN_NOT_OK(StartClusterProcesses(config, resolved));
+  const auto addresses = GetCoordinatorAddresses(config) |
+                         std::views::transform(&HostPort::ToString) |
+                         std::ranges::to<std::vector>();
+  ARROW_RETURN_NOT_OK(
+      RecoverControlLog(addresses, FindHostCredentials(resolved.directory), options));
+  // Those that had a control state exit now, and no service manager starts them again.
+  ARROW_ASSIGN_OR_RAISE(ProcessHandles handles, FindRunningProcesses(resolved.directory));
+  std::erase_if(handles, [](const auto& entry) { return entry.first.starts_with("coordinator"); });
+  ARROW_RETURN_NOT_OK(StopProcesses(handles));
+  return LaunchCluster(config, resolved);
+}
+
 Status RestartLocalCluster(const std::filesystem::path& directory, const RestartOptions& options) {
-  ARROW_ASSIGN_OR_RAISE(const LocalClusterOptions resolved,
-                        ResolvePaths({.directory = directory, .start_timeout = options.timeout}));
-  if (!PathExists(resolved.directory / kClusterConfigFileName)) {
-    return Status::Invalid(directory.string(), " holds no cluster");
-  }
+  ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, options.timeout));
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
   ARROW_ASSIGN_OR_RAISE(const ClusterConfig config, PlanCluster(resolved));
   return RestartClusterHosts(config, resolved, options);

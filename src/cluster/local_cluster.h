@@ -31,7 +31,7 @@ struct LocalClusterOptions {
   uint32_t coordinator_count = 3;
   // Fixed when the cluster is created; see CoordinatorOptions.
   std::optional<uint32_t> replication_factor;
-  // By default 0 up to 64 nodes, and ceil(sqrt(node_count)) above.
+  // By default that of GetDefaultGroupSize.
   std::optional<uint32_t> group_size;
 
   // Turns on TLS and tokens for good, with credentials in the directory.
@@ -70,6 +70,11 @@ Status StopLocalCluster(const std::filesystem::path& directory);
 // Restarts the processes of one host at a time; see rolling_restart.h.
 struct RestartOptions;
 Status RestartLocalCluster(const std::filesystem::path& directory, const RestartOptions& options);
+
+// Starts the processes that are not running, rebuilds a lost control log (see control_recovery.h),
+// and returns once the cluster is ready.
+struct RecoverOptions;
+Status RecoverLocalCluster(const std::filesystem::path& directory, const RecoverOptions& options);
 
 // If the `--cluster` value is a local cluster's directory, stops these nodes and excludes them from
 // later starts. Otherwise does nothing.

@@ -3,12 +3,13 @@
 
 #include <fmt/ranges.h>
 
-#include "client/command.h"
 #include "cluster/cluster_config.h"
 #include "cluster/commands.h"
+#include "cluster/control_recovery.h"
 #include "cluster/local_cluster.h"
 #include "cluster/rolling_restart.h"
 #include "cluster/tuning_options.h"
+#include "console/command.h"
 #include "security/credential_issuer.h"
 
 namespace buftree {
@@ -110,14 +111,27 @@ void AddRestartCommand(CLI::App& group) {
   AddRestartOptions(command, *options);
 }
 
+void AddRecoverCommand(CLI::App& group) {
+  auto directory = std::make_shared<std::filesystem::path>();
+  auto options = std::make_shared<RecoverOptions>();
+  CLI::App& command =
+      AddCommand(group, "recover",
+                 "Rebuild a lost control log from the backup on the nodes, and start the cluster",
+                 "buftree cluster recover --dir /tmp/cluster",
+                 [directory, options] { return RecoverLocalCluster(*directory, *options); });
+  AddDirectoryOption(command, *directory);
+  AddRecoverOptions(command, *options);
+}
+
 }  // namespace
 
 void AddLocalClusterCommands(CLI::App& app) {
   CLI::App& group =
-      AddCommandGroup(app, "cluster", "Start, stop or restart a cluster on this machine");
+      AddCommandGroup(app, "cluster", "Start, stop, restart or recover a cluster on this machine");
   AddStartCommand(group);
   AddStopCommand(group);
   AddRestartCommand(group);
+  AddRecoverCommand(group);
 }
 
 }  // namespace buftree

@@ -3,18 +3,21 @@
 #include <algorithm>
 #include <memory>
 
-#include "client/command.h"
 #include "cluster/commands.h"
 #include "cluster/server_process.h"
 #include "cluster/tuning_options.h"
+#include "console/command.h"
 #include "io/direct_file_system.h"
 #include "node/node.h"
 #include "os/machine.h"
+#include "record/workspace.h"
 
 namespace buftree {
 namespace {
 
 constexpr size_t kMemoryBytesPerThread = 128 * kMiB;
+// A workspace for text takes about 2 MiB.
+constexpr size_t kMemoryBytesPerWorkspace = 48 * kMiB;
 // With fewer threads, the event loop is not the limit.
 constexpr size_t kMinThreadCountForNetworkThread = 6;
 
@@ -22,6 +25,7 @@ struct NodeArguments {
   ServerArguments server;
   // 0 threads selects the default.
   TreeOptions tree{.thread_count = 0};
+  bool salvages_set_aside_copies = false;
 };
 
 Status RunNode(NodeArguments arguments) {
@@ -32,7 +36,10 @@ Status RunNode(NodeArguments arguments) {
   }
   arguments.server.has_network_thread = thread_count >= kMinThreadCountForNetworkThread;
   ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("node", arguments.server));
-  NodeOptions options{.process = process->options(), .tree = arguments.tree};
+  LimitWorkspaces(std::max<size_t>(2, process->options().memory_bytes / kMemoryBytesPerWorkspace));
+  NodeOptions options{.process = process->options(),
+                      .tree = arguments.tree,
+                      .salvages_set_aside_copies = arguments.salvages_set_aside_copies};
   const IoLimits limits{.bytes_per_second = options.tree.disk_bytes_per_second,
                         .requests_per_second = options.tree.disk_requests_per_second};
   ARROW_ASSIGN_OR_RAISE(
@@ -42,7 +49,7 @@ Status RunNode(NodeArguments arguments) {
   if (stat(options.process.data_directory.c_str(), &directory_status) != 0) {
     return Status::IOError("cannot stat ", options.process.data_directory);
   }
-  options.process.counter_readers["device_id"] = [id = directory_status.st_dev] { return id; };
+  options.device_id = directory_status.st_dev;
   ARROW_ASSIGN_OR_RAISE(const auto node, Node::Start(process->runtime(), process->transport(),
                                                      *file_system, std::move(options)));
   process->RunUntilSignal();
@@ -62,6 +69,9 @@ void AddNodeCommand(CLI::App& app) {
   command.add_option("--dir", arguments->server.process.data_directory, "The data directory")
       ->type_name("DIR")
       ->required();
+  command.add_flag("--salvage", arguments->salvages_set_aside_copies,
+                   "Recovery: where the source of a refill is lost for good, serve the outdated or "
+                   "damaged copy that this node has set aside. Can lose updates");
   AddListenOptions(command, arguments->server.network);
   AddNodeTuningOptions(command, arguments->tree);
 }

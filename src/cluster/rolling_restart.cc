@@ -5,8 +5,8 @@
 #include <map>
 #include <optional>
 
-#include "client/command.h"
 #include "cluster/cluster_health.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace {

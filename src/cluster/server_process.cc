@@ -9,9 +9,11 @@
 #include <spdlog/spdlog.h>
 #include <asio/ip/host_name.hpp>
 
-#include "client/command.h"
+#include "cluster/heap_limiter.h"
 #include "cluster/tuning_options.h"
+#include "console/command.h"
 #include "io/resource_usage.h"
+#include "net/probe_responder.h"
 #include "net/threaded_transport.h"
 
 namespace buftree {
@@ -72,9 +74,7 @@ void ConfigureServerLog(const std::string& role, const std::string& level) {
 }
 
 ServerProcess::ServerProcess(ProcessOptions options)
-    : options_(std::move(options)),
-      heap_limiter_(options_.memory_bytes),
-      signals_(runtime_.GetContext(), SIGTERM, SIGINT) {
+    : options_(std::move(options)), signals_(runtime_.GetContext(), SIGTERM, SIGINT) {
   options_.pid = getpid();
   options_.measure_usage = MeasureResourceUsage;
   if (options_.host.empty()) options_.host = asio::ip::host_name();
@@ -88,6 +88,7 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::Open(const std::string& ro
   ARROW_RETURN_NOT_OK(ValidateMemory(arguments.process.memory_bytes));
   ConfigureServerLog(role, arguments.log_level);
   std::signal(SIGPIPE, SIG_IGN);
+  LimitHeap(arguments.process.memory_bytes);
 
   std::unique_ptr<ServerProcess> process(new ServerProcess(arguments.process));
   ARROW_RETURN_NOT_OK(process->OpenTransport(arguments));
@@ -105,10 +106,16 @@ Status ServerProcess::OpenTransport(const ServerArguments& arguments) {
     network.allows_remote_peers = true;
     credentials_ = credentials;
     WarnOfExpiry(credentials.expiry_time);
+    options_.counter_readers["certificate_lifetime_seconds"] = [end = credentials.expiry_time] {
+      const auto lifetime =
+          std::chrono::floor<std::chrono::seconds>(end - std::chrono::system_clock::now());
+      return std::max<int64_t>(lifetime.count(), 0);
+    };
   }
   allows_remote_peers_ = network.allows_remote_peers;
+  const FrameResponder responder = arguments.has_probe_responder ? RespondToProbe : nullptr;
   ARROW_ASSIGN_OR_RAISE(transport_, arguments.has_network_thread
-                                        ? OpenThreadedTransport(runtime_, network)
+                                        ? OpenThreadedTransport(runtime_, network, responder)
                                         : OpenTcpTransport(runtime_, network));
   return CheckAdvertisedAddress(transport_->GetAddress());
 }
@@ -119,10 +126,9 @@ Status ServerProcess::CheckAdvertisedAddress(const std::string& address) const {
 }
 
 void ServerProcess::WarnOfExpiry(std::chrono::system_clock::time_point expiry_time) {
-  constexpr std::chrono::days kWarningPeriod(60);
   const auto remaining_time =
       std::chrono::ceil<std::chrono::days>(expiry_time - std::chrono::system_clock::now());
-  if (remaining_time <= kWarningPeriod) {
+  if (remaining_time <= kCertificateWarningPeriod) {
     spdlog::warn("the certificate expires in {} days; renew it and restart this process",
                  remaining_time.count());
   }

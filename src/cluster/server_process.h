@@ -11,7 +11,6 @@
 #include <asio/signal_set.hpp>
 
 #include "base/status.h"
-#include "cluster/heap_limiter.h"
 #include "control/process.h"
 #include "io/asio_runtime.h"
 #include "net/tcp_transport.h"
@@ -24,6 +23,8 @@ struct ServerArguments {
   ProcessOptions process;
   TcpOptions network;
   bool has_network_thread = false;
+  // The network thread answers probes, so the process is not silent while its event loop is busy.
+  bool has_probe_responder = false;
   std::string log_level = "info";
   std::filesystem::path credentials_directory;
 };
@@ -74,7 +75,6 @@ class ServerProcess {
   ProcessOptions options_;
   std::optional<HostCredentials> credentials_;
   bool allows_remote_peers_ = false;
-  HeapLimiter heap_limiter_;
   AsioRuntime runtime_;
   asio::signal_set signals_;
   std::unique_ptr<Transport> transport_;

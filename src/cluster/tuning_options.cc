@@ -1,12 +1,14 @@
 #include "cluster/tuning_options.h"
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <format>
 #include <map>
+#include <ranges>
 #include <string>
 
-#include "client/command.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace {
@@ -86,7 +88,7 @@ void AddCoordinatorTuningOptions(CLI::App& command, CoordinatorOptions& options)
               "Time for which unconfirmed results can be fetched");
   AddSizeOption(command, "--control-state-limit", options.control_state_limit_bytes,
                 "Memory for retained batches and rounds, above which commits wait (default: a "
-                "fifth of the smallest --memory)");
+                "fifth of each process's --memory)");
   AddPositiveSize(command, "--min-move-bytes", options.min_move_bytes,
                   "Smallest difference in stored bytes between nodes that is balanced");
   const std::map<std::string, HotRangePolicy> policies = {{"mixed", HotRangePolicy::kMixed},
@@ -110,7 +112,14 @@ void AddCoordinatorTuningOptions(CLI::App& command, CoordinatorOptions& options)
 uint32_t GetDefaultGroupSize(uint32_t node_count) {
   constexpr uint32_t kMaxUngroupedNodeCount = 64;
   if (node_count <= kMaxUngroupedNodeCount) return 0;
-  return static_cast<uint32_t>(std::ceil(std::sqrt(node_count)));
+  // The members of a smaller last group each relay for several positions of the others.
+  const auto get_last_fraction = [node_count](uint32_t size) {
+    return static_cast<double>(((node_count - 1) % size) + 1) / size;
+  };
+  const auto max_size = static_cast<uint32_t>(std::ceil(std::sqrt(node_count)));
+  return std::ranges::max(
+      std::views::iota(max_size - (max_size / 4), max_size + 1) | std::views::reverse, {},
+      get_last_fraction);
 }
 
 Status ValidateMemory(uint64_t memory_bytes) {

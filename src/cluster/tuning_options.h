@@ -22,7 +22,8 @@ constexpr uint32_t kMaxReplicationFactor = 3;
 void AddNodeTuningOptions(CLI::App& command, TreeOptions& options);
 void AddCoordinatorTuningOptions(CLI::App& command, CoordinatorOptions& options);
 
-// Returns 0 up to 64 nodes, and the square root of `node_count` above.
+// Returns 0 up to 64 nodes. Above, returns the size that fills the last group best, from the square
+// root of `node_count` down to three quarters of it.
 uint32_t GetDefaultGroupSize(uint32_t node_count);
 
 // Returns Status::Invalid unless the options of `add_options` accept `argument` ("--name=value").

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <limits>
 #include <type_traits>
@@ -81,7 +82,7 @@ std::unique_ptr<char[]> ReverseDecimals(std::span<std::string_view> values, size
   return bytes;
 }
 
-// The library knows the rules for NaN, zeros and signed byte arrays.
+// The library knows the rules for zeros and signed byte arrays.
 template <typename ParquetType, typename Values>
 parquet::EncodedStatistics EncodeBounds(const Values& values,
                                         const parquet::ColumnDescriptor& column, auto convert) {
@@ -107,8 +108,11 @@ template <typename IntegerType, typename FloatType, typename Value>
 parquet::EncodedStatistics ComputeNumberBounds(std::span<const Value> values,
                                                const parquet::ColumnDescriptor& column) {
   if (column.physical_type() == FloatType::type_num) {
-    return EncodeBounds<FloatType>(
-        values, column, [](Value bits) { return std::bit_cast<typename FloatType::c_type>(bits); });
+    const auto convert = [](Value bits) { return std::bit_cast<typename FloatType::c_type>(bits); };
+    if (std::ranges::any_of(values, [&](Value bits) { return std::isnan(convert(bits)); })) {
+      return {};
+    }
+    return EncodeBounds<FloatType>(values, column, convert);
   }
   const auto bounds = column.sort_order() == parquet::SortOrder::SIGNED
                           ? FindBounds<Value>(values)
@@ -177,7 +181,7 @@ ChunkValues<Value>::ChunkValues(const arrow::ArrayDataVector& arrays,
 template <typename Value>
 parquet::EncodedStatistics ComputeBounds(std::span<const Value> values,
                                          const parquet::ColumnDescriptor& column) {
-  if (values.empty()) return {};
+  if (values.empty() || column.sort_order() == parquet::SortOrder::UNKNOWN) return {};
   if constexpr (std::is_same_v<Value, int32_t>) {
     return ComputeNumberBounds<parquet::Int32Type, parquet::FloatType>(values, column);
   } else if constexpr (std::is_same_v<Value, int64_t>) {

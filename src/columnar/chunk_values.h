@@ -30,7 +30,8 @@ class ChunkValues {
   std::unique_ptr<char[]> decimal_bytes_;
 };
 
-// Returns the bounds of `values`, which are those of ChunkValues or a dictionary of them.
+// Returns the bounds of `values`, which are those of ChunkValues or a dictionary of them. There are
+// none if a value is NaN, which bounds cannot cover, or if the type has no order.
 template <typename Value>
 parquet::EncodedStatistics ComputeBounds(std::span<const Value> values,
                                          const parquet::ColumnDescriptor& column);

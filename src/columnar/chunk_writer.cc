@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include <arrow/array/data.h>
@@ -22,6 +23,7 @@
 #include "columnar/chunk_values.h"
 #include "columnar/dictionary.h"
 #include "columnar/integer_encoding.h"
+#include "record/entry.h"
 
 namespace buftree {
 namespace {
@@ -88,9 +90,7 @@ class ChunkWriter {
     auto statistics =
         ComputeBounds(dictionary ? std::span<const Value>(*dictionary) : values_, column_);
     statistics.set_null_count(static_cast<int64_t>(row_count_ - values_.size()));
-    statistics.ApplyStatSizeLimits(parquet::DEFAULT_MAX_STATISTICS_SIZE);
-    statistics.set_is_signed(column_.sort_order() == parquet::SortOrder::SIGNED);
-    metadata_.SetStatistics(statistics);
+    SetChunkStatistics(std::move(statistics), metadata_);
     pages_.Close(dictionary.has_value(), /*fallback=*/false);
     return uncompressed_bytes_;
   }
@@ -118,10 +118,10 @@ class ChunkWriter {
     return arrow::SliceBuffer(page_, 0, end - page_->data_as<char>());
   }
 
+  // Never DELTA_LENGTH_BYTE_ARRAY, of which Spark 3.5.5 reads wrong strings (SPARK-52240).
   Encoding::type ChooseDeltaEncoding() {
-    const parquet::Type::type type = column_.physical_type();
-    if (type == parquet::Type::BYTE_ARRAY) return Encoding::DELTA_LENGTH_BYTE_ARRAY;
     if constexpr (kIsNumber) {
+      const parquet::Type::type type = column_.physical_type();
       if (type != parquet::Type::INT32 && type != parquet::Type::INT64) return Encoding::PLAIN;
       const auto sample = values_.first(std::min(values_.size(), kDeltaSampleSize));
       char* output = ReservePage(sample.size(), sample.size_bytes());
@@ -174,18 +174,14 @@ class ChunkWriter {
 
   // `values` is a part of values_.
   char* EncodeValues(std::span<const Value> values, char* output) {
-    if (encoding_ == Encoding::PLAIN) return EncodePlain(values, output);
     if (encoding_ == Encoding::RLE_DICTIONARY) {
       return EncodeHybrid({indices_.get() + (values.data() - values_.data()), values.size()},
                           index_bit_width_, WriteNumber<uint8_t>(index_bit_width_, output));
     }
     if constexpr (kIsNumber) {
-      return EncodeDeltas(values, output);
-    } else {
-      std::vector<int32_t> sizes(values.size());
-      std::ranges::transform(values, sizes.begin(), std::ranges::size);
-      return ConcatenateValues(values, EncodeDeltas(sizes, output));
+      if (encoding_ == Encoding::DELTA_BINARY_PACKED) return EncodeDeltas(values, output);
     }
+    return EncodePlain(values, output);
   }
 
   char* EncodePlain(std::span<const Value> values, char* output) const {
@@ -204,7 +200,7 @@ class ChunkWriter {
         return ConcatenateValues(values, output);
       }
       for (const std::string_view value : values) {
-        output = std::ranges::copy(value, WriteNumber<uint32_t>(value.size(), output)).out;
+        output = CopyBytes(value, WriteNumber<uint32_t>(value.size(), output));
       }
       return output;
     }
@@ -236,6 +232,14 @@ class ChunkWriter {
 };
 
 }  // namespace
+
+void SetChunkStatistics(parquet::EncodedStatistics statistics,
+                        parquet::ColumnChunkMetaDataBuilder& metadata) {
+  statistics.ApplyStatSizeLimits(parquet::DEFAULT_MAX_STATISTICS_SIZE);
+  if (!statistics.has_min || !statistics.has_max) statistics.ClearMinMax();
+  statistics.set_is_signed(metadata.descr()->sort_order() == parquet::SortOrder::SIGNED);
+  metadata.SetStatistics(statistics);
+}
 
 bool CanWriteColumnChunk(const arrow::DataType& type) {
   const arrow::Type::type id = type.id();

@@ -5,8 +5,14 @@
 #include <arrow/type_fwd.h>
 #include <parquet/column_writer.h>
 #include <parquet/metadata.h>
+#include <parquet/statistics.h>
 
 namespace buftree {
+
+// Omits both bounds if one is absent or too long, because readers take an absent bound beside a
+// present one for an empty string, and then skip rows that match a filter.
+void SetChunkStatistics(parquet::EncodedStatistics statistics,
+                        parquet::ColumnChunkMetaDataBuilder& metadata);
 
 // Whether WriteColumnChunk takes arrays of `type`.
 bool CanWriteColumnChunk(const arrow::DataType& type);

@@ -10,14 +10,13 @@
 #include <arrow/record_batch.h>
 #include <arrow/type.h>
 #include <arrow/util/byte_size.h>
-#include <parquet/arrow/schema.h>
-#include <parquet/arrow/writer.h>
 #include <parquet/exception.h>
 #include <parquet/file_writer.h>
 #include <parquet/properties.h>
 
 #include "base/bytes.h"
 #include "columnar/chunk_writer.h"
+#include "columnar/library_chunk_writer.h"
 
 namespace buftree {
 namespace {
@@ -32,7 +31,28 @@ constexpr int64_t kRowGroupRowCount = 1 << 18;
 constexpr int64_t kSlackBytes = 2 * kMiB;
 constexpr int kZstdLevel = 1;
 
-// The settings of encodings apply only to NestedWriter. See journal/client-parquet-settings.md.
+int CountLeaves(const arrow::DataType& type) {
+  int count = 0;
+  for (const auto& field : type.fields()) count += CountLeaves(*field->type());
+  return std::max(count, 1);
+}
+
+std::vector<parquet::SortingColumn> ListSortingColumns(const arrow::Schema& schema,
+                                                       const std::vector<int>& key_indices) {
+  std::vector<parquet::SortingColumn> columns;
+  for (const int key_index : key_indices) {
+    int leaf_index = 0;
+    for (int index = 0; index < key_index; ++index) {
+      leaf_index += CountLeaves(*schema.field(index)->type());
+    }
+    columns.push_back({.column_idx = leaf_index, .descending = false, .nulls_first = false});
+  }
+  return columns;
+}
+
+// The settings of encodings apply only to WriteChunksWithLibrary. See
+// journal/client-parquet-settings.md. The page index is never copied to the output, but it keeps
+// unreliable bounds out of the page headers.
 PropertiesPointer MakeWriterProperties(const arrow::Schema& schema, const ParquetOptions& options) {
   parquet::WriterProperties::Builder builder;
   if (options.allows_deltas) builder.enable_store_decimal_as_integer();
@@ -42,14 +62,13 @@ PropertiesPointer MakeWriterProperties(const arrow::Schema& schema, const Parque
       ->write_batch_size(4096)
       ->data_pagesize(256 * kKiB)
       ->enable_page_checksum()
-      ->disable_dictionary();
-  for (const auto& field : schema.fields()) {
-    if (field->type()->id() == arrow::Type::STRING) builder.enable_dictionary(field->name());
-  }
+      ->enable_write_page_index()
+      ->disable_dictionary()
+      ->set_sorting_columns(ListSortingColumns(schema, options.key_indices));
   return builder.build();
 }
 
-// Neither writer checks this when it converts them.
+// Neither encoder checks this when it converts them.
 Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows) {
   constexpr int64_t kMaxSeconds = std::numeric_limits<int64_t>::max() / 1000;
   for (int index = 0; index < rows.num_columns(); ++index) {
@@ -65,132 +84,108 @@ Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows) {
   return Status::OK();
 }
 
-// Divides record batches into row groups.
-class ParquetWriter : public arrow::ipc::RecordBatchWriter {
+// Divides record batches into row groups. Leaves the page headers, the compression and the footer
+// to the library.
+class ParquetWriter final : public arrow::ipc::RecordBatchWriter {
  public:
+  ParquetWriter(OutputPointer output, const arrow::Schema& schema,
+                std::shared_ptr<parquet::SchemaDescriptor> file_schema,
+                PropertiesPointer properties,
+                std::shared_ptr<const arrow::KeyValueMetadata> key_values, ParquetOptions options)
+      : output_(std::move(output)),
+        fields_(schema.fields()),
+        file_schema_(std::move(file_schema)),
+        properties_(std::move(properties)),
+        key_values_(std::move(key_values)),
+        options_(std::move(options)),
+        metadata_(parquet::FileMetaDataBuilder::Make(file_schema_.get(), properties_)),
+        columns_(fields_.size()) {}
+
   using RecordBatchWriter::WriteRecordBatch;
-  Status WriteRecordBatch(const arrow::RecordBatch& rows) final {
+  Status WriteRecordBatch(const arrow::RecordBatch& rows) override {
     if (rows.num_rows() == 0) return Status::OK();
     ARROW_RETURN_NOT_OK(CheckSecondsFitMilliseconds(rows));
     ARROW_ASSIGN_OR_RAISE(const int64_t byte_count, arrow::util::ReferencedBufferSize(rows));
     const int64_t row_bytes = byte_count / rows.num_rows() + 1;
     for (int64_t begin = 0, count = 0; begin < rows.num_rows(); begin += count) {
       if (row_group_bytes_ >= kRowGroupBytes || row_group_row_count_ >= kRowGroupRowCount) {
-        ARROW_RETURN_NOT_OK(FinishRowGroup());
-        row_group_bytes_ = row_group_row_count_ = 0;
+        PARQUET_CATCH_NOT_OK(WriteRowGroup());
       }
       count = std::min({rows.num_rows() - begin, kRowGroupRowCount - row_group_row_count_,
                         (kRowGroupBytes + kSlackBytes - row_group_bytes_) / row_bytes + 1});
-      ARROW_RETURN_NOT_OK(AddRows(*rows.Slice(begin, count)));
+      for (int index = 0; index < rows.num_columns(); ++index) {
+        columns_[index].push_back(rows.column_data(index)->Slice(begin, count));
+      }
       row_group_bytes_ += count * row_bytes;
       row_group_row_count_ += count;
     }
     return Status::OK();
   }
 
-  arrow::ipc::WriteStats stats() const final { return {}; }
-
- protected:
-  virtual Status AddRows(const arrow::RecordBatch& rows) = 0;
-  virtual Status FinishRowGroup() = 0;
-
-  int64_t row_group_row_count_ = 0;
-
- private:
-  int64_t row_group_bytes_ = 0;
-};
-
-// The library's writer, for the types that WriteColumnChunk lacks, such as lists.
-class NestedWriter final : public ParquetWriter {
- public:
-  explicit NestedWriter(std::unique_ptr<parquet::arrow::FileWriter> writer)
-      : writer_(std::move(writer)) {}
-
-  Status Close() override { return writer_->Close(); }
-
- private:
-  Status AddRows(const arrow::RecordBatch& rows) override {
-    return writer_->WriteRecordBatch(rows);
-  }
-  Status FinishRowGroup() override { return writer_->NewBufferedRowGroup(); }
-
-  std::unique_ptr<parquet::arrow::FileWriter> writer_;
-};
-
-// Leaves the page headers, the compression and the footer to the library.
-class FlatWriter final : public ParquetWriter {
- public:
-  FlatWriter(OutputPointer output, std::shared_ptr<parquet::SchemaDescriptor> schema,
-             const PropertiesPointer& properties, const ParquetOptions& options)
-      : output_(std::move(output)),
-        schema_(std::move(schema)),
-        options_(options),
-        metadata_(parquet::FileMetaDataBuilder::Make(schema_.get(), properties)),
-        columns_(schema_->num_columns()) {}
-
   Status Close() override {
-    if (row_group_row_count_ > 0) ARROW_RETURN_NOT_OK(FinishRowGroup());
-    PARQUET_CATCH_NOT_OK(parquet::WriteFileMetaData(*metadata_->Finish(), output_.get()));
+    if (row_group_row_count_ > 0) {
+      PARQUET_CATCH_NOT_OK(WriteRowGroup());
+    }
+    PARQUET_CATCH_NOT_OK(
+        parquet::WriteFileMetaData(*metadata_->Finish(key_values_), output_.get()));
     return Status::OK();
   }
+
+  arrow::ipc::WriteStats stats() const override { return {}; }
 
  private:
-  Status AddRows(const arrow::RecordBatch& rows) override {
-    for (int index = 0; index < rows.num_columns(); ++index) {
-      columns_[index].push_back(rows.column_data(index));
-    }
-    return Status::OK();
-  }
-
-  Status FinishRowGroup() override {
-    PARQUET_CATCH_NOT_OK(WriteRowGroup());
-    return Status::OK();
-  }
-
   void WriteRowGroup() {
-    parquet::RowGroupMetaDataBuilder* row_group = metadata_->AppendRowGroup();
-    row_group->set_num_rows(row_group_row_count_);
+    parquet::RowGroupMetaDataBuilder& row_group = *metadata_->AppendRowGroup();
+    row_group.set_num_rows(row_group_row_count_);
     int64_t uncompressed_bytes = 0;
-    for (arrow::ArrayDataVector& arrays : columns_) {
-      parquet::ColumnChunkMetaDataBuilder* chunk = row_group->NextColumnChunk();
-      const auto pages = parquet::PageWriter::Open(
-          output_, options_.compression, chunk, /*row_group_ordinal=*/-1,
-          /*column_chunk_ordinal=*/-1, arrow::default_memory_pool(), /*buffered_row_group=*/false,
-          /*header_encryptor=*/nullptr, /*data_encryptor=*/nullptr,
-          /*page_write_checksum_enabled=*/true, /*column_index_builder=*/nullptr,
-          /*offset_index_builder=*/nullptr,
-          options_.compression == arrow::Compression::ZSTD ? parquet::CodecOptions(kZstdLevel)
-                                                           : parquet::CodecOptions());
+    for (size_t index = 0; index < fields_.size(); ++index) {
+      const arrow::ArrayDataVector arrays = std::exchange(columns_[index], {});
       uncompressed_bytes +=
-          WriteColumnChunk(std::exchange(arrays, {}), options_.allows_deltas, *chunk, *pages);
+          CanWriteColumnChunk(*fields_[index]->type())
+              ? WriteFlatColumn(arrays, *row_group.NextColumnChunk())
+              : WriteChunksWithLibrary(fields_[index], arrays, properties_, row_group, *output_);
     }
-    row_group->Finish(uncompressed_bytes);
+    row_group.Finish(uncompressed_bytes);
+    row_group_bytes_ = row_group_row_count_ = 0;
+  }
+
+  int64_t WriteFlatColumn(const arrow::ArrayDataVector& arrays,
+                          parquet::ColumnChunkMetaDataBuilder& chunk) {
+    const auto pages = parquet::PageWriter::Open(
+        output_, options_.compression, &chunk, /*row_group_ordinal=*/-1,
+        /*column_chunk_ordinal=*/-1, arrow::default_memory_pool(), /*buffered_row_group=*/false,
+        /*header_encryptor=*/nullptr, /*data_encryptor=*/nullptr,
+        /*page_write_checksum_enabled=*/true, /*column_index_builder=*/nullptr,
+        /*offset_index_builder=*/nullptr,
+        options_.compression == arrow::Compression::ZSTD ? parquet::CodecOptions(kZstdLevel)
+                                                         : parquet::CodecOptions());
+    return WriteColumnChunk(arrays, options_.allows_deltas, chunk, *pages);
   }
 
   const OutputPointer output_;
-  const std::shared_ptr<parquet::SchemaDescriptor> schema_;
+  const arrow::FieldVector fields_;
+  const std::shared_ptr<parquet::SchemaDescriptor> file_schema_;
+  const PropertiesPointer properties_;
+  const std::shared_ptr<const arrow::KeyValueMetadata> key_values_;
   const ParquetOptions options_;
   const std::unique_ptr<parquet::FileMetaDataBuilder> metadata_;
   // Of the open row group.
   std::vector<arrow::ArrayDataVector> columns_;
+  int64_t row_group_row_count_ = 0;
+  int64_t row_group_bytes_ = 0;
 };
 
 }  // namespace
 
 Result<std::shared_ptr<arrow::ipc::RecordBatchWriter>> MakeParquetWriter(
     const OutputPointer& output, const arrow::Schema& schema, const ParquetOptions& options) {
-  const PropertiesPointer properties = MakeWriterProperties(schema, options);
-  if (!std::ranges::all_of(schema.fields(),
-                           [](const auto& field) { return CanWriteColumnChunk(*field->type()); })) {
-    ARROW_ASSIGN_OR_RAISE(
-        auto writer,
-        parquet::arrow::FileWriter::Open(schema, arrow::default_memory_pool(), output, properties));
-    return std::make_shared<NestedWriter>(std::move(writer));
-  }
-  std::shared_ptr<parquet::SchemaDescriptor> file_schema;
-  ARROW_RETURN_NOT_OK(parquet::arrow::ToParquetSchema(&schema, *properties, &file_schema));
+  PropertiesPointer properties = MakeWriterProperties(schema, options);
+  ARROW_ASSIGN_OR_RAISE(auto file_schema,
+                        MakeParquetSchema(schema, options.declared_columns, *properties));
+  ARROW_ASSIGN_OR_RAISE(auto key_values, SerializeDeclaredFields(options.declared_columns));
   ARROW_RETURN_NOT_OK(output->Write(std::string_view("PAR1")));
-  return std::make_shared<FlatWriter>(output, std::move(file_schema), properties, options);
+  return std::make_shared<ParquetWriter>(output, schema, std::move(file_schema),
+                                         std::move(properties), std::move(key_values), options);
 }
 
 }  // namespace buftree

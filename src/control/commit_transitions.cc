@@ -1,32 +1,11 @@
-// Sessions, and the numbering of batches.
+// The order and the numbering of batches.
 
-#include <algorithm>
-#include <chrono>
 #include <optional>
 
-#include <xxhash.h>
-
-#include "base/runtime.h"
 #include "control/transitions.h"
 
 namespace buftree {
 namespace {
-
-constexpr Duration kSessionLifetime = std::chrono::days(7);
-constexpr size_t kMaxSessions = 50'000;
-constexpr uint64_t kMaxRememberedCounters = 65'536;
-constexpr size_t kMaxOpenResults = 100'000;
-
-uint64_t HashSessionName(const std::string& name) { return XXH3_64bits(name.data(), name.size()); }
-
-Status MakeMissingSessionError() {
-  return MakeUnknownOutcome("the session is not open: it has expired, or was closed");
-}
-
-void StartAttempt(ControlState& state, wire::SessionRecord& session) {
-  state.cluster.set_last_attempt(state.cluster.last_attempt() + 1);
-  session.set_attempt(state.cluster.last_attempt());
-}
 
 // Returns the outcome of a batch that is not the next one of its session's current attempt.
 std::optional<wire::Outcome> CheckSessionOrder(const wire::SessionRecord& session,
@@ -69,8 +48,17 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   if (command.has_inserts() && !state.HasDiskSpace(CountUpdateBytes(command.segments()))) {
     return MakeRefusal(kLowDiskSpaceMessage);
   }
-  if (command.has_queries() && state.open_sequences.size() >= kMaxOpenResults) {
-    return MakeRefusal(kMaxOpenResults, " batches have unconfirmed results; confirm some first");
+  if (command.has_queries() && state.open_sequences.size() >= GetMaxOpenResults(state)) {
+    return MakeRefusal(GetMaxOpenResults(state),
+                       " batches have unconfirmed results; confirm some first");
+  }
+  if (command.has_queries() && state.entry_version >= 3) {
+    const uint64_t quota_bytes = GetQuotas(state, command.owner()).open_batch_bytes;
+    if (state.usage.GetUsage(command.owner()).open_batch_bytes >= quota_bytes) {
+      return MakeRefusal(
+          "the token's quota of ", quota_bytes,
+          " bytes for batches with unconfirmed results is used up; confirm some first");
+    }
   }
   return Status::OK();
 }
@@ -88,8 +76,13 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   batch.set_commit_time(cluster.time());
   batch.set_has_open_results(command.has_queries());
   batch.set_owner(command.owner());
+  if (state.entry_version >= 3 && command.has_queries() && !command.id().session().empty()) {
+    batch.set_session_hash(HashSessionName(command.id().session()));
+  }
   *batch.mutable_segments() = command.segments();
   *batch.mutable_avoided_ranges() = command.avoided_ranges();
+  if (command.has_urgency()) *batch.mutable_urgency() = command.urgency();
+  state.usage.AddBatch(batch);
   state.UpdateBatchIndexes(sequence);
 
   const uint64_t update_bytes = CountUpdateBytes(command.segments());
@@ -98,6 +91,9 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   cluster.set_committed_bytes(cluster.committed_bytes() + update_bytes);
   wire::TableRecord& table = state.tables.at(state.FindTable(command.table_id())->name());
   table.set_committed_bytes(table.committed_bytes() + update_bytes);
+  if (state.entry_version >= 3) {
+    table.set_operation_count(table.operation_count() + command.operation_count());
+  }
 
   wire::HistoryRecord& record = state.history.emplace_back();
   record.set_sequence(sequence);
@@ -105,20 +101,6 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   record.set_commit_time(cluster.time());
   record.set_committed_bytes(cluster.committed_bytes());
   return sequence;
-}
-
-void RememberCommit(wire::SessionRecord& session, const wire::CommitBatch& command,
-                    uint64_t sequence) {
-  session.set_next_counter(session.next_counter() + 1);
-  session.add_sequences(sequence);
-  session.add_digests(command.digest());
-  const uint64_t forget_below = std::min(command.id().forget_below(), command.id().counter());
-  const int kept_count =
-      static_cast<int>(std::min(session.next_counter() - forget_below, kMaxRememberedCounters));
-  if (const int excess_count = session.sequences_size() - kept_count; excess_count > 0) {
-    session.mutable_sequences()->ExtractSubrange(0, excess_count, nullptr);
-    session.mutable_digests()->ExtractSubrange(0, excess_count, nullptr);
-  }
 }
 
 }  // namespace
@@ -133,26 +115,6 @@ Status CheckHolders(const ControlState& state, const Holders& holders) {
   return Status::OK();
 }
 
-wire::Outcome OpenSession(ControlState& state, const std::string& name) {
-  if (state.expired_session_hashes.contains(HashSessionName(name))) {
-    return MakeOutcome(MakeMissingSessionError());
-  }
-  if (!state.sessions.contains(name) && state.sessions.size() >= kMaxSessions) {
-    const auto oldest = std::ranges::min_element(
-        state.sessions, {}, [](const auto& entry) { return entry.second.use_time(); });
-    state.expired_session_hashes.insert(HashSessionName(oldest->first));
-    state.sessions.erase(oldest);
-  }
-  wire::SessionRecord& session = state.sessions[name];
-  session.set_name(name);
-  session.set_use_time(state.cluster.time());
-  StartAttempt(state, session);
-  wire::Outcome outcome;
-  outcome.set_attempt(session.attempt());
-  outcome.set_next_counter(session.next_counter());
-  return outcome;
-}
-
 wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
                           const wire::CommitBatch& command) {
   wire::SessionRecord* session = nullptr;
@@ -160,16 +122,18 @@ wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
     const auto entry = state.sessions.find(command.id().session());
     if (entry == state.sessions.end()) return MakeOutcome(MakeMissingSessionError());
     session = &entry->second;
-    session->set_use_time(state.cluster.time());
+    RecordSessionUse(state, *session);
     if (auto outcome = CheckSessionOrder(*session, command)) return *outcome;
   }
-  if (const Status status = CheckBatch(state, command); !status.ok()) {
+  Status status = CheckBatch(state, command);
+  if (status.ok() && session != nullptr) status = ReserveSavedBatch(state, *session, command);
+  if (!status.ok()) {
     if (session != nullptr) StartAttempt(state, *session);
     return MakeOutcome(status);
   }
   wire::Outcome outcome;
   outcome.set_sequence(AppendBatch(state, upload_id, command));
-  if (session != nullptr) RememberCommit(*session, command, outcome.sequence());
+  if (session != nullptr) RecordSavedBatch(state, *session, command, outcome.sequence());
   return outcome;
 }
 
@@ -183,14 +147,6 @@ Status AbortBatch(ControlState& state, const wire::BatchId& id) {
     return MakeUnknownOutcome("batch ", id.counter(), " of this session is already saved");
   }
   return Status::OK();
-}
-
-void ExpireSessions(ControlState& state) {
-  std::erase_if(state.sessions, [&](const auto& entry) {
-    if (Duration(state.cluster.time() - entry.second.use_time()) < kSessionLifetime) return false;
-    state.expired_session_hashes.insert(HashSessionName(entry.first));
-    return true;
-  });
 }
 
 }  // namespace buftree

@@ -1,42 +1,8 @@
 #include "control/control_client.h"
 
 #include <algorithm>
-#include <chrono>
 
 namespace buftree {
-namespace {
-
-constexpr Duration kCatchUpTimeout = std::chrono::milliseconds(1500);
-constexpr size_t kNodesPerTimeoutStep = 128;
-constexpr size_t kAggregatorCount = 2;
-constexpr Duration kMaxStartupTimeout = std::chrono::seconds(16);
-
-}  // namespace
-
-int GetTimeoutFactor(const ControlState& state) {
-  return static_cast<int>(std::max<size_t>(state.nodes.size() / kNodesPerTimeoutStep, 1));
-}
-
-std::vector<NodeId> GetAggregators(const ControlState& state, NodeId node) {
-  std::vector<NodeId> nodes = state.GetGroupMembers(node);
-  nodes.resize(std::min(nodes.size(), kAggregatorCount));
-  if (node % 2 == 1) std::ranges::reverse(nodes);
-  return nodes;
-}
-
-Duration ControlClient::GetRetryDelay() const {
-  const int factor = GetTimeoutFactor(replica_.state());
-  return std::chrono::milliseconds(20) * factor * factor;
-}
-
-Duration ControlClient::GetHeartbeatInterval() const {
-  return std::chrono::milliseconds(250) * GetHeartbeatFactor(replica_.state());
-}
-
-CallTimeouts ControlClient::GetTimeouts() const {
-  const int factor = GetTimeoutFactor(replica_.state());
-  return {std::chrono::milliseconds(300) * factor, std::chrono::milliseconds(500) * factor};
-}
 
 std::vector<std::string> ControlClient::GetCoordinators() const {
   std::vector<std::string> addresses = coordinator_addresses_;
@@ -45,21 +11,13 @@ std::vector<std::string> ControlClient::GetCoordinators() const {
   return addresses;
 }
 
-Task<bool> ControlClient::FollowLog(std::vector<std::string> aggregators) {
-  Runtime& runtime = rpc_.runtime();
-  CallTimeouts timeouts = GetTimeouts();
-  Duration retry_delay = GetRetryDelay();
-  // A process without state does not know how many others are fetching the snapshot with it.
-  if (replica_.state().cluster.index() == 0) {
-    const Duration backoff = std::min(runtime.GetTime() - start_time_, kMaxStartupTimeout);
-    timeouts.call = std::max(timeouts.call, backoff / 2);
-    retry_delay = std::max(retry_delay, backoff / 16);
-  }
-  aggregators.append_range(GetCoordinators());
-  const Status status = co_await replica_.FollowLog(std::move(aggregators), timeouts);
-  if (status.IsNotImplemented()) runtime.Crash(status);
-  if (!status.ok()) co_await Sleep(runtime, retry_delay);
-  co_return status.ok();
+Task<> ControlClient::FollowLog(std::vector<std::string> aggregators) {
+  const auto targets = follow_route_.ChooseTargets(std::move(aggregators), GetCoordinators());
+  const Status status =
+      co_await replica_.FollowLog(targets.peers, targets.timeouts, kFollowPollInterval);
+  if (status.IsNotImplemented() || status.IsCancelled()) rpc_.runtime().Crash(status);
+  follow_route_.RecordResult(targets, status.ok());
+  if (!status.ok()) co_await Sleep(rpc_.runtime(), follow_route_.ChooseRetryDelay());
 }
 
 Task<Result<wire::Outcome>> ControlClient::Propose(wire::Propose request) {
@@ -74,7 +32,7 @@ Task<Result<wire::Outcome>> ControlClient::Propose(wire::Propose request) {
     co_return response.status();
   }
   const auto has_caught_up = [&] { return state.cluster.index() >= response->body.index(); };
-  if (!co_await replica_.changed().WaitUntil(has_caught_up, kCatchUpTimeout + GetTimeouts().call)) {
+  if (!co_await replica_.changed().WaitUntil(has_caught_up, kControlStallTimeout)) {
     co_return Status::IOError("the local control state is behind the coordinator's");
   }
   co_return response->body.outcome();

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
+
+#include "base/data_scale.h"
 
 namespace buftree {
 namespace {
@@ -40,6 +43,7 @@ wire::LogPosition ControlState::GetPosition() const {
   wire::LogPosition position;
   if (!cluster.term_starts().empty()) position = *cluster.term_starts().rbegin();
   position.set_index(cluster.index());
+  position.set_recovery_count(cluster.recovery().count());
   return position;
 }
 
@@ -56,10 +60,8 @@ const wire::NodeRecord* ControlState::FindNode(NodeId node) const {
 }
 
 const wire::TableRecord* ControlState::FindTable(uint32_t table_id) const {
-  for (const auto& [name, table] : tables) {
-    if (table.id() == table_id) return &table;
-  }
-  return nullptr;
+  const std::string* name = FindOrNull(table_names_by_id, table_id);
+  return name == nullptr ? nullptr : &tables.at(*name);
 }
 
 const wire::BatchRecord* ControlState::FindBatch(uint64_t sequence) const {
@@ -76,12 +78,10 @@ const wire::Subscription* ControlState::FindSubscription(uint64_t sequence,
 }
 
 const wire::GatewayRecord* ControlState::FindGateway(uint64_t request_id) const {
-  for (const auto& [id, gateway] : gateways) {
-    if (gateway.is_up() && gateway.incarnation() == request_id >> kRequestCounterBits) {
-      return &gateway;
-    }
-  }
-  return nullptr;
+  const uint32_t* id = FindOrNull(gateway_ids_by_incarnation, request_id >> kRequestCounterBits);
+  if (id == nullptr) return nullptr;
+  const wire::GatewayRecord& gateway = gateways.at(*id);
+  return gateway.is_up() ? &gateway : nullptr;
 }
 
 std::shared_ptr<const Round> ControlState::FindRound(uint64_t number) const {
@@ -101,6 +101,13 @@ bool ControlState::IsDown(NodeId node) const {
 
 bool ControlState::IsLasting(NodeId node) const {
   return !IsDown(node) && nodes.at(node).mode() == wire::NODE_MODE_ACTIVE;
+}
+
+uint32_t ControlState::CountMissingCopies(const wire::Shard& shard) const {
+  const uint32_t copy_count = std::ranges::count_if(
+      shard.replicas(),
+      [&](const wire::Replica& replica) { return IsComplete(replica) && !IsDown(replica.node()); });
+  return cluster.replication_factor() - std::min(cluster.replication_factor(), copy_count);
 }
 
 bool ControlState::SharesHost(NodeId node, std::span<const NodeId> others) const {
@@ -123,8 +130,12 @@ std::vector<NodeId> ControlState::ChooseNodes(std::vector<NodeId> chosen, uint64
 
 std::vector<std::string> ControlState::GetAddresses(std::span<const NodeId> node_ids) const {
   std::vector<std::string> addresses;
+  addresses.reserve(node_ids.size());
   for (const NodeId node : node_ids) {
-    if (!IsDown(node)) addresses.push_back(nodes.at(node).process().address());
+    const wire::NodeRecord* record = FindNode(node);
+    if (record != nullptr && record->state() != wire::NODE_STATE_DOWN) {
+      addresses.push_back(record->process().address());
+    }
   }
   return addresses;
 }
@@ -137,8 +148,10 @@ NodeSpan ControlState::GetGroup(NodeId node) const {
 std::vector<NodeId> ControlState::GetGroupMembers(NodeId node) const {
   const NodeSpan group = GetGroup(node);
   std::vector<NodeId> members;
-  for (NodeId member = group.first; group.Contains(member); ++member) {
-    if (!IsDown(member)) members.push_back(member);
+  members.reserve(group.count);
+  for (auto member = nodes.lower_bound(group.first);
+       member != nodes.end() && group.Contains(member->first); ++member) {
+    if (member->second.state() != wire::NODE_STATE_DOWN) members.push_back(member->first);
   }
   return members;
 }
@@ -154,6 +167,15 @@ bool ControlState::IsSegmentLive(const wire::BatchRecord& batch,
                                  const wire::SegmentRecord& segment) const {
   if (segment.holds_queries()) return batch.has_open_results();
   return segment.round() == 0 || segment.round() > cluster.durable_round();
+}
+
+bool ControlState::IsBatchLive(const wire::BatchRecord& batch) const {
+  const auto is_live = [&](const auto& segment) { return IsSegmentLive(batch, segment); };
+  const bool is_planned =
+      batch.sequence() > kCopySequenceBase || batch.sequence() <= cluster.planned_sequence();
+  // The last segment is the last to become durable.
+  return !is_planned || batch.has_open_results() ||
+         std::ranges::any_of(std::views::reverse(batch.segments()), is_live);
 }
 
 bool ControlState::LacksHolders(const wire::BatchRecord& batch,
@@ -177,14 +199,19 @@ uint64_t ControlState::GetPlannedBytes(uint64_t number) const {
 }
 
 bool ControlState::IsSmall(const wire::TableRecord& table) const {
-  return table.committed_bytes() < kSmallTableBytesPerNode * nodes.size();
+  return table.committed_bytes() < ScaleDataBytes(kSmallTableBytesPerNode) * nodes.size();
 }
 
 void ControlState::UpdateBatchIndexes(uint64_t sequence) {
   const wire::BatchRecord* batch = FindBatch(sequence);
   if (batch == nullptr) return;
   const auto& subscriptions = batch->subscriptions();
-  SetMembership(open_sequences, sequence, batch->has_open_results());
+  if (open_sequences.contains(sequence) != batch->has_open_results()) {
+    SetMembership(open_sequences, sequence, batch->has_open_results());
+    std::set<uint64_t>& table_sequences = open_sequences_by_table[batch->table_id()];
+    SetMembership(table_sequences, sequence, batch->has_open_results());
+    if (table_sequences.empty()) open_sequences_by_table.erase(batch->table_id());
+  }
   SetMembership(subscribed_sequences, sequence,
                 !std::ranges::all_of(subscriptions, &wire::Subscription::is_complete));
   SetMembership(unrouted_sequences, sequence, std::ranges::any_of(subscriptions, NeedsPass));
@@ -195,14 +222,20 @@ void ControlState::UpdateBatchIndexes(uint64_t sequence) {
     awaited.emplace(NeedsPass(subscription) ? kUnroutedRound : subscription.last_round(), sequence);
   }
 
-  const auto is_live = [&](const auto& segment) { return IsSegmentLive(*batch, segment); };
-  const bool is_planned = sequence > kCopySequenceBase || sequence <= cluster.planned_sequence();
-  if (!is_planned || batch->has_open_results() || std::ranges::any_of(batch->segments(), is_live)) {
+  if (IsBatchLive(*batch)) {
     sequences_by_upload[batch->upload_id()] = sequence;
   } else {
     sequences_by_upload.erase(batch->upload_id());
     batches.erase(sequence);
   }
+}
+
+bool HasBlockedQueries(const google::protobuf::RepeatedPtrField<wire::BlockedQueries>& blocked,
+                       const wire::BatchRecord& batch, uint64_t stream_id) {
+  return std::ranges::any_of(blocked, [&](const wire::BlockedQueries& queries) {
+    return queries.stream_id() == stream_id && queries.last_stamp() >= batch.first_stamp() &&
+           queries.first_stamp() < batch.first_stamp() + batch.operation_count();
+  });
 }
 
 uint64_t CountUpdateBytes(const google::protobuf::RepeatedPtrField<wire::SegmentRecord>& segments) {

@@ -10,12 +10,15 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "base/status.h"
+#include "control/commands.pb.h"
 #include "control/directory.h"
 #include "control/layout.h"
+#include "control/quotas.h"
 #include "control/range_pool.h"
 #include "control/state.pb.h"
 #include "log/segment_log.h"
@@ -23,8 +26,8 @@
 namespace buftree {
 
 // The version of control log entries and snapshots, and of the rules that apply them.
-// Version 2 adds commands and fields, so entries of version 1 are applied by the same rules.
-constexpr uint32_t kControlFormatVersion = 2;
+// An entry is always applied by the rules of its own version.
+constexpr uint32_t kControlFormatVersion = 3;
 
 // Returns an error unless this build can read an entry or snapshot of `version`.
 Status CheckControlFormatVersion(uint32_t version);
@@ -35,6 +38,13 @@ constexpr int kRequestCounterBits = 36;
 // A copy's key in ControlState::batches is its number plus this.
 constexpr uint64_t kCopySequenceBase = uint64_t{1} << 62;
 
+constexpr int kMaxRoundItems = 4096;
+
+inline uint64_t GetItemId(uint64_t round, uint32_t item_index) {
+  return (round * kMaxRoundItems) + item_index;
+}
+inline uint64_t GetItemRound(uint64_t item_id) { return item_id / kMaxRoundItems; }
+
 struct Round {
   wire::RoundPlan plan;
   std::shared_ptr<const Directory> directory;
@@ -42,9 +52,9 @@ struct Round {
   RangePool range_pool;
 };
 
-// The result of applying the control log up to `cluster.index()`. Every process holds a copy. Only
-// the transitions in control/transitions.h change it, so pointers into it are valid until the next
-// entry is applied: never keep one across a suspension.
+// The result of applying the control log up to `cluster.index()`. Every coordinator holds a copy,
+// and every other process a view (control/view.h). Only entries change it, so pointers into it are
+// valid until the next entry is applied: never keep one across a suspension.
 struct ControlState {
   ControlState();
 
@@ -52,6 +62,8 @@ struct ControlState {
   std::string SerializeSnapshot() const;
 
   wire::LogPosition GetPosition() const;
+  // Returns the index that the last entry has in the control store.
+  uint64_t GetStoreIndex() const { return cluster.index() - cluster.store_offset(); }
   // Returns false if the log up to this state lacks `position`.
   bool ContainsPosition(const wire::LogPosition& position) const;
 
@@ -75,6 +87,8 @@ struct ControlState {
   // Returns `chosen`, extended to replication_factor nodes on different hosts if possible. Takes
   // nodes that can take data in id order, starting at an offset that `seed` selects.
   std::vector<NodeId> ChooseNodes(std::vector<NodeId> chosen, uint64_t seed) const;
+  // Counts replicas that are incomplete or down as missing.
+  uint32_t CountMissingCopies(const wire::Shard& shard) const;
   // Returns the addresses of the `node_ids` that are not down.
   std::vector<std::string> GetAddresses(std::span<const NodeId> node_ids) const;
 
@@ -85,6 +99,8 @@ struct ControlState {
   // Returns whether the request, upload or stream with this id can never take effect again.
   bool IsFenced(uint64_t request_id) const;
   bool IsSegmentLive(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
+  // Returns whether anything still needs the record.
+  bool IsBatchLive(const wire::BatchRecord& batch) const;
   // Returns whether `segment` is live and has fewer lasting holders than it should.
   bool LacksHolders(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
   // Returns whether every query segment of `batch` has a holder that is not down.
@@ -117,12 +133,17 @@ struct ControlState {
   // unreachable as a whole.
   RangeSet GetUnreachableKeys(uint32_t table_id) const;
 
+  // The format version of the entry that is being applied. Not part of a snapshot.
+  uint32_t entry_version = kControlFormatVersion;
   wire::ClusterRecord cluster;
   std::map<NodeId, wire::NodeRecord> nodes;
   std::map<uint32_t, wire::GatewayRecord> gateways;
   std::map<std::string, wire::TableRecord> tables;
   std::map<std::string, wire::SessionRecord> sessions;
-  std::set<uint64_t> expired_session_hashes;
+  // By owner. Each vector is ascending and not empty.
+  std::map<uint64_t, std::vector<uint64_t>> expired_session_hashes;
+  // By gateway id.
+  std::map<uint32_t, wire::TokenOwners> token_owners;
   // By sequence number: those with updates that are not durable, or with open results.
   std::map<uint64_t, wire::BatchRecord> batches;
   // The sets that subscriptions name, and some that they no longer do.
@@ -142,15 +163,33 @@ struct ControlState {
   // By the number of `layout_changes` applied.
   mutable std::map<size_t, std::shared_ptr<const Layout>> layout_cache;
 
+  // Derived from the records by RebuildUsage, and kept by the transitions.
+  UsageIndex usage;
+  TokenCounts token_counts;
+
+  // The keys of `gateways` by incarnation, and of `tables` by id.
+  std::unordered_map<uint64_t, uint32_t> gateway_ids_by_incarnation;
+  std::unordered_map<uint32_t, std::string> table_names_by_id;
+
   // Indexes over `batches`, kept by UpdateBatchIndexes.
   std::map<uint64_t, uint64_t> sequences_by_upload;
   std::set<uint64_t> open_sequences;        // With open results.
   std::set<uint64_t> subscribed_sequences;  // With an incomplete subscription.
   std::set<uint64_t> unrouted_sequences;    // With a subscription that needs a pass.
+  // `open_sequences` by table id. No set is empty.
+  std::map<uint32_t, std::set<uint64_t>> open_sequences_by_table;
   // By stream: the last round and the sequence of its incomplete subscriptions, and of some that
   // have changed since. The round is kUnroutedRound while a subscription needs a pass.
   std::map<uint64_t, std::set<std::pair<uint64_t, uint64_t>>> awaited_rounds;
   static constexpr uint64_t kUnroutedRound = std::numeric_limits<uint64_t>::max();
+
+  // What the last entry has done to batches, apart from committing and planning them.
+  struct BatchChanges {
+    // It has added a holder or a subscription.
+    std::set<uint64_t> rewritten_sequences;
+    // It has completed or removed a subscription, or closed the results.
+    std::set<uint64_t> result_sequences;
+  } changes;
 
   // Called after every change to a batch. Erases the batch once nothing needs it.
   void UpdateBatchIndexes(uint64_t sequence);
@@ -159,6 +198,10 @@ struct ControlState {
 inline bool NeedsPass(const wire::Subscription& subscription) {
   return subscription.pending_set() != 0 || subscription.pass_set() != 0;
 }
+
+// Returns whether `blocked` may include a query of `batch` for the stream.
+bool HasBlockedQueries(const google::protobuf::RepeatedPtrField<wire::BlockedQueries>& blocked,
+                       const wire::BatchRecord& batch, uint64_t stream_id);
 
 inline SegmentId GetSegmentId(const wire::BatchRecord& batch, uint32_t segment_index) {
   return {batch.upload_id(), segment_index};

@@ -2,30 +2,8 @@
 
 #include <algorithm>
 
-#include <google/protobuf/util/message_differencer.h>
-
 namespace buftree {
 namespace {
-
-bool HasDuty(const wire::Shard& shard, const wire::Replica& replica, Directory::Duty duty) {
-  switch (duty) {
-    case Directory::Duty::kReplica:
-      return true;
-    case Directory::Duty::kCompleteReplica:
-      return IsComplete(replica);
-    case Directory::Duty::kLastingReplica:
-      return !replica.is_retiring();
-    case Directory::Duty::kQueryNode:
-      return shard.has_query_node() && shard.query_node() == replica.node();
-  }
-  std::unreachable();
-}
-
-bool HasDuty(const wire::Shard& shard, NodeSpan nodes, Directory::Duty duty) {
-  return std::ranges::any_of(shard.replicas(), [&](const wire::Replica& replica) {
-    return nodes.Contains(replica.node()) && HasDuty(shard, replica, duty);
-  });
-}
 
 bool CanJoin(const wire::Shard& left, const wire::Shard& right) {
   return IsStable(left) && IsStable(right) &&
@@ -33,192 +11,179 @@ bool CanJoin(const wire::Shard& left, const wire::Shard& right) {
                             &wire::Replica::node);
 }
 
+// Leaves the set as it is for all others that share it.
+void SetMembership(std::shared_ptr<RangeSet>& ranges, const KeyRange& range, bool is_member) {
+  if (ranges.use_count() > 1) ranges = std::make_shared<RangeSet>(*ranges);
+  if (is_member) {
+    ranges->Add(range);
+  } else {
+    ranges->Remove(range);
+  }
+}
+
+// Returns whether `lowest`, which includes the backfills of `shard`, may rise without them.
+bool HoldsBackfillStart(const wire::Shard& shard, BackfillStart lowest) {
+  const BackfillStart start = GetBackfillStart(shard);
+  return start != BackfillStart() && (start.round == lowest.round || start.stamp == lowest.stamp);
+}
+
 }  // namespace
 
-KeyRange FromWire(const wire::KeyRange& range) { return {range.lower(), range.upper()}; }
-
-RangeSet FromWire(const WireRanges& ranges) {
-  RangeSet result;
-  for (const wire::KeyRange& range : ranges) result.Add(FromWire(range));
-  return result;
+Directory::Directory(const std::vector<ShardPointer>& shards)
+    : cache_(std::make_shared<DutyRangeCache>()), version_(cache_->AddVersion()) {
+  for (const ShardPointer& shard : shards) shards_.InsertShard(size(), shard);
+  unreachable_ranges_ = std::make_shared<RangeSet>(GetShardRanges(shards_.FindUnreachableShards()));
+  backfill_start_ = shards_.FindBackfillStart();
 }
 
-wire::KeyRange ToWire(const KeyRange& range) {
-  wire::KeyRange result;
-  result.set_lower(range.lower);
-  result.set_upper(range.upper);
-  return result;
-}
-
-WireRanges ToWire(const RangeSet& ranges) {
-  WireRanges result;
-  for (const KeyRange& range : ranges) result.Add(ToWire(range));
-  return result;
-}
-
-const wire::Replica* FindReplica(const wire::Shard& shard, NodeId node) {
-  const auto replica = std::ranges::find(shard.replicas(), node, &wire::Replica::node);
-  return replica == shard.replicas().end() ? nullptr : &*replica;
-}
-
-wire::Replica* FindReplica(wire::Shard& shard, NodeId node) {
-  const auto replica = std::ranges::find(*shard.mutable_replicas(), node, &wire::Replica::node);
-  return replica == shard.mutable_replicas()->end() ? nullptr : &*replica;
-}
-
-bool IsStable(const wire::Shard& shard) {
-  return std::ranges::all_of(shard.replicas(), [](const wire::Replica& replica) {
-    return IsComplete(replica) && !replica.is_retiring();
-  });
-}
-
-std::vector<NodeId> GetLastingNodes(const wire::Shard& shard) {
-  std::vector<NodeId> nodes;
-  for (const wire::Replica& replica : shard.replicas()) {
-    if (!replica.is_retiring()) nodes.push_back(replica.node());
+Directory::Directory(const Directory& earlier)
+    : shards_(earlier.shards_),
+      inherited_copied_bytes_(shards_.copied_bytes()),
+      edited_ranges_(earlier.edited_ranges_),
+      unreachable_ranges_(earlier.unreachable_ranges_),
+      backfill_start_(earlier.backfill_start_),
+      cache_(earlier.cache_),
+      version_(cache_->AddVersion()) {
+  DutyRangeCache::Sets sets = cache_->GetSets(earlier.version_);
+  const bool has_all_sets = sets.size() == cache_->used_keys().size();
+  cache_->GetSets(version_) = std::move(sets);
+  if (has_all_sets) return;
+  // A round's version is asked for its sets only after it has been copied. Without this, every
+  // version would build them again.
+  for (const auto [duty, first_node, node_count] : cache_->used_keys()) {
+    GetRanges(duty, {first_node, node_count});
   }
-  return nodes;
 }
 
-std::vector<NodeId> GetCompleteNodes(const wire::Shard& shard) {
-  std::vector<NodeId> nodes;
-  for (const wire::Replica& replica : shard.replicas()) {
-    if (IsComplete(replica)) nodes.push_back(replica.node());
+Directory::Directory(const Directory& earlier, const Delta& delta) : Directory(earlier) {
+  shards_.ApplyDelta(delta);
+  RangeSet changed_ranges;
+  bool may_raise_backfill_start = false;
+  for (const uint32_t index : delta.removed_indexes) {
+    changed_ranges.Add(earlier.GetRange(index));
+    may_raise_backfill_start |=
+        HoldsBackfillStart(earlier.GetShard(index), earlier.backfill_start_);
   }
-  return nodes;
-}
-
-std::vector<NodeId> GetCopySources(const wire::Shard& shard) {
-  std::vector<NodeId> nodes = GetCompleteNodes(shard);
-  std::ranges::reverse(nodes);
-  std::ranges::stable_partition(
-      nodes, [&](NodeId node) { return !FindReplica(shard, node)->is_retiring(); });
-  return nodes;
+  for (const ShardPointer& shard : delta.added_shards) {
+    changed_ranges.Add(GetRange(FindShard(shard->lower())));
+    backfill_start_.Include(buftree::GetBackfillStart(*shard));
+  }
+  if (may_raise_backfill_start) backfill_start_ = shards_.FindBackfillStart();
+  for (const KeyRange& changed : changed_ranges) {
+    for (KeyRange rest = changed; !rest.IsEmpty();) {
+      const size_t before = earlier.FindShard(rest.lower);
+      const size_t after = FindShard(rest.lower);
+      const KeyRange part = rest.Intersect(earlier.GetRange(before)).Intersect(GetRange(after));
+      CountWork(Work::kEditedShards);
+      UpdateRangeSets(part, earlier.GetShard(before), GetShard(after));
+      rest.lower = part.upper;
+    }
+  }
 }
 
 KeyRange Directory::GetRange(size_t index) const {
-  return {shards_[index]->lower(),
-          index + 1 < size() ? shards_[index + 1]->lower() : std::string(kEndKey)};
-}
-
-size_t Directory::FindShard(std::string_view key) const {
-  const auto next = std::ranges::partition_point(
-      shards_, [key](const ShardPointer& shard) { return shard->lower() <= key; });
-  return next - shards_.begin() - 1;
+  return {GetShard(index).lower(),
+          index + 1 < size() ? GetShard(index + 1).lower() : std::string(kEndKey)};
 }
 
 std::ranges::iota_view<size_t, size_t> Directory::FindShards(const KeyRange& range) const {
   const size_t last_index = FindShard(range.upper);
-  return std::views::iota(FindShard(range.lower),
-                          last_index + (shards_[last_index]->lower() < range.upper ? 1 : 0));
+  const auto indexes = std::views::iota(
+      FindShard(range.lower), last_index + (GetShard(last_index).lower() < range.upper ? 1 : 0));
+  CountWork(Work::kScannedShards, indexes.size());
+  return indexes;
 }
 
-const RangeSet& Directory::GetRanges(Duty duty, NodeSpan nodes) const {
-  const auto [entry, is_new] = duty_ranges_.try_emplace({duty, nodes.first, nodes.count});
-  if (is_new) {
-    entry->second = std::make_shared<RangeSet>(
-        SelectRanges([&](const wire::Shard& shard) { return HasDuty(shard, nodes, duty); }));
+std::shared_ptr<const RangeSet> Directory::GetSharedRanges(Duty duty, NodeSpan nodes) const {
+  const DutyRangeCache::Key key(duty, nodes.first, nodes.count);
+  std::shared_ptr<RangeSet>& ranges = cache_->GetSets(version_)[key];
+  if (ranges == nullptr) {
+    ranges = std::make_shared<RangeSet>(FindRanges(duty, nodes));
+    cache_->used_keys().insert(key);
   }
-  return *entry->second;
+  return ranges;
 }
 
-void Directory::UpdateDutyRanges(const KeyRange& range, const wire::Shard& before,
-                                 const wire::Shard& after) {
-  for (auto& [key, ranges] : duty_ranges_) {
-    const auto [duty, first_node, node_count] = key;
-    const bool has_duty = HasDuty(after, {first_node, node_count}, duty);
-    if (has_duty == HasDuty(before, {first_node, node_count}, duty)) continue;
-    if (ranges.use_count() > 1) ranges = std::make_shared<RangeSet>(*ranges);
-    if (has_duty) {
-      ranges->Add(range);
-    } else {
-      ranges->Remove(range);
-    }
-  }
+RangeSet Directory::FindRanges(Duty duty, NodeSpan nodes) const {
+  return GetShardRanges(shards_.FindShards(duty, nodes));
 }
 
-RangeSet Directory::FindReplicaRanges(NodeId node) const {
-  return SelectRanges([node](const wire::Shard& shard) { return FindReplica(shard, node); });
+RangeSet Directory::GetShardRanges(const std::vector<size_t>& indexes) const {
+  RangeSet ranges;
+  for (const size_t index : indexes) ranges.Add(GetRange(index));
+  return ranges;
 }
 
-bool Directory::HasReplicas(NodeId node) const {
-  if (!replica_nodes_) {
-    replica_nodes_.emplace();
-    for (const ShardPointer& shard : shards_) {
-      for (const wire::Replica& replica : shard->replicas()) replica_nodes_->insert(replica.node());
-    }
-  }
-  return replica_nodes_->contains(node);
-}
-
-const RangeSet& Directory::GetUnreachableRanges() const {
-  if (!unreachable_ranges_) {
-    unreachable_ranges_ = SelectRanges([](const wire::Shard& shard) {
-      return !shard.replicas().empty() && !shard.has_query_node();
-    });
-  }
-  return *unreachable_ranges_;
-}
-
-Directory::BackfillStart Directory::GetBackfillStart() const {
-  if (backfill_start_) return *backfill_start_;
-  BackfillStart start;
-  for (const ShardPointer& shard : shards_) {
-    for (const wire::Replica& replica : shard->replicas()) {
-      if (IsComplete(replica)) continue;
-      start.round = std::min(start.round, replica.backfill_round());
-      start.stamp = std::min(start.stamp, replica.backfill_stamp());
-    }
-  }
-  backfill_start_ = start;
-  return start;
+size_t Directory::EstimateAddedBytes() const {
+  return sizeof(Directory) + shards_.GetChunkListBytes() + shards_.copied_bytes() -
+         inherited_copied_bytes_;
 }
 
 void Directory::EditShards(const KeyRange& range, const std::function<void(wire::Shard&)>& edit) {
   if (range.IsEmpty()) return;
+  edited_ranges_.push_back(range);
   const size_t first_index = SplitShard(range.lower);
   const size_t end_index = range.upper < kEndKey ? SplitShard(range.upper) : size();
+  bool may_raise_backfill_start = false;
   for (size_t index = first_index; index < end_index; ++index) {
-    wire::Shard shard = *shards_[index];
-    edit(shard);
-    if (!google::protobuf::util::MessageDifferencer::Equals(shard, *shards_[index])) {
-      UpdateDutyRanges(GetRange(index), *shards_[index], shard);
-      shards_[index] = std::make_shared<wire::Shard>(std::move(shard));
-    }
+    const wire::Shard& before = GetShard(index);
+    wire::Shard after = before;
+    edit(after);
+    CountWork(Work::kEditedShards);
+    if (AreEqual(before, after)) continue;
+    UpdateRangeSets(GetRange(index), before, after);
+    may_raise_backfill_start |= HoldsBackfillStart(before, backfill_start_);
+    backfill_start_.Include(buftree::GetBackfillStart(after));
+    shards_.ReplaceShard(index, std::make_shared<wire::Shard>(std::move(after)));
   }
+  if (may_raise_backfill_start) backfill_start_ = shards_.FindBackfillStart();
   JoinShards(std::max<size_t>(first_index, 1), std::min(end_index + 1, size()));
-  unreachable_ranges_.reset();
-  replica_nodes_.reset();
-  backfill_start_.reset();
 }
 
 size_t Directory::SplitShard(const std::string& key) {
   const size_t index = FindShard(key);
-  if (shards_[index]->lower() == key) return index;
-  auto right = std::make_shared<wire::Shard>(*shards_[index]);
+  if (GetShard(index).lower() == key) return index;
+  auto right = std::make_shared<wire::Shard>(GetShard(index));
   right->set_lower(key);
-  shards_.insert(shards_.begin() + static_cast<ptrdiff_t>(index + 1), std::move(right));
+  shards_.InsertShard(index + 1, std::move(right));
   return index + 1;
+}
+
+void Directory::UpdateRangeSets(const KeyRange& range, const wire::Shard& before,
+                                const wire::Shard& after) {
+  if (IsUnreachable(before) != IsUnreachable(after)) {
+    SetMembership(unreachable_ranges_, range, IsUnreachable(after));
+  }
+  for (auto& [key, ranges] : cache_->GetSets(version_)) {
+    const auto [duty, first_node, node_count] = key;
+    const bool has_duty = HasDuty(after, {first_node, node_count}, duty);
+    if (has_duty != HasDuty(before, {first_node, node_count}, duty)) {
+      SetMembership(ranges, range, has_duty);
+    }
+  }
 }
 
 void Directory::JoinShards(size_t first_index, size_t end_index) {
   for (size_t index = end_index; index-- > first_index;) {
-    const wire::Shard& right = *shards_[index];
-    if (!CanJoin(*shards_[index - 1], right)) continue;
-    auto joined = std::make_shared<wire::Shard>(*shards_[index - 1]);
+    const wire::Shard& right = GetShard(index);
+    if (!CanJoin(GetShard(index - 1), right)) continue;
+    auto joined = std::make_shared<wire::Shard>(GetShard(index - 1));
     for (wire::Replica& replica : *joined->mutable_replicas()) {
       replica.set_last_query_round(std::max(
           replica.last_query_round(), FindReplica(right, replica.node())->last_query_round()));
     }
-    shards_[index - 1] = std::move(joined);
-    shards_.erase(shards_.begin() + static_cast<ptrdiff_t>(index));
+    UpdateRangeSets(GetRange(index), right, *joined);
+    shards_.ReplaceShard(index - 1, std::move(joined));
+    shards_.EraseShard(index);
   }
 }
 
-RangeSet Directory::SelectRanges(const std::function<bool(const wire::Shard&)>& is_selected) const {
+RangeSet FindDamagedRanges(const Directory& directory, NodeId node) {
   RangeSet ranges;
-  for (size_t index = 0; index < size(); ++index) {
-    if (is_selected(*shards_[index])) ranges.Add(GetRange(index));
+  for (const size_t index : directory.FindReplicaShards(node)) {
+    if (FindReplica(directory.GetShard(index), node)->is_damaged()) {
+      ranges.Add(directory.GetRange(index));
+    }
   }
   return ranges;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "control/horizon.h"
 #include "control/transitions.h"
 #include "record/entry.h"
 
@@ -54,10 +55,11 @@ bool HoldsHorizon(const ControlState& state, const wire::LayoutChange& change,
   return !state.IsReady(change) || first_backfill_round <= change.last_round();
 }
 
-// Folds the oldest change into the settled layout, and drops the data that it has replaced.
-void SettleChange(ControlState& state) {
-  const wire::Striping striping = state.layout_changes.front().striping();
-  state.layout_changes.pop_front();
+// Folds the oldest change of a table into the settled layout, and drops the data that it has
+// replaced.
+void SettleChange(ControlState& state, size_t index) {
+  const wire::Striping striping = state.layout_changes[index].striping();
+  state.layout_changes.erase(state.layout_changes.begin() + static_cast<ptrdiff_t>(index));
   state.layout_cache.clear();
   const Layout previous = state.settled_layout;
   state.settled_layout.SetStriping(striping);
@@ -144,14 +146,20 @@ uint64_t GetLayoutHorizon(const ControlState& state) {
 void SettleLayoutChanges(ControlState& state) {
   if (state.layout_changes.empty()) return;
   const uint64_t first_backfill_round = state.directory->GetBackfillStart().round;
-  while (!state.layout_changes.empty()) {
-    const wire::LayoutChange& change = state.layout_changes.front();
+  for (size_t index = 0; index < state.layout_changes.size();) {
+    const wire::LayoutChange& change = state.layout_changes[index];
     if (HoldsHorizon(state, change, first_backfill_round) ||
-        state.cluster.horizon() < change.first_stamp() ||
+        GetCommonHorizon(state) < change.first_stamp() ||
         state.cluster.durable_round() < change.last_round()) {
       break;
     }
-    SettleChange(state);
+    // The stamps ascend, so this skips the table's later changes too.
+    if (GetTableHorizon(state, GetTableId(change.striping().range().lower())) <
+        change.first_stamp()) {
+      ++index;
+    } else {
+      SettleChange(state, index);
+    }
   }
 }
 

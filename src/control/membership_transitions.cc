@@ -1,9 +1,11 @@
 // Nodes and gateways joining and leaving.
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "control/transitions.h"
 
@@ -15,28 +17,145 @@ bool IsOlder(const wire::CheckpointVersion& left, const wire::CheckpointVersion&
          std::tuple(right.incarnation(), right.counter());
 }
 
+// Returns whether the registering node can replay from its checkpoint, which is not older than
+// `required`.
+bool HasUsableCheckpoint(const ControlState& state, const wire::RegisterNode& command,
+                         const wire::CheckpointVersion& required) {
+  return command.has_checkpoint() && !IsOlder(command.checkpoint(), required) &&
+         command.durable_round() >= state.cluster.durable_round();
+}
+
+// Returns the keys of which the directory has a complete copy once it has replayed the log.
+RangeSet FindRestoredRanges(const ControlState& state, const wire::RegisterNode& command,
+                            const wire::FormerDirectory& former) {
+  const NodeId node = command.process().id();
+  RangeSet ranges =
+      FromWire(former.complete_ranges()).Intersect(state.directory->FindReplicaRanges(node));
+  const Directory* directory = state.directory.get();
+  for (const auto& round : state.rounds) {
+    if (round->plan.number() <= command.durable_round() || round->directory.get() == directory) {
+      continue;
+    }
+    directory = round->directory.get();
+    ranges = ranges.Intersect(directory->FindReplicaRanges(node));
+  }
+  return ranges;
+}
+
+// What the data directory of a registering node is to the cluster.
+struct DirectoryStatus {
+  // It is the one that the node used last, and recent enough.
+  bool is_current = false;
+  // Set if it is a former directory that can be used again.
+  std::optional<wire::FormerDirectory> former;
+  RangeSet restored_ranges;
+
+  bool IsReset() const { return !is_current && !former; }
+};
+
+DirectoryStatus ClassifyDirectory(const ControlState& state, const wire::RegisterNode& command) {
+  const wire::NodeRecord* record = state.FindNode(command.process().id());
+  if (record == nullptr) return {};
+  if (command.directory_id() == record->directory_id()) {
+    return {.is_current = HasUsableCheckpoint(state, command, record->required_checkpoint())};
+  }
+  for (const wire::FormerDirectory& former : record->former_directories()) {
+    if (command.directory_id() == former.id() &&
+        HasUsableCheckpoint(state, command, former.required_checkpoint())) {
+      return {.former = former, .restored_ranges = FindRestoredRanges(state, command, former)};
+    }
+  }
+  return {};
+}
+
+// Returns an error if giving up the node's replica of `shard` may leave no copy.
+Status CheckOtherCopy(const ControlState& state, const wire::Shard& shard, NodeId node,
+                      bool is_reset) {
+  const bool is_strict = state.entry_version >= 3;
+  if (is_strict && !IsComplete(*FindReplica(shard, node))) return Status::OK();
+  std::vector<NodeId> others = GetCompleteNodes(shard);
+  std::erase(others, node);
+  if (others.empty()) {
+    return Status::Invalid("node ", node,
+                           " held the last copy of some keys, but its data directory is empty or "
+                           "outdated; restore the directory, or drop the affected tables");
+  }
+  if (is_strict && is_reset && state.GetAddresses(others).empty()) {
+    return Status::Invalid("the data directory of node ", node, " is empty or outdated, and node ",
+                           others.front(),
+                           ", which has the other copy of some keys, is down; start that node, "
+                           "restore the directory, or drop the affected tables");
+  }
+  return Status::OK();
+}
+
 // Returns an error if registering the node would lose a last copy or put two copies on one host.
-Status CheckPlacement(const ControlState& state, const wire::ProcessInfo& process, bool is_reset) {
-  for (const auto& shard : state.directory->shards()) {
-    const wire::Replica* own_replica = FindReplica(*shard, process.id());
-    if (own_replica == nullptr) continue;
-    bool has_other_copy = false;
-    for (const wire::Replica& replica : shard->replicas()) {
-      if (&replica == own_replica) continue;
-      has_other_copy |= IsComplete(replica);
-      if (!replica.is_retiring() && !own_replica->is_retiring() &&
+Status CheckPlacement(const ControlState& state, const wire::ProcessInfo& process,
+                      const DirectoryStatus& status) {
+  for (const size_t index : state.directory->FindReplicaShards(process.id())) {
+    const wire::Shard& shard = state.directory->GetShard(index);
+    const wire::Replica* own_replica = FindReplica(shard, process.id());
+    for (const wire::Replica& replica : shard.replicas()) {
+      if (&replica != own_replica && !replica.is_retiring() && !own_replica->is_retiring() &&
           state.nodes.at(replica.node()).process().host() == process.host()) {
         return Status::Invalid("node ", process.id(), " cannot move to host ", process.host(),
                                ", where node ", replica.node(), " holds a copy of the same keys");
       }
     }
-    if (is_reset && !has_other_copy) {
-      return Status::Invalid("node ", process.id(),
-                             " held the last copy of some keys, but its data directory is empty or "
-                             "outdated; restore the directory, or drop the affected tables");
+    if (!status.is_current &&
+        !RangeSet(state.directory->GetRange(index)).Subtract(status.restored_ranges).IsEmpty()) {
+      ARROW_RETURN_NOT_OK(CheckOtherCopy(state, shard, process.id(), status.IsReset()));
     }
   }
   return Status::OK();
+}
+
+// Records what the node's current directory holds, before the one with `next_id` replaces it.
+void RememberDirectory(const ControlState& state, wire::NodeRecord& record, uint64_t next_id) {
+  auto& formers = *record.mutable_former_directories();
+  formers.erase(std::ranges::remove_if(formers,
+                                       [&](const wire::FormerDirectory& former) {
+                                         return former.id() == next_id ||
+                                                former.last_round() < state.cluster.durable_round();
+                                       })
+                    .begin(),
+                formers.end());
+  const RangeSet ranges =
+      state.directory->FindRanges(Directory::Duty::kCompleteReplica, {record.process().id()});
+  if (ranges.IsEmpty()) return;
+  wire::FormerDirectory& former = *formers.Add();
+  former.set_id(record.directory_id());
+  *former.mutable_required_checkpoint() = record.required_checkpoint();
+  *former.mutable_complete_ranges() = ToWire(ranges);
+  former.set_last_round(state.cluster.planned_round());
+}
+
+// Makes the node's record and replicas describe the directory that it has registered with.
+void ReplaceDirectory(ControlState& state, wire::NodeRecord& record,
+                      const DirectoryStatus& status) {
+  const NodeId node = record.process().id();
+  if (state.entry_version >= 3) {
+    const uint64_t id = status.former ? status.former->id() : record.incarnation();
+    RememberDirectory(state, record, id);
+    record.set_directory_id(id);
+  }
+  if (status.former) {
+    *record.mutable_required_checkpoint() = status.former->required_checkpoint();
+  } else {
+    record.mutable_required_checkpoint()->set_incarnation(record.incarnation());
+    record.mutable_required_checkpoint()->set_counter(0);
+  }
+  EditShards(state, state.directory->FindReplicaRanges(node).Subtract(status.restored_ranges),
+             [&](wire::Shard& shard) {
+               // A retiring replica stays too, so that the former directory can replay its updates.
+               if (state.entry_version >= 3) {
+                 StartBackfill(state, *FindReplica(shard, node));
+               } else {
+                 DiscardReplica(state, shard, node);
+               }
+             });
+  EditShards(state, status.restored_ranges,
+             [&](wire::Shard& shard) { MarkComplete(*FindReplica(shard, node)); });
 }
 
 void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state,
@@ -47,6 +166,8 @@ void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state
   record.set_state_time(state.cluster.time());
   const RangeSet ranges = state.directory->FindReplicaRanges(node);
   EditShards(state, ranges, [](wire::Shard&) {});
+  // A node that returns loses no answers, so the open batches need no scan.
+  if (!was_up && new_state != wire::NODE_STATE_DOWN && state.entry_version >= 3) return;
   if (!lost_answers) lost_answers.emplace();
   if (was_up) lost_answers->Add(ranges);
 }
@@ -92,10 +213,11 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   if ((previous != nullptr ? previous->incarnation() : 0) != command.previous_incarnation()) {
     return Status::OK();
   }
-  const bool is_reset = previous == nullptr || !command.has_checkpoint() ||
-                        IsOlder(command.checkpoint(), previous->required_checkpoint()) ||
-                        command.durable_round() < state.cluster.durable_round();
-  ARROW_RETURN_NOT_OK(CheckPlacement(state, command.process(), is_reset));
+  const DirectoryStatus status = ClassifyDirectory(state, command);
+  ARROW_RETURN_NOT_OK(CheckPlacement(state, command.process(), status));
+  if (status.IsReset() && command.forbids_reset()) {
+    return MakeRefusal("the tree in the data directory of node ", node, " is outdated or damaged");
+  }
 
   wire::NodeRecord& record = state.nodes[node];
   *record.mutable_process() = command.process();
@@ -104,15 +226,13 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   if (record.mode() == wire::NODE_MODE_REMOVED) record.set_mode(wire::NODE_MODE_ACTIVE);
   record.set_registered_round(state.cluster.planned_round());
   record.set_registered_stamp(state.cluster.planned_stamp());
-  record.set_was_reset(is_reset);
+  record.set_was_reset(status.IsReset());
   record.set_holder_change_index(state.cluster.index());
   ChangeNodeState(state, node, wire::NODE_STATE_JOINING, lost_answers);
-  if (is_reset) {
-    record.mutable_required_checkpoint()->set_incarnation(record.incarnation());
-    record.mutable_required_checkpoint()->set_counter(0);
-    EditShards(state, state.directory->FindReplicaRanges(node),
-               [&](wire::Shard& shard) { DiscardReplica(state, shard, node); });
-  }
+  if (!status.is_current) ReplaceDirectory(state, record, status);
+  // A restarted node reads the blocks again, since a read error may pass.
+  EditShards(state, FindDamagedRanges(*state.directory, node),
+             [node](wire::Shard& shard) { FindReplica(shard, node)->clear_is_damaged(); });
   return Status::OK();
 }
 
@@ -154,6 +274,7 @@ void ReplaceHolder(ControlState& state, NodeId node) {
       for (const NodeId holder : state.ChooseNodes(live_holders, seed++)) {
         if (std::ranges::contains(live_holders, holder)) continue;
         segment.add_holders(holder);
+        state.changes.rewritten_sequences.insert(sequence);
         state.nodes.at(holder).set_holder_change_index(state.cluster.index());
       }
     }
@@ -163,9 +284,11 @@ void ReplaceHolder(ControlState& state, NodeId node) {
 void RegisterGateway(ControlState& state, const wire::RegisterGateway& command) {
   wire::GatewayRecord& record = state.gateways[command.process().id()];
   if (record.incarnation() != command.previous_incarnation()) return;
+  state.gateway_ids_by_incarnation.erase(record.incarnation());
   record.Clear();
   *record.mutable_process() = command.process();
   record.set_incarnation(AllocateIncarnation(state));
+  state.gateway_ids_by_incarnation[record.incarnation()] = command.process().id();
   record.set_nonce(command.nonce());
   record.set_is_up(true);
   EraseFencedOutcomes(state, command.previous_incarnation());

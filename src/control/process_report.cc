@@ -1,8 +1,5 @@
 #include "control/process_report.h"
 
-#include <algorithm>
-#include <chrono>
-
 namespace buftree {
 
 wire::ProcessInfo DescribeProcess(const ProcessOptions& options, const Transport& transport) {
@@ -13,6 +10,7 @@ wire::ProcessInfo DescribeProcess(const ProcessOptions& options, const Transport
   process.set_pid(options.pid);
   process.set_data_directory(options.data_directory);
   process.set_memory_bytes(options.memory_bytes);
+  process.set_version(BUFTREE_VERSION);
   return process;
 }
 
@@ -34,13 +32,6 @@ void AddProcessCounters(wire::ProcessReport& report, const ProcessOptions& optio
   AddCounter(report, "connection_count", network.connection_count);
   AddCounter(report, "memory_budget_bytes", options.memory_bytes);
   for (const auto& [name, read] : options.counter_readers) AddCounter(report, name, read());
-}
-
-Duration GetControlInterval(const ControlState& state) {
-  // With the routing level, an aggregator passes each entry and report to or from its whole group.
-  const std::chrono::microseconds time_per_node(state.cluster.group_size() == 0 ? 200 : 400);
-  return std::min<Duration>(time_per_node * std::ssize(state.nodes),
-                            std::chrono::milliseconds(200));
 }
 
 }  // namespace buftree

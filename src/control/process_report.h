@@ -4,7 +4,6 @@
 #include <string_view>
 
 #include "control/calls.pb.h"
-#include "control/control_state.h"
 #include "control/process.h"
 #include "net/transport.h"
 
@@ -17,9 +16,5 @@ void AddCounter(wire::ProcessReport& report, std::string_view name, uint64_t val
 // Adds the counters that every role has.
 void AddProcessCounters(wire::ProcessReport& report, const ProcessOptions& options,
                         const Transport& transport);
-
-// Returns the least time between two entries of the control log, and between two reports of a node.
-// Every process handles each of the former, and the coordinator all of the latter.
-Duration GetControlInterval(const ControlState& state);
 
 }  // namespace buftree

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/work_counters.h"
 #include "control/transitions.h"
 #include "record/entry.h"
 
@@ -21,20 +22,53 @@ bool HasQuerySegments(const wire::BatchRecord& batch) {
 RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& batch) {
   if (!HasQuerySegments(batch)) return {};
   const RangeSet avoided_ranges = FromWire(batch.avoided_ranges());
+  const auto& listed_ranges = batch.urgency().queried_ranges();
   RangeSet ranges(GetTableRange(batch.table_id()));
+  if (!listed_ranges.empty()) ranges = ranges.Intersect(FromWire(listed_ranges));
   if (batch.layout_id() == 0) return ranges.Subtract(avoided_ranges);
-  ranges.Add(GetStripeArea(batch.table_id(), 0, batch.layout_id() + 1));
+  const std::shared_ptr<const Layout> layout = state.GetLayout(batch.layout_id());
+  const auto touches_stripes = [&](const KeyRange& range) {
+    const auto next = layout->FindNextStriping(range.lower);
+    return next != layout->stripings().end() && next->range().lower() < range.upper;
+  };
+  if (listed_ranges.empty() || std::ranges::any_of(ranges, touches_stripes)) {
+    ranges.Add(GetStripeArea(batch.table_id(), 0, batch.layout_id() + 1));
+  }
   for (const KeyRange& range : avoided_ranges) {
-    ranges = ranges.Subtract(state.GetLayout(batch.layout_id())->GetStoredRanges(range));
+    ranges = ranges.Subtract(layout->GetStoredRanges(range));
   }
   return ranges;
 }
 
 template <typename Predicate>
-void EraseSubscriptions(wire::BatchRecord& batch, Predicate is_erased) {
+void EraseSubscriptions(ControlState& state, wire::BatchRecord& batch, Predicate is_erased) {
+  state.usage.RemoveBatch(batch);
   auto& subscriptions = *batch.mutable_subscriptions();
   subscriptions.erase(std::remove_if(subscriptions.begin(), subscriptions.end(), is_erased),
                       subscriptions.end());
+  state.usage.AddBatch(batch);
+}
+
+bool IsReplaced(const ControlState& state, const wire::Subscription& subscription,
+                const wire::Subscribe& command) {
+  return subscription.stream_id() == command.stream_id() ||
+         state.IsFenced(subscription.stream_id());
+}
+
+Status CheckSubscriptionQuota(const ControlState& state, const wire::Subscribe& command) {
+  const uint64_t previous_count = state.usage.GetUsage(command.owner()).subscription_count;
+  uint64_t count = previous_count;
+  for (const uint64_t sequence : std::set(command.sequences().begin(), command.sequences().end())) {
+    ++count;
+    for (const wire::Subscription& subscription : state.batches.at(sequence).subscriptions()) {
+      if (subscription.owner() == command.owner() && IsReplaced(state, subscription, command))
+        --count;
+    }
+  }
+  const uint64_t quota = GetQuotas(state, command.owner()).subscription_count;
+  if (count <= std::max(quota, previous_count)) return Status::OK();
+  return MakeRefusal("the request needs ", count, " result subscriptions, but the quota is ", quota,
+                     "; confirm some results first");
 }
 
 void RemoveUnusedRangeSets(ControlState& state) {
@@ -48,8 +82,21 @@ void RemoveUnusedRangeSets(ControlState& state) {
 }
 
 void PublishSubscriptionChange(ControlState& state, uint64_t sequence) {
+  state.changes.result_sequences.insert(sequence);
   state.UpdateBatchIndexes(sequence);
   state.cluster.set_subscription_revision(state.cluster.subscription_revision() + 1);
+}
+
+void CompleteSubscription(ControlState& state, const wire::SubscriptionId& id) {
+  // Nodes drop the rows of a fenced stream.
+  if (!state.subscribed_sequences.contains(id.sequence()) || state.IsFenced(id.stream_id())) return;
+  for (wire::Subscription& subscription :
+       *state.batches.at(id.sequence()).mutable_subscriptions()) {
+    if (subscription.stream_id() == id.stream_id() && !NeedsPass(subscription)) {
+      subscription.set_is_complete(true);
+    }
+  }
+  PublishSubscriptionChange(state, id.sequence());
 }
 
 }  // namespace
@@ -59,9 +106,10 @@ Status CheckOpenResults(const ControlState& state, uint64_t sequence) {
   if (sequence == 0 || sequence > state.cluster.last_sequence()) {
     return Status::Invalid("sequence ", sequence, " does not exist");
   }
-  return Status::Invalid("sequence ", sequence,
-                         " has no results: it has no queries, or its results were confirmed or "
-                         "have expired");
+  return Status::Invalid(
+      "sequence ", sequence,
+      " has no results: it has no queries, or its results were confirmed, cancelled, "
+      "released by an operator, or have expired");
 }
 
 Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command) {
@@ -76,15 +124,20 @@ Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command)
 
 Status Subscribe(ControlState& state, const wire::Subscribe& command) {
   ARROW_RETURN_NOT_OK(CheckSubscribe(state, command));
+  if (state.entry_version >= 3) ARROW_RETURN_NOT_OK(CheckSubscriptionQuota(state, command));
   for (const uint64_t sequence : command.sequences()) {
     wire::BatchRecord& batch = state.batches.at(sequence);
-    EraseSubscriptions(batch, [&](const wire::Subscription& subscription) {
-      return subscription.stream_id() == command.stream_id() ||
-             state.IsFenced(subscription.stream_id());
+    EraseSubscriptions(state, batch, [&](const wire::Subscription& subscription) {
+      return IsReplaced(state, subscription, command);
     });
+    state.usage.RemoveBatch(batch);
     wire::Subscription& subscription = *batch.add_subscriptions();
     subscription.set_stream_id(command.stream_id());
+    subscription.set_owner(command.owner());
+    if (state.entry_version >= 3) subscription.set_creation_time(state.cluster.time());
+    state.usage.AddBatch(batch);
     subscription.set_pending_set(state.range_pool.AddSet(GetQueriedRanges(state, batch)));
+    state.changes.rewritten_sequences.insert(sequence);
     state.UpdateBatchIndexes(sequence);
   }
   return Status::OK();
@@ -93,6 +146,8 @@ Status Subscribe(ControlState& state, const wire::Subscribe& command) {
 void CloseResults(ControlState& state, uint64_t sequence) {
   if (!state.open_sequences.contains(sequence)) return;
   wire::BatchRecord& batch = state.batches.at(sequence);
+  CancelQueries(state, batch);
+  state.usage.RemoveBatch(batch);
   batch.set_has_open_results(false);
   batch.clear_subscriptions();
   PublishSubscriptionChange(state, sequence);
@@ -100,19 +155,22 @@ void CloseResults(ControlState& state, uint64_t sequence) {
 
 void RepeatQueries(ControlState& state, const RangeSet& ranges) {
   // The new pending set, by all that it depends on.
-  std::map<std::tuple<uint64_t, uint32_t, uint32_t, uint64_t, bool>, uint64_t> pending_sets;
+  std::map<std::tuple<uint64_t, uint32_t, uint32_t, uint64_t, uint64_t, bool>, uint64_t>
+      pending_sets;
+  CountWork(Work::kScannedSegments, state.subscribed_sequences.size());
   for (const uint64_t sequence : state.subscribed_sequences) {
     wire::BatchRecord& batch = state.batches.at(sequence);
     // Nodes skip the queries of a batch whose segments they cannot read, so all are repeated.
     const bool repeats_all = !state.CanReadQueries(batch);
     if (!HasQuerySegments(batch) || (!repeats_all && ranges.IsEmpty())) continue;
     const uint64_t avoided_set = state.range_pool.AddSet(FromWire(batch.avoided_ranges()));
+    const uint64_t listed_set = state.range_pool.AddSet(FromWire(batch.urgency().queried_ranges()));
     bool is_changed = false;
     for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
       if (subscription.is_complete()) continue;
       const auto [pending_set, is_new] =
           pending_sets.try_emplace({subscription.pending_set(), batch.table_id(), batch.layout_id(),
-                                    avoided_set, repeats_all});
+                                    avoided_set, listed_set, repeats_all});
       if (is_new) {
         RangeSet pending_ranges = GetQueriedRanges(state, batch);
         if (!repeats_all) pending_ranges = pending_ranges.Intersect(ranges);
@@ -127,6 +185,10 @@ void RepeatQueries(ControlState& state, const RangeSet& ranges) {
 }
 
 void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress) {
+  for (const wire::SubscriptionId& id : progress.answered_subscriptions()) {
+    CompleteSubscription(state, id);
+  }
+
   // For each stream, the round through which its results have been delivered; nothing if fenced.
   std::map<uint64_t, std::optional<uint64_t>> delivered_rounds;
   const auto get_delivered_round = [&](uint64_t stream_id) -> std::optional<uint64_t>& {
@@ -140,12 +202,23 @@ void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& prog
     }
   }
 
+  const auto is_blocked = [&](const wire::BatchRecord& batch, uint64_t stream_id) {
+    return HasBlockedQueries(progress.blocked_queries(), batch, stream_id) &&
+           get_delivered_round(stream_id);
+  };
+
   std::set<uint64_t> due_sequences;
   for (auto& [stream_id, awaited] : state.awaited_rounds) {
     const uint64_t round = get_delivered_round(stream_id).value_or(ControlState::kUnroutedRound);
-    for (; !awaited.empty() && awaited.begin()->first <= round; awaited.erase(awaited.begin())) {
-      const uint64_t sequence = awaited.begin()->second;
-      if (state.subscribed_sequences.contains(sequence)) due_sequences.insert(sequence);
+    for (auto next = awaited.begin(); next != awaited.end() && next->first <= round;) {
+      const uint64_t sequence = next->second;
+      const bool is_subscribed = state.subscribed_sequences.contains(sequence);
+      if (is_subscribed && is_blocked(state.batches.at(sequence), stream_id)) {
+        ++next;
+        continue;
+      }
+      if (is_subscribed) due_sequences.insert(sequence);
+      next = awaited.erase(next);
     }
   }
   std::erase_if(state.awaited_rounds, [](const auto& entry) { return entry.second.empty(); });
@@ -156,13 +229,14 @@ void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& prog
     bool is_changed = false;
     for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
       const std::optional<uint64_t> round = get_delivered_round(subscription.stream_id());
-      if (round && !NeedsPass(subscription) && subscription.last_round() <= *round) {
+      if (round && !NeedsPass(subscription) && subscription.last_round() <= *round &&
+          !is_blocked(batch, subscription.stream_id())) {
         subscription.set_is_complete(true);
       }
       is_changed |= !round || subscription.is_complete();
     }
     if (!is_changed) continue;
-    EraseSubscriptions(batch, [&](const wire::Subscription& subscription) {
+    EraseSubscriptions(state, batch, [&](const wire::Subscription& subscription) {
       return !get_delivered_round(subscription.stream_id());
     });
     changed_sequences.push_back(sequence);

@@ -1,4 +1,4 @@
-// Planning, closing and truncating rounds, and the horizon.
+// Planning, closing and truncating rounds.
 
 #include <algorithm>
 #include <chrono>
@@ -6,14 +6,32 @@
 #include <set>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/runtime.h"
+#include "control/horizon.h"
+#include "control/recovery_transitions.h"
 #include "control/transitions.h"
 
 namespace buftree {
 namespace {
 
-constexpr int kMaxRoundItems = 4096;
 constexpr uint64_t kSessionScanInterval = Duration(std::chrono::minutes(1)).count();
+
+// Small urgent batches add at most this fraction to a round, ahead of all other queries.
+constexpr uint64_t kUrgentByteDivisor = 8;
+constexpr uint64_t kMaxSmallQueryBytes = 64 * kKiB;
+
+uint64_t CountQueryBytes(const wire::BatchRecord& batch) {
+  uint64_t byte_count = 0;
+  for (const wire::SegmentRecord& segment : batch.segments()) {
+    if (segment.holds_queries()) byte_count += segment.packed_bytes();
+  }
+  return byte_count;
+}
+
+bool IsSmallAndUrgent(const wire::BatchRecord& batch) {
+  return batch.has_urgency() && CountQueryBytes(batch) <= kMaxSmallQueryBytes;
+}
 
 // Tells which pending keys can be queried now. Many subscriptions have the same answer.
 class QueryRouting {
@@ -33,7 +51,7 @@ class QueryRouting {
   }
 
   bool IsRoutable(const wire::BatchRecord& batch, const wire::Subscription& subscription) {
-    return batch.sequence() <= state_.cluster.planned_sequence() &&
+    return HasPlannedUpdates(batch) &&
            (subscription.pass_set() != 0 || !GetRoutableRanges(batch, subscription).IsEmpty()) &&
            state_.CanReadQueries(batch);
   }
@@ -45,8 +63,27 @@ class QueryRouting {
   }
 
  private:
+  // Returns whether the updates that the batch's queries may read are in rounds.
+  bool HasPlannedUpdates(const wire::BatchRecord& batch) {
+    const uint64_t planned_sequence = state_.cluster.planned_sequence();
+    if (batch.sequence() <= planned_sequence) return true;
+    if (!batch.has_urgency()) return false;
+    for (scanned_sequence_ = std::max(scanned_sequence_, planned_sequence);
+         scanned_sequence_ < batch.sequence();) {
+      const wire::BatchRecord& other = state_.batches.at(++scanned_sequence_);
+      if (!std::ranges::all_of(other.segments(), &wire::SegmentRecord::holds_queries)) {
+        unplanned_sequences_.try_emplace(other.table_id(), scanned_sequence_);
+      }
+    }
+    const auto unplanned = unplanned_sequences_.find(batch.table_id());
+    return unplanned == unplanned_sequences_.end() || unplanned->second > batch.sequence();
+  }
+
   const ControlState& state_;
   std::map<std::pair<uint64_t, uint32_t>, RangeSet> routable_ranges_;
+  // By table: the first batch, up to `scanned_sequence_`, with updates that are not all planned.
+  std::map<uint32_t, uint64_t> unplanned_sequences_;
+  uint64_t scanned_sequence_ = 0;
 };
 
 // Fills one round with committed updates, in order, and then with the queries that follow them.
@@ -81,13 +118,12 @@ class RoundPlanner {
     }
   }
 
-  void PlanQueries(uint64_t byte_limit, bool only_repeats) {
+  void PlanQueries(uint64_t byte_limit, bool (*is_included)(const wire::BatchRecord&)) {
     remaining_bytes_ = static_cast<int64_t>(byte_limit);
     const std::set<uint64_t>& sequences = state_.unrouted_sequences;
     for (auto next = sequences.begin(); next != sequences.end() && !IsFull();) {
       wire::BatchRecord& batch = state_.batches.at(*next++);
-      if ((only_repeats && !batch.was_routed()) || !routing_.HasRoutableSubscription(batch))
-        continue;
+      if (!is_included(batch) || !routing_.HasRoutableSubscription(batch)) continue;
       for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
         if (routing_.IsRoutable(batch, subscription)) PlanPass(batch, subscription);
       }
@@ -145,6 +181,10 @@ class RoundPlanner {
       if (item == nullptr) return;
       item->set_stream_id(subscription.stream_id());
       item->set_range_set(subscription.pass_set());
+      item->set_is_urgent(batch.has_urgency());
+      if (item->is_urgent() && subscription.first_round() == 0) {
+        subscription.set_first_round(plan_.number());
+      }
       range_pool_.AddSet(pool, subscription.pass_set());
       subscription.set_next_segment_index(index + 1);
       subscription.set_last_round(plan_.number());
@@ -168,20 +208,13 @@ void TruncateRounds(ControlState& state, uint64_t durable_round) {
     state.rounds.pop_front();
     state.cluster.set_durable_round(round->plan.number());
     state.cluster.set_durable_bytes(round->plan.planned_bytes());
-    for (const wire::RoundItem& item : round->plan.items()) {
-      state.UpdateBatchIndexes(item.sequence());
+    // The items of one batch are consecutive.
+    for (uint64_t previous_sequence = 0; const wire::RoundItem& item : round->plan.items()) {
+      if (std::exchange(previous_sequence, item.sequence()) != item.sequence()) {
+        state.UpdateBatchIndexes(item.sequence());
+      }
     }
   }
-}
-
-// Returns the lowest stamp at which a query, an export, a backfill or a copy may still read.
-uint64_t ComputeHorizon(const ControlState& state) {
-  uint64_t horizon = std::min(state.cluster.planned_stamp(), state.history.front().end_stamp());
-  if (!state.open_sequences.empty()) {
-    horizon = std::min(horizon, state.batches.at(*state.open_sequences.begin()).first_stamp());
-  }
-  for (const auto& [id, pin] : state.exports) horizon = std::min(horizon, pin.end_stamp());
-  return std::min({horizon, state.directory->GetBackfillStart().stamp, GetLayoutHorizon(state)});
 }
 
 }  // namespace
@@ -192,9 +225,7 @@ uint64_t CountNewQueryBytes(const ControlState& state) {
   for (const uint64_t sequence : state.unrouted_sequences) {
     const wire::BatchRecord& batch = state.batches.at(sequence);
     if (batch.was_routed() || !routing.HasRoutableSubscription(batch)) continue;
-    for (const wire::SegmentRecord& segment : batch.segments()) {
-      if (segment.holds_queries()) byte_count += segment.packed_bytes();
-    }
+    byte_count += CountQueryBytes(batch);
   }
   return byte_count;
 }
@@ -220,8 +251,10 @@ void PlanRound(ControlState& state, const wire::PlanRound& command) {
   RoundPlanner planner(state, *round);
   planner.PlanCopies(command.byte_limit());
   planner.PlanUpdates(command.byte_limit());
-  planner.PlanQueries(command.repeated_byte_limit(), true);
-  planner.PlanQueries(command.byte_limit(), false);
+  planner.PlanQueries(command.byte_limit() / kUrgentByteDivisor, IsSmallAndUrgent);
+  planner.PlanQueries(command.repeated_byte_limit(),
+                      [](const wire::BatchRecord& batch) { return batch.was_routed(); });
+  planner.PlanQueries(command.byte_limit(), [](const wire::BatchRecord&) { return true; });
   round->plan.set_end_stamp(cluster.planned_stamp());
   round->plan.set_planned_bytes(cluster.planned_bytes());
   cluster.set_planned_round(round->plan.number());
@@ -236,14 +269,22 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   cluster.set_closed_round(std::max(cluster.closed_round(), progress.closed_round()));
   cluster.set_answered_round(progress.answered_round());
   cluster.set_insert_limit_bytes(progress.insert_limit_bytes());
+  cluster.set_paces_inserts(progress.paces_inserts());
+  // A coordinator that has just started does not know the limit yet.
+  if (progress.state_limit_bytes() != 0) {
+    cluster.set_state_limit_bytes(progress.state_limit_bytes());
+    cluster.set_coordinator_limit_bytes(progress.coordinator_limit_bytes());
+  }
+  RecordBackup(state, progress.backup());
   TruncateRounds(state, progress.durable_round());
   CompleteSubscriptions(state, progress);
+  ForgetCancelledQueries(state, progress);
   ExpireResults(state, progress.result_retention());
   ExpireSnapshots(state, progress.history_retention());
   if (cluster.time() / kSessionScanInterval != previous_time / kSessionScanInterval) {
     ExpireSessions(state);
   }
-  cluster.set_horizon(ComputeHorizon(state));
+  UpdateHorizons(state);
   SettleLayoutChanges(state);
 }
 

@@ -28,11 +28,6 @@ void ChooseQueryNode(const ControlState& state, wire::Shard& shard) {
   }
 }
 
-void StartBackfill(const ControlState& state, wire::Replica& replica) {
-  replica.set_backfill_round(state.cluster.planned_round() + 1);
-  replica.set_backfill_stamp(state.cluster.planned_stamp());
-}
-
 void EraseReplica(wire::Shard& shard, NodeId node) {
   auto& replicas = *shard.mutable_replicas();
   replicas.erase(std::ranges::find(replicas, node, &wire::Replica::node));
@@ -72,6 +67,17 @@ void EditShards(ControlState& state, const RangeSet& ranges,
   state.cluster.set_has_directory_change(true);
 }
 
+void StartBackfill(const ControlState& state, wire::Replica& replica) {
+  replica.set_backfill_round(state.cluster.planned_round() + 1);
+  replica.set_backfill_stamp(state.cluster.planned_stamp());
+  replica.clear_is_damaged();
+}
+
+void MarkComplete(wire::Replica& replica) {
+  replica.clear_backfill_round();
+  replica.clear_backfill_stamp();
+}
+
 void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node) {
   wire::Replica& replica = *FindReplica(shard, node);
   if (replica.is_retiring()) {
@@ -102,10 +108,7 @@ void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
         replica.set_node(node);
         if (!is_empty) StartBackfill(state, replica);
       }
-      if (is_empty) {
-        replica.clear_backfill_round();
-        replica.clear_backfill_stamp();
-      }
+      if (is_empty) MarkComplete(replica);
     }
     for (const wire::Replica& replica : shard.replicas()) {
       if (!is_empty && IsComplete(replica) &&
@@ -132,8 +135,32 @@ void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command
   EditShards(state, RangeSet(FromWire(command.range())), [&](wire::Shard& shard) {
     wire::Replica* replica = FindReplica(shard, command.node());
     if (replica != nullptr && replica->backfill_round() == command.backfill_round()) {
-      replica->clear_backfill_round();
-      replica->clear_backfill_stamp();
+      MarkComplete(*replica);
+    }
+    if (command.is_salvaged() && replica != nullptr && IsComplete(*replica)) {
+      for (const NodeId node : GetCompleteNodes(shard)) {
+        if (node != command.node()) DiscardReplica(state, shard, node);
+      }
+    }
+  });
+  if (command.is_salvaged()) RepeatQueries(state, RangeSet(FromWire(command.range())));
+  if (!record->second.former_directories().empty() &&
+      !state.directory->HasIncompleteReplicas(command.node())) {
+    record->second.clear_former_directories();
+  }
+}
+
+void SetBackfillSuspension(ControlState& state, const wire::SetBackfillSuspension& command) {
+  const wire::NodeRecord* record = state.FindNode(command.node());
+  if (record == nullptr || record->incarnation() != command.incarnation()) return;
+  EditShards(state, FromWire(command.ranges()), [&](wire::Shard& shard) {
+    wire::Replica* replica = FindReplica(shard, command.node());
+    if (replica == nullptr || IsComplete(*replica)) return;
+    if (command.is_suspended()) {
+      replica->set_backfill_round(kSuspendedBackfill);
+      replica->set_backfill_stamp(kSuspendedBackfill);
+    } else if (IsSuspended(*replica)) {
+      StartBackfill(state, *replica);
     }
   });
 }
@@ -147,7 +174,7 @@ void ReportDamage(ControlState& state, const wire::ReportDamage& command) {
     for (const size_t index : state.directory->FindShards(range)) {
       const wire::Shard& shard = state.directory->GetShard(index);
       const auto is_source = [&](const wire::Replica& replica) {
-        return replica.node() != node && CanAnswer(state, replica);
+        return replica.node() != node && CanAnswer(state, replica) && !replica.is_damaged();
       };
       if (FindReplica(shard, node) != nullptr && std::ranges::any_of(shard.replicas(), is_source)) {
         repairable_ranges.Add(state.directory->GetRange(index).Intersect(range));
@@ -157,6 +184,10 @@ void ReportDamage(ControlState& state, const wire::ReportDamage& command) {
   EditShards(state, repairable_ranges,
              [&](wire::Shard& shard) { DiscardReplica(state, shard, node); });
   RepeatQueries(state, repairable_ranges);
+  EditShards(state, FromWire(command.kept_ranges()), [&](wire::Shard& shard) {
+    wire::Replica* replica = FindReplica(shard, node);
+    if (replica != nullptr && IsComplete(*replica)) replica->set_is_damaged(true);
+  });
 }
 
 bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeId node,
@@ -174,11 +205,15 @@ void RemoveRetiredReplicas(ControlState& state, const wire::RemoveRetiredReplica
   const NodeId node = command.node();
   const wire::NodeRecord* record = state.FindNode(node);
   if (record == nullptr || record->incarnation() != command.incarnation()) return;
-  EditShards(state, state.directory->FindReplicaRanges(node), [&](wire::Shard& shard) {
-    if (CanRemoveReplica(state, shard, node, command.delivered_round())) {
-      EraseReplica(shard, node);
+  RangeSet ranges;
+  for (const size_t index : state.directory->FindReplicaShards(node)) {
+    state.cluster.set_has_directory_change(true);
+    if (CanRemoveReplica(state, state.directory->GetShard(index), node,
+                         command.delivered_round())) {
+      ranges.Add(state.directory->GetRange(index));
     }
-  });
+  }
+  EditShards(state, ranges, [node](wire::Shard& shard) { EraseReplica(shard, node); });
 }
 
 }  // namespace buftree

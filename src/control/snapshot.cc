@@ -1,9 +1,10 @@
 // Converts a ControlState to and from a ControlSnapshot.
 
 #include <algorithm>
-#include <map>
+#include <functional>
 #include <ranges>
 #include <utility>
+#include <vector>
 
 #include "control/control_state.h"
 
@@ -29,36 +30,68 @@ class DirectoryWriter {
 
   // Returns the index of `directory` in the snapshot.
   uint32_t AddDirectory(const Directory& directory) {
-    if (std::exchange(last_directory_, &directory) != &directory) {
-      auto* output = snapshot_.add_directories();
-      for (const auto& shard : directory.shards()) {
-        const auto [entry, is_new] = shard_indexes_.emplace(shard.get(), snapshot_.shards_size());
-        if (is_new) *snapshot_.add_shards() = *shard;
-        output->add_shard_indexes(entry->second);
-      }
+    if (const Directory* previous = std::exchange(last_directory_, &directory);
+        previous == nullptr) {
+      AddShards(directory.shards(), *snapshot_.add_directories());
+    } else if (previous != &directory) {
+      const Directory::Delta delta = directory.FindDelta(*previous);
+      wire::ControlSnapshot::Directory& output = *snapshot_.add_directories();
+      output.set_is_delta(true);
+      output.mutable_removed_indexes()->Assign(delta.removed_indexes.begin(),
+                                               delta.removed_indexes.end());
+      AddShards(delta.added_shards, output);
     }
     return snapshot_.directories_size() - 1;
   }
 
  private:
+  void AddShards(const auto& shards, wire::ControlSnapshot::Directory& output) {
+    for (const ShardPointer& shard : shards) {
+      output.add_shard_indexes(snapshot_.shards_size());
+      *snapshot_.add_shards() = *shard;
+    }
+  }
+
   wire::ControlSnapshot& snapshot_;
   const Directory* last_directory_ = nullptr;
-  std::map<const wire::Shard*, uint32_t> shard_indexes_;
 };
 
+// `previous` is null for the first version.
+Result<std::shared_ptr<Directory>> ReadDirectory(const wire::ControlSnapshot::Directory& record,
+                                                 const std::vector<ShardPointer>& all_shards,
+                                                 const Directory* previous) {
+  std::vector<ShardPointer> shards;
+  for (const uint32_t index : record.shard_indexes()) {
+    if (index >= all_shards.size()) return MakeCorruption("control snapshot lacks shard ", index);
+    shards.push_back(all_shards[index]);
+  }
+  if (!record.is_delta()) {
+    auto directory = std::make_shared<Directory>(shards);
+    if (previous == nullptr) return directory;
+    // Only versions that are made from each other share memory.
+    return std::make_shared<Directory>(*previous, directory->FindDelta(*previous));
+  }
+  const std::vector<uint32_t> removed(record.removed_indexes().begin(),
+                                      record.removed_indexes().end());
+  if (previous == nullptr ||
+      std::ranges::adjacent_find(removed, std::greater_equal()) != removed.end() ||
+      (!removed.empty() && removed.back() >= previous->size())) {
+    return MakeCorruption("control snapshot has an invalid directory delta");
+  }
+  return std::make_shared<Directory>(*previous, Directory::Delta{removed, std::move(shards)});
+}
+
 Result<std::vector<std::shared_ptr<Directory>>> ReadDirectories(wire::ControlSnapshot& snapshot) {
-  std::vector<Directory::ShardPointer> all_shards;
+  std::vector<ShardPointer> all_shards;
   for (wire::Shard& shard : *snapshot.mutable_shards()) {
     all_shards.push_back(std::make_shared<wire::Shard>(std::move(shard)));
   }
   std::vector<std::shared_ptr<Directory>> directories;
-  for (const auto& directory : snapshot.directories()) {
-    std::vector<Directory::ShardPointer> shards;
-    for (const uint32_t index : directory.shard_indexes()) {
-      if (index >= all_shards.size()) return MakeCorruption("control snapshot lacks shard ", index);
-      shards.push_back(all_shards[index]);
-    }
-    directories.push_back(std::make_shared<Directory>(std::move(shards)));
+  for (const auto& record : snapshot.directories()) {
+    ARROW_ASSIGN_OR_RAISE(auto directory,
+                          ReadDirectory(record, all_shards,
+                                        directories.empty() ? nullptr : directories.back().get()));
+    directories.push_back(std::move(directory));
   }
   if (directories.empty()) return MakeCorruption("control snapshot has no directory");
   return directories;
@@ -92,7 +125,16 @@ std::string ControlState::SerializeSnapshot() const {
   CopyRecords(gateways | std::views::values, snapshot.mutable_gateways());
   CopyRecords(tables | std::views::values, snapshot.mutable_tables());
   CopyRecords(sessions | std::views::values, snapshot.mutable_sessions());
-  CopyRecords(expired_session_hashes, snapshot.mutable_expired_session_hashes());
+  for (const auto& [owner, hashes] : expired_session_hashes) {
+    if (owner == 0) {
+      CopyRecords(hashes, snapshot.mutable_expired_session_hashes());
+      continue;
+    }
+    wire::ExpiredSessions* expired_sessions = snapshot.add_expired_sessions();
+    expired_sessions->set_owner(owner);
+    CopyRecords(hashes, expired_sessions->mutable_hashes());
+  }
+  CopyRecords(token_owners | std::views::values, snapshot.mutable_token_owners());
   CopyRecords(batches | std::views::values, snapshot.mutable_batches());
   CopyRecords(exports | std::views::values, snapshot.mutable_exports());
   CopyRecords(history, snapshot.mutable_history());
@@ -124,10 +166,20 @@ Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
   MoveRecords(snapshot.mutable_nodes(), state.nodes, get_process_id);
   MoveRecords(snapshot.mutable_gateways(), state.gateways, get_process_id);
   MoveRecords(snapshot.mutable_tables(), state.tables, &wire::TableRecord::name);
+  for (const auto& [id, gateway] : state.gateways) {
+    state.gateway_ids_by_incarnation[gateway.incarnation()] = id;
+  }
+  for (const auto& [name, table] : state.tables) state.table_names_by_id[table.id()] = name;
   MoveRecords(snapshot.mutable_sessions(), state.sessions, &wire::SessionRecord::name);
   MoveRecords(snapshot.mutable_exports(), state.exports, &wire::ExportRecord::id);
   MoveRecords(snapshot.mutable_outcomes(), state.outcomes, &wire::Outcome::request_id);
-  state.expired_session_hashes.insert_range(snapshot.expired_session_hashes());
+  MoveRecords(snapshot.mutable_token_owners(), state.token_owners, &wire::TokenOwners::gateway);
+  if (!snapshot.expired_session_hashes().empty()) {
+    state.expired_session_hashes[0].assign_range(snapshot.expired_session_hashes());
+  }
+  for (const wire::ExpiredSessions& expired : snapshot.expired_sessions()) {
+    state.expired_session_hashes[expired.owner()].assign_range(expired.hashes());
+  }
   state.history.assign_range(snapshot.history());
   for (const wire::Striping& striping : snapshot.settled_stripings()) {
     state.settled_layout.SetStriping(striping);
@@ -140,6 +192,7 @@ Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
     state.batches.emplace(sequence, std::move(batch));
     state.UpdateBatchIndexes(sequence);
   }
+  RebuildUsage(state);
 
   ARROW_ASSIGN_OR_RAISE(const auto directories, ReadDirectories(snapshot));
   for (auto& round : *snapshot.mutable_rounds()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/runtime.h"
@@ -12,7 +13,10 @@ namespace buftree {
 namespace {
 
 constexpr size_t kMaxTables = 1000;
-constexpr Duration kExportLifetime = std::chrono::minutes(10);
+constexpr Duration kMinExportIdleTimeout = std::chrono::minutes(10);
+// A pin holds the old versions of its table, so it ends after this long even if it is in use.
+constexpr Duration kReadOnlyExportLifetime = std::chrono::days(1);
+constexpr Duration kReadWriteExportLifetime = std::chrono::days(14);
 
 // A superseded sequence number stays exportable for kMinHistoryAge, and up to history_retention
 // while the old versions that this retains are few and disks have room.
@@ -30,6 +34,32 @@ bool IsOldestHistoryExpired(const ControlState& state, Duration history_retentio
          (age > kMinHistoryAge && is_costly);
 }
 
+Status CheckSchemaQuota(const ControlState& state, const wire::TableRecord& table) {
+  const uint64_t byte_count = CountSchemaBytes(state) + table.name().size() + table.schema().size();
+  if (byte_count <= GetSchemaQuotaBytes(state)) return Status::OK();
+  return Status::Invalid("with table '", table.name(),
+                         "', the names and schemas of all tables take ", byte_count,
+                         " bytes, but the schema quota is ", GetSchemaQuotaBytes(state));
+}
+
+Status CheckExportQuota(const ControlState& state, uint64_t owner) {
+  const uint64_t quota = GetQuotas(state, owner).export_count;
+  const uint64_t count =
+      std::ranges::count(std::views::values(state.exports), owner, &wire::ExportRecord::owner);
+  if (count < quota) return Status::OK();
+  return MakeRefusal("the quota of ", quota, " open exports is used up; call end_export first");
+}
+
+// Returns the lowest sequence number by which `table` is certain to have had an update: it has more
+// bytes than all later batches together. Returns the next sequence number if there is none.
+uint64_t FindSequenceWithUpdates(const ControlState& state, const wire::TableRecord& table) {
+  const auto record = std::ranges::partition_point(state.history, [&](const auto& candidate) {
+    return state.history.back().committed_bytes() - candidate.committed_bytes() >=
+           table.committed_bytes();
+  });
+  return record == state.history.end() ? state.cluster.last_sequence() + 1 : record->sequence();
+}
+
 }  // namespace
 
 Status MakeMissingTableError(const std::string& name) {
@@ -44,6 +74,7 @@ Status CreateTable(ControlState& state, const wire::TableRecord& command) {
   if (state.tables.size() >= kMaxTables) {
     return Status::Invalid("the cluster already has the maximum of ", kMaxTables, " tables");
   }
+  if (state.entry_version >= 3) ARROW_RETURN_NOT_OK(CheckSchemaQuota(state, command));
   const uint32_t table_id = state.cluster.last_table_id() + 1;
   const std::vector<NodeId> nodes = state.ChooseNodes({}, table_id);
   if (nodes.size() < state.cluster.replication_factor()) {
@@ -52,9 +83,17 @@ Status CreateTable(ControlState& state, const wire::TableRecord& command) {
   }
   state.cluster.set_last_table_id(table_id);
   wire::TableRecord& table = state.tables[command.name()];
+  state.table_names_by_id[table_id] = command.name();
   table.set_id(table_id);
   table.set_name(command.name());
   table.set_schema(command.schema());
+  if (state.entry_version >= 3) {
+    // The last sequence number may also describe a table of this name that was dropped after it.
+    const wire::ClusterRecord& cluster = state.cluster;
+    const bool follows_drop =
+        cluster.has_last_drop_sequence() && cluster.last_drop_sequence() == cluster.last_sequence();
+    table.set_first_sequence(cluster.last_sequence() + (follows_drop ? 1 : 0));
+  }
 
   wire::SetReplicas placement;
   *placement.mutable_range() = ToWire(GetTableRange(table_id));
@@ -67,6 +106,8 @@ Status DropTable(ControlState& state, const std::string& name) {
   const auto table = state.tables.extract(name);
   if (table.empty()) return MakeMissingTableError(name);
   const uint32_t table_id = table.mapped().id();
+  state.table_names_by_id.erase(table_id);
+  if (state.entry_version >= 3) state.cluster.set_last_drop_sequence(state.cluster.last_sequence());
   EditShards(state, RangeSet(GetTableRange(table_id)),
              [](wire::Shard& shard) { shard.clear_replicas(); });
   RemoveStripings(state, table_id);
@@ -78,6 +119,19 @@ Status DropTable(ControlState& state, const std::string& name) {
   return Status::OK();
 }
 
+void DeriveFirstSequences(ControlState& state) {
+  wire::ClusterRecord& cluster = state.cluster;
+  if (cluster.has_last_drop_sequence() || state.tables.size() == cluster.last_table_id()) return;
+  cluster.set_last_drop_sequence(cluster.last_sequence());
+  // Ids are consecutive, so a table below the first gap had no predecessor of its name.
+  uint32_t first_dropped_id = 1;
+  while (state.FindTable(first_dropped_id) != nullptr) ++first_dropped_id;
+  for (wire::TableRecord& table : std::views::values(state.tables)) {
+    if (table.id() < first_dropped_id) continue;
+    table.set_first_sequence(FindSequenceWithUpdates(state, table));
+  }
+}
+
 wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
                           const wire::BeginExport& command) {
   const auto table = state.tables.find(command.table_name());
@@ -85,12 +139,28 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
   const uint64_t oldest_sequence = state.history.front().sequence();
   const uint64_t last_sequence = state.cluster.last_sequence();
   const uint64_t sequence = command.has_sequence() ? command.sequence() : last_sequence;
+  if (command.has_sequence() && sequence < table->second.first_sequence()) {
+    return MakeOutcome(Status::Invalid(
+        "table '", command.table_name(), "' can be exported from sequence ",
+        table->second.first_sequence(),
+        " on; it may have been created, or dropped and created again, after sequence ", sequence));
+  }
   if (sequence < oldest_sequence || sequence > last_sequence) {
     return MakeOutcome(Status::Invalid(
         "sequence ", sequence, sequence > last_sequence ? " does not exist yet" : " is too old",
         "; sequences ", oldest_sequence, " to ", last_sequence, " can be exported"));
   }
+  uint64_t expiry_time = 0;
+  if (state.entry_version >= 3) {
+    if (const Status status = CheckExportQuota(state, command.owner()); !status.ok()) {
+      return MakeOutcome(status);
+    }
+    const Duration lifetime =
+        IsReadOnlyOwner(command.owner()) ? kReadOnlyExportLifetime : kReadWriteExportLifetime;
+    expiry_time = state.cluster.time() + lifetime.count();
+  }
   wire::ExportRecord& pin = state.exports[export_id];
+  pin.set_expiry_time(expiry_time);
   pin.set_id(export_id);
   pin.set_table_id(table->second.id());
   pin.set_end_stamp(state.history[sequence - oldest_sequence].end_stamp());
@@ -104,8 +174,10 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
 
 void ExpireSnapshots(ControlState& state, uint64_t history_retention) {
   std::erase_if(state.exports, [&](const auto& entry) {
-    return Duration(state.cluster.time() - entry.second.use_time()) >
-           std::max(kExportLifetime, Duration(entry.second.idle_timeout()));
+    const wire::ExportRecord& pin = entry.second;
+    return (pin.expiry_time() != 0 && state.cluster.time() >= pin.expiry_time()) ||
+           Duration(state.cluster.time() - pin.use_time()) >
+               std::max(kMinExportIdleTimeout, Duration(pin.idle_timeout()));
   });
   while (IsOldestHistoryExpired(state, Duration(history_retention))) state.history.pop_front();
 }

@@ -3,6 +3,10 @@
 #include <iterator>
 #include <utility>
 
+#include "base/work_counters.h"
+#include "control/invariants.h"
+#include "control/recovery_transitions.h"
+
 namespace buftree {
 namespace {
 
@@ -17,12 +21,13 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
     cluster.set_group_size(command.group_size());
   }
   cluster.set_active_coordinator(command.coordinator());
-  if (cluster.term_starts_size() == kMaxRememberedTerms) {
+  while (cluster.term_starts_size() >= kMaxRememberedTerms) {
     cluster.mutable_term_starts()->DeleteSubrange(0, 1);
   }
   wire::LogPosition* start = cluster.add_term_starts();
   start->set_index(cluster.index());
   start->set_term(command.term());
+  if (state.entry_version >= 3) DeriveFirstSequences(state);
 }
 
 wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& request) {
@@ -33,9 +38,15 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
     case Request::kDropTable:
       return MakeOutcome(DropTable(state, request.drop_table()));
     case Request::kOpenSession:
-      return OpenSession(state, request.open_session());
+      return OpenSession(state, request.open_session(), request.owner());
     case Request::kCloseSession:
-      state.sessions.erase(request.close_session());
+      CloseSession(state, request.close_session());
+      break;
+    case Request::kForgetExpiredSessions:
+      ForgetExpiredSessions(state, request.forget_expired_sessions());
+      break;
+    case Request::kSetTokenOwners:
+      SetTokenOwners(state, request.set_token_owners());
       break;
     case Request::kCommitBatch:
       return CommitBatch(state, request.id(), request.commit_batch());
@@ -50,6 +61,8 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
         CloseResults(state, sequence);
       }
       break;
+    case Request::kReleasePins:
+      return ReleasePins(state, request.release_pins());
     case Request::kBeginExport:
       return BeginExport(state, request.id(), request.begin_export());
     case Request::kRenewExport:
@@ -84,11 +97,12 @@ wire::Outcome ExecuteRequestOnce(ControlState& state, const wire::ClientRequest&
 wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
                            LostAnswers& lost_answers) {
   using Command = wire::Command;
-  if (!state.ContainsPosition(command.seen_position())) state.cluster.set_is_halted(true);
-  if (state.cluster.is_halted() && !command.has_start_term()) {
-    return MakeOutcome(Status::IOError(
-        "the cluster has halted because etcd has lost control log entries that a process has seen; "
-        "restore the newest etcd data"));
+  if (!state.ContainsPosition(command.seen_position())) {
+    if (PrecedesRecovery(state, command.seen_position())) return MakeOutcome(MakeObsoleteError());
+    state.cluster.set_is_halted(true);
+  }
+  if (state.cluster.is_halted() && !command.has_start_term() && !command.has_restore_state()) {
+    return MakeOutcome(MakeHaltedError());
   }
   switch (command.command_case()) {
     case Command::kStartTerm:
@@ -117,6 +131,9 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
     case Command::kCompleteBackfill:
       CompleteBackfill(state, command.complete_backfill());
       break;
+    case Command::kSetBackfillSuspension:
+      SetBackfillSuspension(state, command.set_backfill_suspension());
+      break;
     case Command::kReportDamage:
       ReportDamage(state, command.report_damage());
       break;
@@ -132,6 +149,8 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
     case Command::kPlanRound:
       PlanRound(state, command.plan_round());
       break;
+    case Command::kRestoreState:
+      return MakeOutcome(RestoreState(state, command.restore_state()));
     case Command::kClientRequest:
       return ExecuteRequestOnce(state, command.client_request());
     case Command::COMMAND_NOT_SET:
@@ -140,11 +159,11 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
   return {};
 }
 
-void RepeatLostAnswers(ControlState& state, LostAnswers& lost_answers, uint32_t format_version) {
+void RepeatLostAnswers(ControlState& state, LostAnswers& lost_answers) {
   if (!lost_answers) return;
   // Each layout's batches would have their own copy of a large set.
   const bool repeats_all =
-      format_version > 1 && std::ranges::distance(*lost_answers) > kMaxRepeatedRanges;
+      state.entry_version > 1 && std::ranges::distance(*lost_answers) > kMaxRepeatedRanges;
   RepeatQueries(state, repeats_all ? RangeSet(KeyRange()) : *lost_answers);
   lost_answers.reset();
 }
@@ -155,18 +174,27 @@ Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_v
   wire::ControlEntry parsed;
   if (!parsed.ParseFromString(entry)) return MakeCorruption("malformed control log entry");
   ARROW_RETURN_NOT_OK(CheckControlFormatVersion(parsed.format_version()));
+  if (parsed.has_previous_term() && parsed.previous_term() != state.GetPosition().term()) {
+    return MakeCorruption("control log entry ", state.cluster.index() + 1,
+                          " belongs to another log");
+  }
+  state.entry_version = parsed.format_version();
+  state.changes = {};
   state.cluster.set_index(state.cluster.index() + 1);
+  // A halted state may be replaced by an older one.
+  const uint64_t previous_horizon = state.cluster.is_halted() ? 0 : state.cluster.horizon();
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(parsed.commands_size());
+  CountWork(Work::kAppliedCommands, parsed.commands_size());
   LostAnswers lost_answers;
   for (const wire::Command& command : parsed.commands()) {
     // From version 2 on, consecutive changes of nodes share one scan of the open batches.
     const bool changes_node = command.has_register_node() || command.has_set_node_state();
-    if (!changes_node || parsed.format_version() == 1)
-      RepeatLostAnswers(state, lost_answers, parsed.format_version());
+    if (!changes_node || state.entry_version == 1) RepeatLostAnswers(state, lost_answers);
     outcomes.push_back(ApplyCommand(state, command, lost_answers));
   }
-  RepeatLostAnswers(state, lost_answers, parsed.format_version());
+  RepeatLostAnswers(state, lost_answers);
+  EnforceInvariants(state, previous_horizon);
   return outcomes;
 }
 

@@ -12,10 +12,11 @@
 #include "base/status.h"
 #include "control/commands.pb.h"
 #include "control/control_state.h"
+#include "control/session_transitions.h"
 
-// The rules of the control log, as deterministic functions without I/O. Every process applies them
-// to the same entries, and replay stored ones, so a change must leave the effect of every entry of
-// an earlier kControlFormatVersion as it is.
+// The rules of the control log, as deterministic functions without I/O. Every coordinator applies
+// them to the same entries, and replay stored ones, so a change must leave the effect of every
+// entry of an earlier kControlFormatVersion as it is.
 
 namespace buftree {
 
@@ -43,11 +44,14 @@ void ReleaseRequests(ControlState& state, const wire::ReleaseRequests& command);
 // Edits the directory version of the next round, and chooses the edited shards' query nodes.
 void EditShards(ControlState& state, const RangeSet& ranges,
                 const std::function<void(wire::Shard&)>& edit);
+void StartBackfill(const ControlState& state, wire::Replica& replica);
+void MarkComplete(wire::Replica& replica);
 // Stops counting on the node's copy of `shard`: it is backfilled again, or removed if retiring.
 void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node);
 bool IsValidReplicaSet(const ControlState& state, std::span<const NodeId> nodes);
 void SetReplicas(ControlState& state, const wire::SetReplicas& command);
 void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command);
+void SetBackfillSuspension(ControlState& state, const wire::SetBackfillSuspension& command);
 void ReportDamage(ControlState& state, const wire::ReportDamage& command);
 bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeId node,
                       uint64_t delivered_round);
@@ -72,16 +76,22 @@ using Holders = google::protobuf::RepeatedPtrField<wire::CommitBatch::Holder>;
 
 // Returns a refusal if a holder may have lost the segments that it has stored.
 Status CheckHolders(const ControlState& state, const Holders& holders);
-wire::Outcome OpenSession(ControlState& state, const std::string& name);
 wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
                           const wire::CommitBatch& command);
 Status AbortBatch(ControlState& state, const wire::BatchId& id);
-void ExpireSessions(ControlState& state);
+
+// token_transitions.cc
+
+// Also releases what an owner holds if the gateway has removed it and no live gateway accepts it.
+void SetTokenOwners(ControlState& state, const wire::TokenOwners& command);
 
 // table_transitions.cc
 
 Status CreateTable(ControlState& state, const wire::TableRecord& command);
 Status DropTable(ControlState& state, const std::string& name);
+// Entries before version 3 recorded neither creations nor drops. If one of them dropped a table,
+// gives each table the lowest first_sequence that is certain to describe it. Idempotent.
+void DeriveFirstSequences(ControlState& state);
 Status MakeMissingTableError(const std::string& name);
 wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
                           const wire::BeginExport& command);
@@ -95,6 +105,10 @@ Status CheckOpenResults(const ControlState& state, uint64_t sequence);
 Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command);
 Status Subscribe(ControlState& state, const wire::Subscribe& command);
 void CloseResults(ControlState& state, uint64_t sequence);
+// Tells the nodes to drop the queries of `batch`, whose results are being closed.
+void CancelQueries(ControlState& state, const wire::BatchRecord& batch);
+void ForgetCancelledQueries(ControlState& state, const wire::RecordProgress& progress);
+wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command);
 // Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
 // have been lost.
 void RepeatQueries(ControlState& state, const RangeSet& ranges);

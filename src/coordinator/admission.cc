@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 
+#include "control/state_size.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -12,40 +14,17 @@ constexpr uint64_t kBacklogRounds = 8;
 // This many rounds fit in the holders' segment caches.
 constexpr uint64_t kOverloadedBacklogRounds = 4;
 constexpr Duration kOverloadLifetime = std::chrono::seconds(10);
+// The allowance for a large batch shrinks by this fraction of the applied bytes. Other clients may
+// commit the rest, so a flood at most of the cluster's rate goes on without waiting.
+constexpr uint64_t kBurstDecayDivisor = 8;
 constexpr uint64_t kRepeatAllowanceFactor = 3;
 constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
 constexpr Duration kWaitReasonLifetime = std::chrono::seconds(2);
 constexpr double kQueryStateFraction = 0.9;
-
-// The heap bytes of the control state's records, with their indexes. See journal/burst.md.
-constexpr uint64_t kBatchBytes = 400;
-constexpr uint64_t kSegmentBytes = 72;
-constexpr uint64_t kSubscriptionBytes = 320;
-constexpr uint64_t kRoundBytes = 320;
-constexpr uint64_t kRoundItemBytes = 136;
-constexpr uint64_t kShardReferenceBytes = 16;
+// The queried ranges of all batches take at most this fraction of the control state's limit.
+constexpr uint64_t kQueriedRangeStateDivisor = 16;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
-uint64_t EstimateBatchBytes(int segment_count, int subscription_count) {
-  return kBatchBytes + kSegmentBytes * segment_count + kSubscriptionBytes * subscription_count;
-}
-
-// Counts the part that commits add to, and that confirmations and durable rounds release.
-uint64_t EstimateControlStateBytes(const ControlState& state) {
-  uint64_t byte_count = 0;
-  for (const auto& [sequence, batch] : state.batches) {
-    byte_count += EstimateBatchBytes(batch.segments_size(), batch.subscriptions_size());
-  }
-  const Directory* directory = nullptr;
-  for (const auto& round : state.rounds) {
-    byte_count += kRoundBytes + kRoundItemBytes * round->plan.items_size();
-    if (std::exchange(directory, round->directory.get()) != round->directory.get()) {
-      byte_count += kShardReferenceBytes * round->directory->size();
-    }
-  }
-  return byte_count;
-}
 
 }  // namespace
 
@@ -53,12 +32,22 @@ void Admission::Update(const ControlState& state, uint64_t closed_round,
                        const AdmissionLimits& limits, Time now) {
   now_ = now;
   committed_bytes_ = state.cluster.committed_bytes();
-  insert_limit_bytes_ = state.cluster.insert_limit_bytes();
+  insert_limit_bytes_ = limits.insert_limit_bytes;
   UpdateBacklog(state, closed_round, limits);
   UpdateResultDelay(state);
   control_state_limit_bytes_ = limits.control_state_bytes;
+  view_limit_bytes_ = limits.view_bytes;
   if (now >= next_estimate_time_) {
-    control_state_bytes_ = EstimateControlStateBytes(state);
+    // Waiting does not release client records. They exceed their quotas only after an upgrade or a
+    // reduction of the memory, which must not stop all commits.
+    const StateSize size = EstimateStateSize(state);
+    view_bytes_ = size.view_bytes;
+    control_state_bytes_ = size.total_bytes + std::min(EstimateClientRecordBytes(state),
+                                                       limits.control_state_bytes / 2);
+    queried_range_count_ = 0;
+    for (const wire::BatchRecord& batch : std::views::values(state.batches)) {
+      queried_range_count_ += batch.urgency().queried_ranges_size();
+    }
     next_estimate_time_ = now + 4 * kSampleInterval;
   }
 }
@@ -72,8 +61,10 @@ void Admission::UpdateBacklog(const ControlState& state, uint64_t closed_round,
       is_overloaded ? std::min(closed_round, limits.slowest_round) : closed_round);
   const uint64_t limit_bytes =
       (is_overloaded ? kOverloadedBacklogRounds : kBacklogRounds) * limits.round_bytes;
-  allowance_bytes_ =
-      SubtractOrZero(allowance_bytes_, SubtractOrZero(applied_bytes, applied_bytes_) / 2);
+  const uint64_t drained_bytes = SubtractOrZero(applied_bytes, applied_bytes_);
+  allowance_bytes_ = SubtractOrZero(allowance_bytes_, drained_bytes / 2);
+  burst_allowance_bytes_ =
+      SubtractOrZero(burst_allowance_bytes_, drained_bytes / kBurstDecayDivisor);
   // A stricter rule takes effect gradually, so that the acknowledgements do not pause.
   allowance_bytes_ += SubtractOrZero(applied_bytes_, applied_bytes) +
                       SubtractOrZero(base_limit_bytes_, limit_bytes);
@@ -88,6 +79,7 @@ void Admission::UpdateBacklog(const ControlState& state, uint64_t closed_round,
     allowance_bytes_ = std::max(allowance_bytes_, kRepeatAllowanceFactor * base_limit_bytes_);
   }
   allowance_bytes_ = std::min(allowance_bytes_, backlog_bytes_);
+  burst_allowance_bytes_ = std::min(burst_allowance_bytes_, backlog_bytes_ - allowance_bytes_);
 }
 
 void Admission::UpdateResultDelay(const ControlState& state) {
@@ -104,30 +96,48 @@ void Admission::UpdateResultDelay(const ControlState& state) {
 bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
   const uint64_t update_bytes = CountUpdateBytes(commit.segments());
   const bool is_large = update_bytes > base_limit_bytes_ / 2;
-  if (backlog_bytes_ > (is_large ? base_limit_bytes_ : limit_bytes())) {
+  // A few queries add next to nothing to the backlog. The control state limits their number.
+  const bool is_negligible = update_bytes == 0 && !commit.urgency().queried_ranges().empty();
+  if (!is_negligible && backlog_bytes_ > (is_large ? base_limit_bytes_ : limit_bytes())) {
     backlog_wait_time_ = now_;
     return Defer("backlog");
   }
-  if (static_cast<double>(control_state_bytes_) >
-      (commit.has_queries() ? kQueryStateFraction : 1) *
-          static_cast<double>(control_state_limit_bytes_)) {
+  const auto exceeds_limit = [&](uint64_t bytes, uint64_t limit_bytes) {
+    return static_cast<double>(bytes) >
+           (commit.has_queries() ? kQueryStateFraction : 1) * static_cast<double>(limit_bytes);
+  };
+  if (exceeds_limit(control_state_bytes_, control_state_limit_bytes_) ||
+      exceeds_limit(view_bytes_, view_limit_bytes_)) {
     return Defer("control_state");
   }
   if (commit.has_inserts() && WaitsForRepair(update_bytes)) return Defer("repair");
   committed_bytes_ += update_bytes;
   backlog_bytes_ += update_bytes;
-  if (is_large) allowance_bytes_ += update_bytes;
+  if (is_large) burst_allowance_bytes_ += update_bytes;
   // Until the next estimate, assumes that the batch gets a subscription and a round of its own.
-  control_state_bytes_ += EstimateBatchBytes(commit.segments_size(), commit.has_queries() ? 1 : 0) +
-                          kRoundBytes + kRoundItemBytes * commit.segments_size();
+  const uint64_t state_bytes = EstimateBatchBytes(commit, commit.has_queries() ? 1 : 0) +
+                               kRoundBytes + kRoundItemBytes * commit.segments_size();
+  control_state_bytes_ += state_bytes;
+  view_bytes_ += state_bytes;
+  return true;
+}
+
+bool Admission::AdmitQueriedRanges(const wire::CommitBatch& commit) {
+  const uint64_t range_count = queried_range_count_ + commit.urgency().queried_ranges_size();
+  if (range_count * kQueriedRangeBytes > control_state_limit_bytes_ / kQueriedRangeStateDivisor) {
+    return false;
+  }
+  queried_range_count_ = range_count;
   return true;
 }
 
 bool Admission::WaitsForRepair(uint64_t update_bytes) const {
   const uint64_t end_bytes = committed_bytes_ + update_bytes;
-  // A batch that exceeds the insert limit is admitted, and then refused.
-  return repair_limits_ && end_bytes < insert_limit_bytes_ &&
-         (committed_bytes_ >= repair_limits_->paced_bytes || end_bytes > repair_limits_->max_bytes);
+  // The retained log may take the insert limit below the committed bytes. The end of the repair
+  // frees it, so such a batch waits instead of being refused.
+  return repair_limits_ &&
+         (committed_bytes_ >= repair_limits_->paced_bytes ||
+          end_bytes > repair_limits_->max_bytes || end_bytes >= insert_limit_bytes_);
 }
 
 bool Admission::Defer(std::string_view reason) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
@@ -10,19 +11,26 @@
 #include <spdlog/spdlog.h>
 
 #include "control/transitions.h"
+#include "coordinator/level_planner.h"
 
 namespace buftree {
 namespace {
 
 constexpr Duration kPlanInterval = std::chrono::milliseconds(250);
-// Queries move at once, so the reports need time to show the last move.
-constexpr uint64_t kPlansPerQueryLevelling = 8;
+// Every move costs every process several commands. Repairs are not limited.
+constexpr size_t kMaxLevellingMovesPerPlan = 2;
+// A node is no source for this long after its shards could not be cut as planned, and after its
+// queries have moved, which no copy paces.
+constexpr Duration kSourceRetryDelay = std::chrono::seconds(2);
+// A copy has the old versions that its source has merged away but keeps for the horizon. Until its
+// node has done the same, that node seems too large, and passing the excess on would never end.
+constexpr Duration kCopySettlingDelay = std::chrono::seconds(20);
 constexpr Duration kSelectTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
 Task<> Balancer::Run() {
-  for (uint64_t plan_count = 1;; ++plan_count) {
+  while (true) {
     co_await Sleep(rpc_.runtime(), kPlanInterval);
     if (!sequencer_.is_active()) continue;
     PaceCommits();
@@ -31,7 +39,7 @@ Task<> Balancer::Run() {
     ReplaceHolders(commands);
     co_await sequencer_.ProposeAll(std::move(commands));
     std::vector<Task<>> tasks;
-    for (Move& move : PlanMoves(plan_count % kPlansPerQueryLevelling == 0)) {
+    for (Move& move : PlanMoves()) {
       tasks.push_back(StartMove(std::move(move)));
     }
     co_await AwaitAll(rpc_.runtime(), std::move(tasks));
@@ -82,33 +90,41 @@ void Balancer::PaceCommits() {
     const wire::ProcessReport* report = monitor_.FindReport(wire::ROLE_NODE, node);
     if (report == nullptr || state_.IsDown(node)) continue;
     RepairProgress& counts = progress[node];
+    const wire::NodeUsage& usage = report->usage();
+    counts.unrepaired_bytes = usage.unrepaired_bytes();
+    counts.backfilled_bytes = usage.backfilled_bytes();
+    // The hosts of a local cluster are one machine, so the address identifies it.
     const std::string& address = record.process().address();
-    counts.file_system_id = address;
-    for (const wire::Counter& counter : report->counters()) {
-      if (counter.name() == "unrepaired_bytes") counts.unrepaired_bytes = counter.value();
-      if (counter.name() == "backfilled_bytes") counts.backfilled_bytes = counter.value();
-      // The hosts of a local cluster are one machine, so the address identifies it.
-      if (counter.name() == "device_id") {
-        counts.file_system_id =
-            address.substr(0, address.rfind(':') + 1) + std::to_string(counter.value());
-      }
-    }
+    counts.file_system_id = usage.has_device_id() ? address.substr(0, address.rfind(':') + 1) +
+                                                        std::to_string(usage.device_id())
+                                                  : address;
   }
   sequencer_.admission().SetRepairLimits(
       repair_pacer_.ComputeLimits(state_.cluster, progress, rpc_.runtime().GetTime()));
 }
 
-std::vector<Move> Balancer::PlanMoves(bool levels_queries) const {
-  MovePlanner planner(state_, ComputeNodeLoads(state_, monitor_), options_);
-  const bool has_all_reports = std::ranges::all_of(state_.nodes, [&](const auto& entry) {
-    return state_.IsDown(entry.first) || monitor_.FindReport(wire::ROLE_NODE, entry.first);
-  });
-  if (levels_queries && has_all_reports) {
-    if (auto moves = planner.PlanLevelling(Move::Kind::kQueries); !moves.empty()) return moves;
+std::vector<Move> Balancer::PlanMoves() {
+  const NodeLoads loads = ComputeNodeLoads(state_, monitor_);
+  const NodeLevels levels = level_estimator_.EstimateLevels(state_, loads, options_.round_window);
+  RepairPlanner repair_planner(state_, loads, options_);
+  std::vector<Move> moves = repair_planner.PlanRepairs();
+  is_restoring_copies_ = repair_planner.is_restoring_copies();
+  if (!moves.empty()) return moves;
+
+  const Time now = rpc_.runtime().GetTime();
+  std::erase_if(retry_times_, [now](const auto& entry) { return entry.second <= now; });
+  const LevelPlanner planner(state_, loads, levels, sequencer_.traffic(), options_);
+  // A replica takes its queries along, so those are levelled last.
+  for (const Move::Kind kind : {Move::Kind::kReplica, Move::Kind::kQueries}) {
+    if (kind == Move::Kind::kReplica && repair_planner.needs_repair()) continue;
+    std::set<NodeId> excluded_sources;
+    for (const auto& [excluded_kind, node] : std::views::keys(retry_times_)) {
+      if (excluded_kind == kind) excluded_sources.insert(node);
+    }
+    moves = planner.PlanMoves(kind, kMaxLevellingMovesPerPlan, excluded_sources);
+    if (!moves.empty()) break;
   }
-  std::vector<Move> moves = planner.PlanRepairs();
-  if (planner.needs_repair() || !has_all_reports) return moves;
-  return planner.PlanLevelling(Move::Kind::kReplica);
+  return moves;
 }
 
 Task<RangeSet> Balancer::SelectRanges(std::vector<NodeId> nodes, std::vector<KeyRange> candidates,
@@ -136,7 +152,13 @@ Task<> Balancer::StartMove(Move move) {
       }
     }
   }
+  if (commands.empty() || move.kind == Move::Kind::kQueries) {
+    retry_times_[{move.kind, move.from}] = rpc_.runtime().GetTime() + kSourceRetryDelay;
+  }
   if (commands.empty()) co_return;
+  if (move.kind == Move::Kind::kReplica) {
+    retry_times_[{move.kind, move.to}] = rpc_.runtime().GetTime() + kCopySettlingDelay;
+  }
   spdlog::info("moving {}{} shards of up to {} bytes from node {} to node {}",
                move.kind == Move::Kind::kQueries ? "the queries of " : "", commands.size(),
                move.byte_count, move.from, move.to);

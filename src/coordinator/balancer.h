@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
 #include "control/control_state.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/level_estimator.h"
 #include "coordinator/move_planner.h"
 #include "coordinator/process_monitor.h"
 #include "coordinator/repair_pacer.h"
@@ -14,8 +17,8 @@
 
 namespace buftree {
 
-// Starts the moves that MovePlanner chooses, and removes what they leave behind. It keeps no
-// state about them, so a new active coordinator simply continues.
+// Starts the moves that RepairPlanner and LevelPlanner choose, and removes what they leave behind.
+// It keeps no state about them, so a new active coordinator simply continues.
 class Balancer {
  public:
   Balancer(Rpc& rpc, const ControlState& state, const ProcessMonitor& monitor, Sequencer& sequencer,
@@ -24,6 +27,9 @@ class Balancer {
 
   // Never returns.
   Task<> Run();
+
+  // While this holds, no optional copy starts: no levelling, and no change of the layout.
+  bool is_restoring_copies() const { return is_restoring_copies_; }
 
   Task<> StartMove(Move move);
   // Asks one of `nodes` as wire::SelectRanges describes. Returns no range if none answers.
@@ -34,7 +40,7 @@ class Balancer {
   void RemoveRetiredReplicas(std::vector<wire::Command>& commands) const;
   void ReplaceHolders(std::vector<wire::Command>& commands) const;
   void PaceCommits();
-  std::vector<Move> PlanMoves(bool levels_queries) const;
+  std::vector<Move> PlanMoves();
 
   Rpc& rpc_;
   const ControlState& state_;
@@ -42,6 +48,10 @@ class Balancer {
   Sequencer& sequencer_;
   const CoordinatorOptions& options_;
   RepairPacer repair_pacer_;
+  bool is_restoring_copies_ = false;
+  LevelEstimator level_estimator_;
+  // Until when a node is not the source of a kind of levelling.
+  std::map<std::pair<Move::Kind, NodeId>, Time> retry_times_;
 };
 
 }  // namespace buftree

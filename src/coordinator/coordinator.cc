@@ -1,6 +1,5 @@
 #include "coordinator/coordinator.h"
 
-#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -9,10 +8,16 @@
 #include "control/control_client.h"
 #include "control/control_replica.h"
 #include "control/process_report.h"
+#include "control/recovery_transitions.h"
+#include "coordinator/background_queue.h"
 #include "coordinator/balancer.h"
+#include "coordinator/log_recovery.h"
+#include "coordinator/pin_document.h"
 #include "coordinator/process_monitor.h"
 #include "coordinator/round_timer.h"
 #include "coordinator/sequencer.h"
+#include "coordinator/standby_monitor.h"
+#include "coordinator/status_builder.h"
 #include "coordinator/status_document.h"
 #include "coordinator/traffic_balancer.h"
 #include "net/rpc.h"
@@ -23,7 +28,6 @@ namespace {
 // A deposed coordinator waits this many takeover timeouts, so that two coordinators that reach the
 // store but not each other do not depose each other continuously.
 constexpr int kDeposedTimeouts = 10;
-constexpr Duration kFollowRetryDelay = std::chrono::milliseconds(20);
 constexpr Duration kStoreRetryDelay = std::chrono::milliseconds(50);
 
 class CoordinatorProcess final : public Coordinator {
@@ -38,14 +42,35 @@ class CoordinatorProcess final : public Coordinator {
         state_(replica_.state()),
         client_(rpc_, replica_, options_.process.coordinator_addresses),
         monitor_(state_, options_),
-        sequencer_(runtime, store, replica_, monitor_, options_),
+        sequencer_(rpc_, store, replica_, monitor_, options_),
         balancer_(rpc_, state_, monitor_, sequencer_, options_),
         traffic_balancer_(runtime, state_, monitor_, sequencer_, balancer_, options_),
+        recovery_(rpc_, state_, sequencer_, options_),
+        standby_monitor_(runtime, replica_, client_, options_),
+        background_queue_(runtime),
+        status_builder_(runtime,
+                        [this] {
+                          return BuildStatusDocument(state_, monitor_, sequencer_.admission(),
+                                                     sequencer_.traffic(), round_timer_, options_,
+                                                     runtime_.GetTime());
+                        }),
         scope_(runtime) {
+    rpc_.CheckOtherClusters([this](uint64_t cluster_id) {
+      if (IsFormerRpcClusterId(state_, cluster_id)) return Status::OK();
+      return Status::IOError(
+          "the coordinators belong to another cluster; if etcd has lost its data, ",
+          kRecoveryAdvice);
+    });
+    rpc_.Serve<wire::RecoverControlLog>([this](Message<wire::RecoverControlLog> request) {
+      return ServeRecover(std::move(request.body));
+    });
+    ServeWhileActive(&CoordinatorProcess::ServeOffer);
     ServeWhileActive(&CoordinatorProcess::ServePropose);
     ServeWhileActive(&CoordinatorProcess::ServeFollowLog);
     ServeWhileActive(&CoordinatorProcess::ServeReports);
     ServeWhileActive(&CoordinatorProcess::ServeStatus);
+    ServeWhileActive(&CoordinatorProcess::ServePins);
+    ServeWhileActive(&CoordinatorProcess::ServeOpenBatches);
     scope_.Spawn(RunElections());
     scope_.Spawn(SendReports());
     scope_.Spawn(TimeRounds());
@@ -54,24 +79,40 @@ class CoordinatorProcess final : public Coordinator {
 
  private:
   template <typename Request>
-  void ServeWhileActive(Task<Reply<Request>> (CoordinatorProcess::*handler)(Request)) {
+  void ServeWhileActive(Task<Reply<Request>> (CoordinatorProcess::*handler)(Message<Request>)) {
     rpc_.Serve<Request>([this, handler](Message<Request> request) {
-      return sequencer_.is_active() ? (this->*handler)(std::move(request.body))
+      return sequencer_.is_active() ? (this->*handler)(std::move(request))
                                     : RejectAsStandby<Request>();
     });
   }
 
   template <typename Request>
-  static Task<Reply<Request>> RejectAsStandby() {
-    co_return Status::IOError("no coordinator is active");
+  Task<Reply<Request>> RejectAsStandby() const {
+    co_return is_log_lost_ ? MakeLostLogError() : Status::IOError("no coordinator is active");
+  }
+
+  Status MakeLostLogError() const {
+    return Status::IOError("etcd has lost control log entry ", state_.cluster.index(), "; ",
+                           kRecoveryAdvice);
   }
 
   Task<> RunElections() {
     int timeout_count = 1;
     while (true) {
-      co_await FollowUntilSilence(timeout_count);
+      // After an unknown outcome, the coordinator that was active tries again at once.
+      if (timeout_count > 0) {
+        co_await standby_monitor_.FollowUntilFailure(timeout_count,
+                                                     [this] { is_log_lost_ = false; });
+      }
       timeout_count = 1;
+      if (std::exchange(is_recovery_requested_, false) && is_log_lost_) replica_.DiscardState();
+      const uint64_t failed_term = state_.GetPosition().term();
       Status status = co_await ReadLog();
+      // The other standby has already taken over.
+      if (status.ok() && failed_term != 0 && state_.GetPosition().term() != failed_term &&
+          state_.cluster.active_coordinator() != options_.process.id) {
+        continue;
+      }
       if (status.ok()) {
         status = co_await sequencer_.RunTerm();
         // An unknown outcome is resolved by reading the log back and starting another term.
@@ -86,61 +127,39 @@ class CoordinatorProcess final : public Coordinator {
     }
   }
 
-  Duration GetTakeoverTimeout() const {
-    return options_.takeover_timeout * GetHeartbeatFactor(state_);
-  }
-
-  // Follows the active coordinator until none has answered for `timeout_count` takeover timeouts.
-  Task<> FollowUntilSilence(int timeout_count) {
-    std::vector<std::string> peers = options_.process.coordinator_addresses;
-    peers.erase(peers.begin() + options_.process.id);
-    // The coordinators' timeouts are a quarter apart. Only failed calls count, so that a pause of
-    // this process does not look like silence.
-    for (Duration silence{};
-         silence < GetTakeoverTimeout() * (4 * timeout_count + options_.process.id) / 4;) {
-      const Time start_time = runtime_.GetTime();
-      const Duration call_timeout =
-          std::max(GetTakeoverTimeout() / 2, 2 * ControlReplica::kPollInterval);
-      if ((co_await replica_.FollowLog(peers, {Duration::zero(), call_timeout})).ok()) {
-        silence = {};
-        timeout_count = 1;
-      } else {
-        co_await Sleep(runtime_, kFollowRetryDelay);
-        silence += std::min(runtime_.GetTime() - start_time, call_timeout);
-      }
-    }
-  }
-
   // Brings the replica to the head of the log in the store.
   Task<Status> ReadLog() {
     BUFTREE_CO_ASSIGN(const LogHead head,
                       co_await Offload(runtime_, [this] { return store_.ReadHead(); }));
-    const uint64_t seen_index = state_.cluster.index();
-    while (state_.cluster.index() < head.index) BUFTREE_CO_RETURN_NOT_OK(co_await ReadEntries());
-    wire::LogPosition position;
-    position.set_index(head.index);
-    position.set_term(head.term);
-    if (seen_index > head.index || !state_.ContainsPosition(position)) {
-      co_return Status::IOError("etcd has lost control log entry ", seen_index,
-                                "; restore the newest etcd data");
+    const uint64_t seen_index = state_.GetStoreIndex();
+    bool is_continuous = seen_index <= head.index;
+    while (is_continuous && state_.GetStoreIndex() < head.index) {
+      BUFTREE_CO_ASSIGN(is_continuous, co_await ReadEntries());
     }
-    co_return Status::OK();
+    // Later entries were read after the head, and each was checked against its predecessor.
+    is_log_lost_ = !is_continuous || (state_.GetStoreIndex() == head.index &&
+                                      state_.GetPosition().term() != head.term);
+    co_return is_log_lost_ ? MakeLostLogError() : Status::OK();
   }
 
-  Task<Status> ReadEntries() {
-    const uint64_t first_index = state_.cluster.index() + 1;
+  // Returns false if what the store holds does not continue the replica's state.
+  Task<Result<bool>> ReadEntries() {
+    const uint64_t first_index = state_.GetStoreIndex() + 1;
     BUFTREE_CO_ASSIGN(auto entries,
                       co_await Offload(runtime_, [&] { return store_.ReadEntries(first_index); }));
     for (std::string& entry : entries) {
-      BUFTREE_CO_RETURN_NOT_OK(replica_.AppendEntry(MakeBytes(std::move(entry))).status());
+      const Status status = replica_.AppendEntry(MakeBytes(std::move(entry))).status();
+      if (IsCorruption(status)) co_return false;
+      if (!status.ok()) co_return status;
     }
-    if (!entries.empty()) co_return Status::OK();
+    if (!entries.empty()) co_return true;
     BUFTREE_CO_ASSIGN(const auto checkpoint,
                       co_await Offload(runtime_, [this] { return store_.ReadCheckpoint(); }));
     if (!checkpoint || checkpoint->index < first_index) {
       co_return Status::IOError("etcd lacks control log entry ", first_index);
     }
-    co_return replica_.LoadSnapshot(checkpoint->contents);
+    BUFTREE_CO_RETURN_NOT_OK(replica_.LoadSnapshot(checkpoint->contents));
+    co_return state_.GetStoreIndex() == checkpoint->index;
   }
 
   Task<> TimeRounds() {
@@ -165,38 +184,87 @@ class CoordinatorProcess final : public Coordinator {
       *report.mutable_process() = DescribeProcess(options_.process, rpc_.transport());
       AddProcessCounters(report, options_.process, rpc_.transport());
       const bool is_sent = (co_await client_.Call(std::move(request))).ok();
-      co_await Sleep(runtime_, is_sent ? client_.GetHeartbeatInterval() : client_.GetRetryDelay());
+      co_await Sleep(runtime_, is_sent ? GetCounterInterval(state_) : client_.GetRetryDelay());
     }
   }
 
-  Task<Reply<wire::Propose>> ServePropose(wire::Propose request) {
+  Task<Reply<wire::Propose>> ServePropose(Message<wire::Propose> request) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
     Message<wire::Propose::Response> response;
     BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
-                      co_await sequencer_.Propose(std::move(request)));
+                      co_await sequencer_.Propose(std::move(request.body), request.caller));
     response.body.set_index(state_.cluster.index());
     co_return response;
   }
 
-  Task<Reply<wire::FollowLog>> ServeFollowLog(wire::FollowLog request) {
-    return replica_.ServeFollowLog(std::move(request));
+  Task<Reply<wire::FollowLog>> ServeFollowLog(Message<wire::FollowLog> request) {
+    return replica_.ServeFollowLog(std::move(request.body));
   }
 
-  Task<Reply<wire::SendReports>> ServeReports(wire::SendReports request) {
-    for (const wire::ProcessReport& report : request.reports()) sequencer_.RecordReport(report);
-    for (const wire::ProcessReport& report : request.reports()) {
-      if (state_.cluster.is_halted() || state_.ContainsPosition(report.position())) continue;
+  Task<Reply<wire::SendReports>> ServeReports(Message<wire::SendReports> request) {
+    std::vector<wire::LogPosition> unknown_positions;
+    for (wire::ProcessReport& report : *request.body.mutable_reports()) {
+      if (IsUnknownPosition(report.position())) unknown_positions.push_back(report.position());
+      sequencer_.RecordReport(std::move(report));
+    }
+    for (const wire::LogPosition& position : unknown_positions) {
+      if (!IsUnknownPosition(position)) continue;
       // Either this coordinator is deposed, and the append fails, or the log has lost entries.
       wire::Command command;
-      *command.mutable_seen_position() = report.position();
+      *command.mutable_seen_position() = position;
       BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(std::move(command))).status());
     }
     co_return Message<wire::SendReports::Response>();
   }
 
-  Task<Reply<wire::GetStatus>> ServeStatus(wire::GetStatus /*request*/) {
+  bool IsUnknownPosition(const wire::LogPosition& position) const {
+    return !state_.cluster.is_halted() && !state_.ContainsPosition(position) &&
+           !PrecedesRecovery(state_, position);
+  }
+
+  Task<Reply<wire::OfferBackup>> ServeOffer(Message<wire::OfferBackup> request) {
+    return recovery_.ServeOffer(std::move(request.body));
+  }
+
+  Task<Reply<wire::RecoverControlLog>> ServeRecover(wire::RecoverControlLog request) {
+    if (sequencer_.is_active()) return recovery_.ServeRecover(std::move(request));
+    // This coordinator then continues whatever the store holds, which the nodes' offers halt.
+    is_recovery_requested_ = is_log_lost_;
+    return RejectAsStandby<wire::RecoverControlLog>();
+  }
+
+  Task<Reply<wire::ListPins>> ServePins(Message<wire::ListPins> request) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
+    Message<wire::ListPins::Response> response;
+    response.payloads.push_back(MakeBytes(BuildPinDocument(state_)));
+    co_return response;
+  }
+
+  Task<Reply<wire::GetOpenBatches>> ServeOpenBatches(Message<wire::GetOpenBatches> request) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
+    if (state_.cluster.index() < request.body.min_index()) {
+      co_return Status::IOError("this coordinator lacks entry ", request.body.min_index());
+    }
+    Message<wire::GetOpenBatches::Response> response;
+    response.body.set_last_sequence(state_.cluster.last_sequence());
+    for (const uint64_t sequence : request.body.sequences()) {
+      const wire::BatchRecord* batch = state_.FindBatch(sequence);
+      if (batch == nullptr || !batch->has_open_results()) continue;
+      wire::BatchRecord& summary = *response.body.add_batches();
+      summary.set_sequence(sequence);
+      summary.set_table_id(batch->table_id());
+      summary.set_first_stamp(batch->first_stamp());
+      summary.set_operation_count(batch->operation_count());
+      summary.set_owner(batch->owner());
+    }
+    co_return response;
+  }
+
+  Task<Reply<wire::GetStatus>> ServeStatus(Message<wire::GetStatus> request) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
     Message<wire::GetStatus::Response> response;
-    response.payloads.push_back(MakeBytes(BuildStatusDocument(
-        state_, monitor_, sequencer_.admission(), round_timer_, options_, runtime_.GetTime())));
+    response.payloads.push_back(co_await status_builder_.GetNextDocument(state_.nodes.size()));
+    if (!sequencer_.is_active()) co_return co_await RejectAsStandby<wire::GetStatus>();
     co_return response;
   }
 
@@ -211,7 +279,14 @@ class CoordinatorProcess final : public Coordinator {
   Sequencer sequencer_;
   Balancer balancer_;
   TrafficBalancer traffic_balancer_;
+  LogRecovery recovery_;
   RoundTimer round_timer_;
+  StandbyMonitor standby_monitor_;
+  BackgroundQueue background_queue_;
+  StatusBuilder status_builder_;
+  // The store lacks entries of the replica's state.
+  bool is_log_lost_ = false;
+  bool is_recovery_requested_ = false;
   TaskScope scope_;
 };
 

@@ -43,10 +43,9 @@ struct CoordinatorOptions {
   // A round holds at most this many packed bytes per live node, or one segment. With the
   // routing level it holds half as many.
   size_t round_bytes_per_node = 4 * kMiB;
-  // A standby takes over after this long without an answer from the active coordinator, times
-  // GetHeartbeatFactor.
+  // A standby takes over when the active coordinator has been silent for this long.
   Duration takeover_timeout = std::chrono::milliseconds(300);
-  // A silent node loses its queries to the other replica after this long, times GetTimeoutFactor.
+  // A silent node loses its queries to the other replica after this long; see FailureDetector.
   Duration node_timeout = std::chrono::seconds(3);
   // The shards and segments of a node that is down are copied elsewhere after this long.
   Duration repair_delay = std::chrono::seconds(30);
@@ -55,7 +54,7 @@ struct CoordinatorOptions {
   // A superseded sequence number can be exported for this long, or for 30 s under heavy updates.
   Duration history_retention = std::chrono::minutes(10);
   // Commits wait while the batches and rounds in the control state take more memory than this. 0 is
-  // a fifth of the smallest process's memory.
+  // a fifth of the smallest coordinator's memory, and of the smallest process's for a view.
   uint64_t control_state_limit_bytes = 0;
   // Stored bytes are not balanced between nodes that differ by less than this.
   uint64_t min_move_bytes = 2 * kMiB;

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "base/data_scale.h"
 #include "control/layout.h"
 #include "record/entry.h"
 
@@ -22,7 +23,7 @@ constexpr size_t kMinStripeCount = 8;
 constexpr size_t kMaxFullWidthNodeCount = 32;
 // The traffic that a chunk should get where the samples are densest. Smaller chunks would spread
 // short range queries over more stripes.
-constexpr double kChunkWeight = 32 * kKiB;
+constexpr size_t kChunkWeight = 32 * kKiB;
 
 uint32_t CountCommonBits(std::string_view left, std::string_view right) {
   const auto [left_end, right_end] = std::ranges::mismatch(left, right);
@@ -56,6 +57,18 @@ double SumWeights(std::span<const KeySample> samples) {
                                 std::plus());
 }
 
+std::vector<KeySample> ResampleEvenly(std::span<const KeySample> samples, double weight) {
+  std::vector<KeySample> kept_samples;
+  double credit = weight / 2;
+  for (const KeySample& sample : samples) {
+    credit += sample.weight;
+    if (credit < weight) continue;
+    credit -= weight;
+    kept_samples.emplace_back(sample).weight = weight;
+  }
+  return kept_samples;
+}
+
 uint32_t ChooseStripeCount(double load_share, size_t node_count) {
   if (node_count <= kMaxFullWidthNodeCount) return node_count;
   const auto count =
@@ -66,8 +79,9 @@ uint32_t ChooseStripeCount(double load_share, size_t node_count) {
 uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples) {
   const double sample_weight = SumWeights(sorted_samples) / std::ssize(sorted_samples);
   // Samples this far apart should rarely share a chunk.
-  const size_t distance = std::clamp<size_t>(std::llround(kChunkWeight / sample_weight), 1,
-                                             std::max<size_t>(sorted_samples.size() / 256, 1));
+  const size_t distance = std::clamp<size_t>(
+      std::llround(static_cast<double>(ScaleDataBytes(kChunkWeight)) / sample_weight), 1,
+      std::max<size_t>(sorted_samples.size() / 256, 1));
   std::vector<uint32_t> bit_counts;
   for (size_t index = distance; index < sorted_samples.size(); ++index) {
     const std::string& left = sorted_samples[index - distance].key;

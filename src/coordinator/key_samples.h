@@ -28,6 +28,12 @@ std::vector<KeySample> GetKeySamples(const wire::Propose& request);
 
 double SumWeights(std::span<const KeySample> samples);
 
+inline size_t GetMemoryBytes(const KeySample& sample) { return sizeof sample + sample.key.size(); }
+
+// Returns samples of `weight` each that represent `samples`, in the same order.
+// REQUIRES: no sample is heavier than `weight`.
+std::vector<KeySample> ResampleEvenly(std::span<const KeySample> samples, double weight);
+
 // Returns the number of stripes for an interval with `load_share` of all traffic.
 uint32_t ChooseStripeCount(double load_share, size_t node_count);
 

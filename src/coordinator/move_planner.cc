@@ -1,7 +1,7 @@
 #include "coordinator/move_planner.h"
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 namespace buftree {
 namespace {
@@ -12,11 +12,6 @@ constexpr int kMaxRepairsPerTarget = 2;
 // One move takes at most this fraction of its source's bytes. A backfill holds the horizon back,
 // and small moves spread a repair over all survivors.
 constexpr uint64_t kMoveDivisor = 8;
-// Two nodes are levelled when they differ by more than this fraction of the mean.
-constexpr double kMaxStoredImbalance = 1.0 / 3;
-constexpr double kMaxQueriedImbalance = 1.0 / 4;
-// After a loss every sweep is late, and the longest one sets the rate.
-constexpr double kMaxQueriedImbalanceAfterLoss = 1.0 / 8;
 constexpr size_t kMaxCandidates = 256;
 
 }  // namespace
@@ -53,25 +48,52 @@ wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& 
 }
 
 uint64_t GetMaxMoveBytes(const NodeLoad& source, const CoordinatorOptions& options) {
-  return std::max(options.min_move_bytes, source.stored_bytes / kMoveDivisor);
+  return std::max(options.min_move_bytes, source.usage.stored_bytes() / kMoveDivisor);
 }
 
-std::vector<KeyRange> MovePlanner::FindCandidates(
-    const Move& move, const std::function<bool(const wire::Shard&)>& is_eligible) const {
+std::vector<KeyRange> FindCandidates(const ControlState& state, const NodeLoad& source,
+                                     const Move& move,
+                                     const std::function<bool(const wire::Shard&)>& is_eligible) {
   std::vector<KeyRange> ranges;
-  for (const size_t index : loads_.at(move.source).shard_indexes) {
-    const wire::Shard& shard = state_.directory->GetShard(index);
-    if (ranges.size() < kMaxCandidates && is_eligible(shard) && ApplyMove(state_, shard, move)) {
-      ranges.push_back(state_.directory->GetRange(index));
+  for (const size_t index : source.shard_indexes) {
+    const wire::Shard& shard = state.directory->GetShard(index);
+    if (is_eligible(shard) && ApplyMove(state, shard, move)) {
+      ranges.push_back(state.directory->GetRange(index));
     }
+    if (ranges.size() == kMaxCandidates) break;
   }
   return ranges;
 }
 
-std::optional<Move> MovePlanner::FindRepair(const wire::Shard& shard) const {
+RepairPlanner::RepairPlanner(const ControlState& state, NodeLoads loads,
+                             const CoordinatorOptions& options)
+    : state_(state), loads_(std::move(loads)), options_(options) {
+  for (const auto& [node, load] : loads_) {
+    if (!load.is_target) continue;
+    targets_.insert(GetRank(node));
+    targets_by_group_[GetGroupId(state_, node)].insert(GetRank(node));
+  }
+}
+
+RepairPlanner::TargetRank RepairPlanner::GetRank(NodeId node) const {
+  const NodeLoad& load = loads_.at(node);
+  return {load.incoming_repair_count, load.incoming_count,
+          static_cast<double>(load.usage.stored_bytes()) / load.capacity, node};
+}
+
+void RepairPlanner::AddIncomingCopy(NodeId node) {
+  const TargetRank previous_rank = GetRank(node);
+  ++loads_.at(node).incoming_count;
+  ++loads_.at(node).incoming_repair_count;
+  for (auto* targets : {&targets_, &targets_by_group_[GetGroupId(state_, node)]}) {
+    if (targets->erase(previous_rank) == 1) targets->insert(GetRank(node));
+  }
+}
+
+std::optional<Move> RepairPlanner::FindRepair(const wire::Shard& shard) const {
   const auto leaving = std::ranges::find_if(shard.replicas(), [&](const wire::Replica& replica) {
     return !replica.is_retiring() &&
-           (IsLost(state_, options_, replica.node()) ||
+           (IsLost(state_, options_, replica.node()) || IsSuspended(replica) ||
             state_.nodes.at(replica.node()).mode() != wire::NODE_MODE_ACTIVE);
   });
   if (leaving == shard.replicas().end()) return std::nullopt;
@@ -84,100 +106,61 @@ std::optional<Move> MovePlanner::FindRepair(const wire::Shard& shard) const {
   return move;
 }
 
-std::optional<NodeId> MovePlanner::ChooseRepairTarget(const wire::Shard& shard, Move move) const {
-  std::optional<NodeId> best_node;
-  std::tuple<bool, bool, int, double> best_cost;
-  for (const auto& [node, load] : loads_) {
-    const bool needs_copy = FindReplica(shard, node) == nullptr;
-    const bool is_in_other_group =
-        state_.cluster.group_size() != 0 && !state_.GetGroup(move.source).Contains(node);
-    const std::tuple cost(needs_copy, is_in_other_group, load.incoming_count,
-                          static_cast<double>(load.stored_bytes) / load.capacity);
-    move.to = node;
-    if ((!best_node || cost < best_cost) && (load.is_target || !needs_copy) &&
-        ApplyMove(state_, shard, move)) {
-      best_node = node;
-      best_cost = cost;
+std::optional<NodeId> RepairPlanner::ChooseTarget(const wire::Shard& shard, Move move) const {
+  // A retiring replica needs no copy.
+  std::set<TargetRank> replicas;
+  for (const wire::Replica& replica : shard.replicas()) replicas.insert(GetRank(replica.node()));
+  const auto group = targets_by_group_.find(GetGroupId(state_, move.source));
+  for (const auto* targets :
+       {&std::as_const(replicas), group != targets_by_group_.end() ? &group->second : &targets_,
+        &targets_}) {
+    for (const TargetRank& rank : *targets) {
+      move.to = std::get<NodeId>(rank);
+      if (ApplyMove(state_, shard, move)) return move.to;
     }
   }
-  return best_node;
+  return std::nullopt;
 }
 
-std::vector<Move> MovePlanner::PlanRepairs() {
+std::vector<Move> RepairPlanner::PlanRepairs() {
+  std::vector<Move> moves = PlanMoves(true);
+  is_restoring_copies_ = needs_repair_ || std::ranges::any_of(loads_, [](const auto& entry) {
+                           return entry.second.incoming_repair_count > 0;
+                         });
+  needs_repair_ = is_restoring_copies_;
+  return is_restoring_copies_ ? moves : PlanMoves(false);
+}
+
+std::vector<Move> RepairPlanner::PlanMoves(bool lacks_copies) {
+  const auto outgoing_count =
+      lacks_copies ? &NodeLoad::outgoing_repair_count : &NodeLoad::outgoing_count;
+  const auto incoming_count =
+      lacks_copies ? &NodeLoad::incoming_repair_count : &NodeLoad::incoming_count;
+  const auto find_repair = [&](const wire::Shard& shard) {
+    std::optional<Move> move = FindRepair(shard);
+    return move && (state_.CountMissingCopies(shard) > 0) == lacks_copies ? move : std::nullopt;
+  };
   std::vector<Move> moves;
   for (const auto& shard : state_.directory->shards()) {
-    std::optional<Move> move = FindRepair(*shard);
-    if (!move || (needs_repair_ && loads_.at(move->source).outgoing_count > 0)) continue;
-    const std::optional<NodeId> target = ChooseRepairTarget(*shard, *move);
+    std::optional<Move> move = find_repair(*shard);
+    if (!move || (needs_repair_ && loads_.at(move->source).*outgoing_count > 0)) continue;
+    const std::optional<NodeId> target = ChooseTarget(*shard, *move);
     if (!target) continue;
     needs_repair_ = true;
-    if (loads_.at(move->source).outgoing_count > 0 ||
-        loads_.at(*target).incoming_count >= kMaxRepairsPerTarget) {
+    if (loads_.at(move->source).*outgoing_count > 0 ||
+        loads_.at(*target).*incoming_count >= kMaxRepairsPerTarget) {
       continue;
     }
     move->to = *target;
     move->byte_count = GetMaxMoveBytes(loads_.at(move->source), options_);
-    move->candidates = FindCandidates(*move, [&](const wire::Shard& other) {
-      const std::optional<Move> repair = FindRepair(other);
-      return repair && repair->from == move->from && repair->source == move->source;
-    });
-    ++loads_.at(move->source).outgoing_count;
-    ++loads_.at(move->to).incoming_count;
+    move->candidates =
+        FindCandidates(state_, loads_.at(move->source), *move, [&](const wire::Shard& other) {
+          const std::optional<Move> repair = find_repair(other);
+          return repair && repair->from == move->from && repair->source == move->source;
+        });
+    ++(loads_.at(move->source).*outgoing_count);
+    AddIncomingCopy(move->to);
     moves.push_back(*std::move(move));
-  }
-  return moves;
-}
-
-std::vector<Move> MovePlanner::PlanLevelling(Move::Kind kind) const {
-  const bool moves_data = kind == Move::Kind::kReplica;
-  // A node's level is its bytes over its capacity.
-  std::vector<std::pair<double, NodeId>> levels;
-  double total_bytes = 0;
-  double total_capacity = 0;
-  double max_imbalance = moves_data ? kMaxStoredImbalance : kMaxQueriedImbalance;
-  for (const auto& [node, load] : loads_) {
-    // A slow node may be joining until it has shed its load.
-    if (!state_.IsUp(node) && (load.capacity == 1 || state_.IsDown(node))) {
-      // Bytes are not comparable while a node is away.
-      if (!IsLost(state_, options_, node)) return {};
-      if (!moves_data && !load.shard_indexes.empty()) max_imbalance = kMaxQueriedImbalanceAfterLoss;
-      continue;
-    }
-    if (!state_.IsLasting(node)) continue;
-    const auto byte_count =
-        static_cast<double>(moves_data ? load.stored_bytes : load.queried_bytes);
-    total_bytes += byte_count;
-    total_capacity += load.capacity;
-    if (!moves_data || load.incoming_count == 0) {
-      levels.emplace_back(byte_count / load.capacity, node);
-    }
-  }
-  if (levels.empty()) return {};
-  std::ranges::sort(levels);
-  const double min_difference = std::max(static_cast<double>(options_.min_move_bytes),
-                                         total_bytes / total_capacity * max_imbalance);
-
-  std::vector<Move> moves;
-  while (!levels.empty()) {
-    const auto [heavy_level, heavy_node] = levels.back();
-    levels.pop_back();
-    for (auto light = levels.begin();
-         light != levels.end() && heavy_level - light->first > min_difference; ++light) {
-      Move move{kind, heavy_node, light->second, heavy_node};
-      if (!loads_.at(move.to).is_target) continue;
-      move.candidates = FindCandidates(move, IsStable);
-      if (move.candidates.empty()) continue;
-      move.byte_count =
-          static_cast<uint64_t>((heavy_level - light->first) / (1 / loads_.at(heavy_node).capacity +
-                                                                1 / loads_.at(move.to).capacity));
-      if (moves_data) {
-        move.byte_count =
-            std::min(move.byte_count, GetMaxMoveBytes(loads_.at(heavy_node), options_));
-      }
-      moves.push_back(std::move(move));
-      levels.erase(light);
-      break;
-    }
   }
   return moves;
 }

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
-#include <utility>
+#include <set>
+#include <tuple>
 #include <vector>
 
 #include "control/commands.pb.h"
@@ -41,29 +43,42 @@ uint64_t GetMaxMoveBytes(const NodeLoad& source, const CoordinatorOptions& optio
 // Returns whether `node` has been down for the repair delay.
 bool IsLost(const ControlState& state, const CoordinatorOptions& options, NodeId node);
 
-// Chooses moves from one snapshot of the loads. Valid until the control state changes.
-class MovePlanner {
+// Returns the ranges of the shards of `source` that are eligible and to which `move` applies.
+std::vector<KeyRange> FindCandidates(const ControlState& state, const NodeLoad& source,
+                                     const Move& move,
+                                     const std::function<bool(const wire::Shard&)>& is_eligible);
+
+// Chooses the moves that replace lost, suspended and draining replicas. The shards that lack a copy
+// come first, and do not wait for the copies of others. Valid until the control state changes.
+class RepairPlanner {
  public:
-  MovePlanner(const ControlState& state, NodeLoads loads, const CoordinatorOptions& options)
-      : state_(state), loads_(std::move(loads)), options_(options) {}
+  RepairPlanner(const ControlState& state, NodeLoads loads, const CoordinatorOptions& options);
 
   std::vector<Move> PlanRepairs();
   // Whether PlanRepairs has found a repair, even one that must wait for another.
   bool needs_repair() const { return needs_repair_; }
-  // `kind` is kReplica to level stored bytes, or kQueries to level the bytes that sweeps read.
-  std::vector<Move> PlanLevelling(Move::Kind kind) const;
+  // Whether PlanRepairs has found a missing copy that is being made, or can be.
+  bool is_restoring_copies() const { return is_restoring_copies_; }
 
  private:
+  // A target's incoming repairs and copies, its stored bytes over its capacity, and its id.
+  using TargetRank = std::tuple<int, int, double, NodeId>;
+
+  TargetRank GetRank(NodeId node) const;
+  // Plans for the shards that lack a copy, or for the others.
+  std::vector<Move> PlanMoves(bool lacks_copies);
   // Returns a repair without its target and candidates, if `shard` needs one and has a source.
   std::optional<Move> FindRepair(const wire::Shard& shard) const;
-  std::optional<NodeId> ChooseRepairTarget(const wire::Shard& shard, Move move) const;
-  std::vector<KeyRange> FindCandidates(
-      const Move& move, const std::function<bool(const wire::Shard&)>& is_eligible) const;
+  std::optional<NodeId> ChooseTarget(const wire::Shard& shard, Move move) const;
+  void AddIncomingCopy(NodeId node);
 
   const ControlState& state_;
   NodeLoads loads_;
   const CoordinatorOptions& options_;
+  std::set<TargetRank> targets_;
+  std::map<NodeId, std::set<TargetRank>> targets_by_group_;
   bool needs_repair_ = false;
+  bool is_restoring_copies_ = false;
 };
 
 }  // namespace buftree

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/calls.pb.h"
 #include "control/control_state.h"
 #include "coordinator/process_monitor.h"
 
@@ -13,16 +14,23 @@ namespace buftree {
 
 // What one node holds and copies, for decisions about placement.
 struct NodeLoad {
-  // Its disk's speed as a fraction of a healthy one's. Its shares of data and queries follow this.
+  // Its speed as a fraction of a healthy node's. Its shares of data and queries follow this.
   double capacity = 1;
   // Whether it has reported, is up and active, and has disk space.
   bool is_target = false;
   bool is_disk_space_low = false;
-  uint64_t stored_bytes = 0;
-  uint64_t queried_bytes = 0;
+  wire::NodeUsage usage;
+  uint64_t durable_round = 0;
   // Shards that it is copying, and that are being copied from it.
   int incoming_count = 0;
   int outgoing_count = 0;
+  // Those of them that lack a copy.
+  int incoming_repair_count = 0;
+  int outgoing_repair_count = 0;
+  // Whether no replica of its shards is backfilling or retiring.
+  bool is_stable = true;
+  // Changes with the keys that it stores, and with those whose queries it answers.
+  uint64_t duty_hash = 0;
   // Of the shards of which it has a replica, in the current directory.
   std::vector<size_t> shard_indexes;
 };
@@ -31,6 +39,11 @@ struct NodeLoad {
 using NodeLoads = std::map<NodeId, NodeLoad>;
 
 NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& monitor);
+
+// Returns the first node of the routing group of `node`, or 0 without the routing level.
+inline NodeId GetGroupId(const ControlState& state, NodeId node) {
+  return state.cluster.group_size() == 0 ? 0 : state.GetGroup(node).first;
+}
 
 // Returns the node that a backfill of `shard` would read from.
 std::optional<NodeId> FindCopySource(const ControlState& state, const wire::Shard& shard);

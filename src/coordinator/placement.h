@@ -13,9 +13,13 @@ namespace buftree {
 
 // Cuts a table into shards at splitters from the `samples` of its updates, and assigns them so that
 // updates and queries that follow the samples load all nodes alike. A key prefix that would
-// overload a node is striped.
+// overload a node is striped. Stripings come last, so that the rest is in place if only some
+// commands are applied. A large batch in key order gets small shards that rotate over the nodes.
+// A placement that `is_provisional` stripes nothing, because no later one could replace that.
+// REQUIRES: `samples` have equal weights, and are in order of arrival.
 std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLoads& loads,
-                                         const CoordinatorOptions& options, uint32_t table_id,
-                                         std::vector<KeySample> samples);
+                                         const CoordinatorOptions& options,
+                                         const wire::TableRecord& table,
+                                         std::vector<KeySample> samples, bool is_provisional);
 
 }  // namespace buftree

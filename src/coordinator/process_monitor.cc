@@ -3,20 +3,27 @@
 #include <algorithm>
 #include <chrono>
 #include <limits>
+#include <optional>
 #include <ranges>
 
-#include "control/control_client.h"
+#include "coordinator/log_retention.h"
+#include "coordinator/round_size.h"
 
 namespace buftree {
 namespace {
 
 // A node may trail the planned round by this many full rounds before planning waits for it.
 constexpr uint64_t kMaxLagRounds = 16;
+// A node that trails by no more than this many rounds does not limit the cluster.
+constexpr uint64_t kToleratedLagRounds = 2;
 // While a node catches up, new rounds are planned at no more than 3/4 of its pace.
 constexpr uint64_t kCatchUpDivisor = 4;
 // In units of node_timeout.
 constexpr int kStallTimeouts = 5;
-constexpr int kGatewayTimeouts = 10;
+// In one entry of the control log. Any further ones hold the answered round back.
+constexpr int kMaxBlockedIntervals = 1024;
+// Shorter silences are common on a busy machine, and never move a node's queries.
+constexpr Duration kMinPauseDuration = std::chrono::seconds(3);
 constexpr Duration kSummaryInterval = std::chrono::milliseconds(500);
 // By default the control state may take this fraction of a process's memory.
 constexpr uint64_t kControlStateDivisor = 5;
@@ -24,7 +31,12 @@ constexpr uint64_t kMinControlStateBytes = 8 * kMiB;
 
 }  // namespace
 
-void ProcessMonitor::RecordReport(const wire::ProcessReport& report, Time now) {
+void ProcessMonitor::StartTerm(Time now) {
+  start_time_ = last_detection_time_ = now;
+  failure_detector_.StartTerm(now);
+}
+
+void ProcessMonitor::RecordReport(wire::ProcessReport report, Time now) {
   // A report from a later control state may rely on entries that this coordinator lacks.
   if (!state_.ContainsPosition(report.position())) return;
   const bool is_coordinator = report.role() == wire::ROLE_COORDINATOR;
@@ -36,7 +48,6 @@ void ProcessMonitor::RecordReport(const wire::ProcessReport& report, Time now) {
     process = {.progress_time = now,
                .lag_allowance_bytes = GetLagBytes(report.applied_round()),
                .target_round = state_.cluster.closed_round()};
-    registration_times_.erase(report.incarnation());
   } else if (report.report_number() <= previous.report_number()) {
     return;
   } else if (report.applied_round() > previous.applied_round() ||
@@ -47,9 +58,12 @@ void ProcessMonitor::RecordReport(const wire::ProcessReport& report, Time now) {
         std::min(process.lag_allowance_bytes, applied_bytes / kCatchUpDivisor);
     process.progress_time = now;
   }
-  auto counters = std::move(*process.report.mutable_counters());
-  process.report = report;
-  if (report.counters().empty()) *process.report.mutable_counters() = std::move(counters);
+  failure_detector_.RecordReport(report.role(), report.id());
+  if (report.counters().empty()) {
+    report.mutable_counters()->Swap(process.report.mutable_counters());
+    report.mutable_table_usages()->Swap(process.report.mutable_table_usages());
+  }
+  process.report = std::move(report);
   process.report_time = now;
 }
 
@@ -68,11 +82,7 @@ const wire::ProcessReport* ProcessMonitor::FindReport(wire::Role role, uint32_t 
 
 bool ProcessMonitor::IsReporting(wire::Role role, uint32_t id, Time now) const {
   const Process* process = FindProcess(role, id);
-  return process != nullptr && now - process->report_time <= GetNodeTimeout();
-}
-
-Duration ProcessMonitor::GetNodeTimeout() const {
-  return options_.node_timeout * GetTimeoutFactor(state_);
+  return process != nullptr && now - process->report_time <= options_.node_timeout;
 }
 
 uint64_t ProcessMonitor::GetIncarnation(wire::Role role, uint32_t id) const {
@@ -97,6 +107,9 @@ uint64_t ProcessMonitor::GetDeliveredRound(NodeId node) const {
   for (const wire::StreamFloor& floor : report->stream_floors()) {
     round = std::min(round, floor.round());
   }
+  for (const wire::BlockedQueries& queries : report->blocked_queries()) {
+    round = std::min(round, queries.floor_round());
+  }
   return round;
 }
 
@@ -105,32 +118,36 @@ uint64_t ProcessMonitor::GetLagBytes(uint64_t applied_round) const {
 }
 
 uint64_t ProcessMonitor::GetRoundBytes() const {
-  const auto live_count = std::ranges::count_if(state_.nodes, [](const auto& entry) {
-    return entry.second.state() != wire::NODE_STATE_DOWN;
-  });
-  // A relay's cache must span the open rounds, or lagging nodes have their slices fetched again.
-  const uint64_t divisor = state_.cluster.group_size() == 0 ? 1 : 2;
-  return options_.round_bytes_per_node * std::max<uint64_t>(live_count, 1) / divisor;
+  return ComputeRoundBytes(state_, options_.round_bytes_per_node);
 }
 
-uint64_t ProcessMonitor::ComputeClosedRound() const {
-  std::vector<uint64_t> applied_rounds;
-  for (const auto& [node, record] : state_.nodes) {
-    if (state_.IsUp(node)) applied_rounds.push_back(GetAppliedRound(node));
-  }
-  if (applied_rounds.empty()) return 0;
-  if (options_.awaits_all_nodes) return std::ranges::min(applied_rounds);
+uint64_t ProcessMonitor::GetLagLimit() const { return kMaxLagRounds * GetRoundBytes(); }
 
+uint64_t ProcessMonitor::ComputeClosedRound() const {
+  // By node id, and 0 for a node that is not up.
+  std::vector<uint64_t> applied_rounds(state_.nodes.empty() ? 0 : state_.nodes.rbegin()->first + 1);
+  std::optional<uint64_t> lowest_round;
+  for (const auto& [node, record] : state_.nodes) {
+    if (!state_.IsUp(node)) continue;
+    applied_rounds[node] = GetAppliedRound(node);
+    lowest_round = std::min(lowest_round.value_or(applied_rounds[node]), applied_rounds[node]);
+  }
+  if (!lowest_round || options_.awaits_all_nodes) return lowest_round.value_or(0);
+
+  // The scan ends at the first shard that keeps the next round open, and resumes there. It thus
+  // passes all shards about twice per closed round, however many entries are built.
+  const Directory& directory = *state_.directory;
   uint64_t closed_round = std::ranges::max(applied_rounds);
-  for (const auto& shard : state_.directory->shards()) {
-    if (!shard->has_query_node()) continue;
-    uint64_t shard_round = 0;
-    for (const wire::Replica& replica : shard->replicas()) {
-      if (IsComplete(replica) && state_.IsUp(replica.node())) {
-        shard_round = std::max(shard_round, GetAppliedRound(replica.node()));
-      }
+  for (size_t count = 0; count < directory.size(); ++count, ++open_shard_index_) {
+    open_shard_index_ %= directory.size();
+    const wire::Shard& shard = directory.GetShard(open_shard_index_);
+    uint64_t shard_round = shard.has_query_node() ? 0 : closed_round;
+    for (const wire::Replica& replica : shard.replicas()) {
+      if (IsComplete(replica))
+        shard_round = std::max(shard_round, applied_rounds.at(replica.node()));
     }
     closed_round = std::min(closed_round, shard_round);
+    if (closed_round <= state_.cluster.closed_round()) break;
   }
   return closed_round;
 }
@@ -147,7 +164,8 @@ uint64_t ProcessMonitor::ComputeDurableRound() const {
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
     durable_round = std::min(durable_round, report != nullptr ? report->durable_round() : 0);
   }
-  return durable_round;
+  return KeepsLogForFormerDirectory(state_, durable_round) ? state_.cluster.durable_round()
+                                                           : durable_round;
 }
 
 wire::RecordProgress ProcessMonitor::ComputeProgress() const {
@@ -156,6 +174,8 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   progress.set_durable_round(ComputeDurableRound());
   progress.set_result_retention(options_.result_retention.count());
   progress.set_history_retention(options_.history_retention.count());
+  progress.set_state_limit_bytes(view_limit_bytes_);
+  progress.set_coordinator_limit_bytes(control_state_limit_bytes_);
 
   uint64_t answered_round = state_.cluster.planned_round();
   std::map<uint64_t, uint64_t> floor_rounds;
@@ -167,6 +187,13 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
     for (const wire::StreamFloor& floor : report->stream_floors()) {
       uint64_t& round = floor_rounds.try_emplace(floor.stream_id(), floor.round()).first->second;
       round = std::min(round, floor.round());
+    }
+    for (const wire::BlockedQueries& queries : report->blocked_queries()) {
+      if (progress.blocked_queries_size() < kMaxBlockedIntervals) {
+        *progress.add_blocked_queries() = queries;
+      } else {
+        answered_round = std::min(answered_round, queries.floor_round());
+      }
     }
   }
   progress.set_answered_round(answered_round);
@@ -192,34 +219,30 @@ uint64_t ProcessMonitor::ComputeInsertLimit() const {
 
 bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {
   if (state_.cluster.planned_round() >= closed_round + options_.round_window) return false;
-  const uint64_t lag_limit = kMaxLagRounds * GetRoundBytes();
+  const uint64_t lag_limit = GetLagLimit();
   return std::ranges::none_of(state_.nodes, [&](const auto& entry) {
     const Process* process = FindProcess(wire::ROLE_NODE, entry.first);
     if (process == nullptr || state_.IsDown(entry.first)) return false;
-    if (!state_.IsUp(entry.first) && now - process->progress_time > GetNodeTimeout()) {
+    if (!state_.IsUp(entry.first) && now - process->progress_time > options_.node_timeout) {
       return false;
     }
     return GetLagBytes(process->report.applied_round()) > lag_limit + process->lag_allowance_bytes;
   });
 }
 
-Duration ProcessMonitor::GetSilence(wire::Role role, uint32_t id, Time now) {
-  const Process* process = FindProcess(role, id);
-  const Time heard_time =
-      process != nullptr
-          ? process->report_time
-          : registration_times_.try_emplace(GetIncarnation(role, id), now).first->second;
-  return now - std::max(heard_time, start_time_);
-}
-
-wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, Time now) {
-  if (GetSilence(wire::ROLE_NODE, node, now) > GetNodeTimeout()) return wire::NODE_STATE_DOWN;
+wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit, Time now) {
   if (FindProcess(wire::ROLE_NODE, node) == nullptr) return state_.nodes.at(node).state();
+  // A node with the last copy of some keys may still serve them from memory, until it stalls.
+  if (GetDiskFault(node) != wire::DISK_FAULT_NONE && (!state_.IsUp(node) || HasSubstitutes(node))) {
+    return wire::NODE_STATE_DOWN;
+  }
+  if (IsPausedTooLong(node) && HasSubstitutes(node)) return wire::NODE_STATE_JOINING;
   Process& process = processes_.at({wire::ROLE_NODE, node});
   const uint64_t applied_round = process.report.applied_round();
   if (applied_round >= state_.cluster.closed_round()) process.progress_time = now;
 
-  if (now - std::max(process.progress_time, start_time_) > kStallTimeouts * GetNodeTimeout()) {
+  if (now - std::max(process.progress_time, start_time_) >
+      kStallTimeouts * failure_detector_.GetNodeTimeout()) {
     process.target_round = state_.cluster.closed_round();
     process.lag_allowance_bytes = GetLagBytes(applied_round);
     return wire::NODE_STATE_JOINING;
@@ -227,8 +250,18 @@ wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, Time now) {
   if (excluded_nodes_.contains(node)) return wire::NODE_STATE_JOINING;
   const bool has_caught_up = process.report.has_checkpoint() &&
                              applied_round >= process.target_round &&
-                             GetLagBytes(applied_round) <= kMaxLagRounds * GetRoundBytes();
+                             GetLagBytes(applied_round) <= lag_limit;
   return has_caught_up ? wire::NODE_STATE_UP : state_.nodes.at(node).state();
+}
+
+// Rounds are short while the cluster keeps up, so a lag of a few of them then means nothing.
+uint64_t ProcessMonitor::FindDueRound() const {
+  const uint64_t backlog_bytes =
+      state_.cluster.committed_bytes() - state_.GetPlannedBytes(GetAdmissionLimits().slowest_round);
+  const uint64_t planned_round = state_.cluster.planned_round();
+  return backlog_bytes > kToleratedLagRounds * GetRoundBytes()
+             ? planned_round - std::min(planned_round, kToleratedLagRounds)
+             : 0;
 }
 
 void ProcessMonitor::SummarizeReports() {
@@ -246,10 +279,20 @@ void ProcessMonitor::SummarizeReports() {
     if (gateway.is_up()) memory_bytes = std::min(memory_bytes, gateway.process().memory_bytes());
   }
   slow_disks_.Update(reports);
-  control_state_limit_bytes_ =
-      options_.control_state_limit_bytes > 0
-          ? options_.control_state_limit_bytes
-          : std::max(memory_bytes / kControlStateDivisor, kMinControlStateBytes);
+  slow_cpus_.Update(reports, FindDueRound());
+  const auto compute_limit = [&](uint64_t bytes) {
+    return options_.control_state_limit_bytes > 0
+               ? options_.control_state_limit_bytes
+               : std::max(bytes / kControlStateDivisor, kMinControlStateBytes);
+  };
+  view_limit_bytes_ = compute_limit(memory_bytes);
+  // A standby must be able to hold the state too.
+  uint64_t coordinator_bytes = options_.process.memory_bytes;
+  for (const auto& [key, process] : processes_) {
+    if (key.first != wire::ROLE_COORDINATOR) continue;
+    coordinator_bytes = std::min(coordinator_bytes, process.report.process().memory_bytes());
+  }
+  control_state_limit_bytes_ = compute_limit(coordinator_bytes);
   SelectExcludedNodes(reports);
 }
 
@@ -279,10 +322,29 @@ bool ProcessMonitor::IsDelayingResults(const wire::ProcessReport& report,
              3 * (planned_round - healthy_answered_round);
 }
 
+wire::DiskFault ProcessMonitor::GetDiskFault(NodeId node) const {
+  const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+  return report != nullptr ? report->disk_fault() : wire::DISK_FAULT_NONE;
+}
+
+bool ProcessMonitor::IsPausedTooLong(NodeId node) const {
+  const Duration silence = failure_detector_.GetSilence(node);
+  if (silence <= kMinPauseDuration) return false;
+  if (!state_.IsUp(node)) return true;
+  if (state_.subscribed_sequences.empty()) return false;
+  // Repeating the queries takes about as long as results took before the pause. Waiting for that
+  // long first costs at most twice as much as the better choice.
+  const wire::BatchRecord& oldest = state_.batches.at(*state_.subscribed_sequences.begin());
+  const Duration age(state_.cluster.time() - oldest.commit_time());
+  return silence > std::min(age - silence, result_deadline_);
+}
+
 bool ProcessMonitor::HasSubstitutes(NodeId node) const {
   const auto is_substitute = [&](const wire::Replica& replica) {
     return replica.node() != node && IsComplete(replica) && state_.IsUp(replica.node()) &&
-           !excluded_nodes_.contains(replica.node());
+           !excluded_nodes_.contains(replica.node()) &&
+           GetDiskFault(replica.node()) == wire::DISK_FAULT_NONE &&
+           failure_detector_.GetSilence(replica.node()) <= kMinPauseDuration;
   };
   return std::ranges::all_of(state_.directory->shards(), [&](const auto& shard) {
     return FindReplica(*shard, node) == nullptr ||
@@ -298,8 +360,10 @@ AdmissionLimits ProcessMonitor::GetAdmissionLimits() const {
   }
   return {.round_bytes = GetRoundBytes(),
           .control_state_bytes = control_state_limit_bytes_,
+          .view_bytes = view_limit_bytes_,
           .slowest_round = slowest_round,
-          .result_deadline = result_deadline_};
+          .result_deadline = result_deadline_,
+          .insert_limit_bytes = ComputeInsertLimit()};
 }
 
 std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {
@@ -307,23 +371,25 @@ std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {
     SummarizeReports();
     next_summary_time_ = now + kSummaryInterval;
   }
+  if (now - std::exchange(last_detection_time_, now) > options_.node_timeout / 2) start_time_ = now;
+  const FailureDetector::Failures failures = failure_detector_.DetectFailures(now);
+  const uint64_t lag_limit = GetLagLimit();
   std::vector<wire::Command> commands;
   for (const auto& [node, record] : state_.nodes) {
-    if (state_.IsDown(node)) continue;
-    if (const wire::NodeState new_state = ChooseNodeState(node, now); new_state != record.state()) {
-      wire::SetNodeState* command = commands.emplace_back().mutable_set_node_state();
-      command->set_node(node);
-      command->set_incarnation(record.incarnation());
-      command->set_state(new_state);
-    }
+    if (record.state() == wire::NODE_STATE_DOWN) continue;
+    const wire::NodeState new_state = std::ranges::binary_search(failures.nodes, node)
+                                          ? wire::NODE_STATE_DOWN
+                                          : ChooseNodeState(node, lag_limit, now);
+    if (new_state == record.state()) continue;
+    wire::SetNodeState* command = commands.emplace_back().mutable_set_node_state();
+    command->set_node(node);
+    command->set_incarnation(record.incarnation());
+    command->set_state(new_state);
   }
-  for (const auto& [id, record] : state_.gateways) {
-    if (record.is_up() &&
-        GetSilence(wire::ROLE_GATEWAY, id, now) > kGatewayTimeouts * GetNodeTimeout()) {
-      wire::ExpireGateway* command = commands.emplace_back().mutable_expire_gateway();
-      command->set_gateway(id);
-      command->set_incarnation(record.incarnation());
-    }
+  for (const uint32_t id : failures.gateways) {
+    wire::ExpireGateway* command = commands.emplace_back().mutable_expire_gateway();
+    command->set_gateway(id);
+    command->set_incarnation(state_.gateways.at(id).incarnation());
   }
   return commands;
 }

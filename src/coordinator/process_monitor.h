@@ -11,6 +11,8 @@
 #include "control/control_state.h"
 #include "coordinator/admission.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/failure_detector.h"
+#include "coordinator/slow_cpu_detector.h"
 #include "coordinator/slow_disk_detector.h"
 
 namespace buftree {
@@ -20,19 +22,16 @@ namespace buftree {
 class ProcessMonitor {
  public:
   ProcessMonitor(const ControlState& state, const CoordinatorOptions& options)
-      : state_(state), options_(options) {}
+      : state_(state), options_(options), failure_detector_(state, options.node_timeout) {}
 
-  // Counts every process as heard from at `now`: silence before a takeover, or during a pause of
-  // the coordinator itself, says nothing about the others.
-  void RestartTimeouts(Time now) { start_time_ = now; }
+  // Restarts all timeouts.
+  void StartTerm(Time now);
 
-  void RecordReport(const wire::ProcessReport& report, Time now);
+  void RecordReport(wire::ProcessReport report, Time now);
 
   // Returns the latest report of the process's current incarnation, or null.
   const wire::ProcessReport* FindReport(wire::Role role, uint32_t id) const;
-  // Returns node_timeout, scaled to the size of the cluster.
-  Duration GetNodeTimeout() const;
-  // Returns whether the process has reported within that time.
+  // Returns whether the process has reported within node_timeout.
   bool IsReporting(wire::Role role, uint32_t id, Time now) const;
 
   // Returns the round through which `node` has answered its queries and delivered the results.
@@ -45,15 +44,18 @@ class ProcessMonitor {
   // Returns whether the window and every node's lag admit another round.
   bool CanPlanRound(uint64_t closed_round, Time now) const;
 
-  // Returns the commands for processes that fell silent, stalled or caught up.
+  // Returns the commands for processes that fell silent, stalled, lost their disk or caught up.
   std::vector<wire::Command> DetectStateChanges(Time now);
 
   // Returns the byte limit of one round.
   uint64_t GetRoundBytes() const;
   AdmissionLimits GetAdmissionLimits() const;
 
+  wire::DiskFault GetDiskFault(NodeId node) const;
   // Returns the speed of the node's disk as a fraction of the median if it is slow, and else 1.
   double GetDiskCapacity(NodeId node) const { return slow_disks_.GetCapacity(node); }
+  // The same for its CPU, if that limits the cluster.
+  double GetCpuCapacity(NodeId node) const { return slow_cpus_.GetCapacity(node); }
 
  private:
   struct Process {
@@ -71,28 +73,38 @@ class ProcessMonitor {
   uint64_t GetIncarnation(wire::Role role, uint32_t id) const;
   uint64_t GetAppliedRound(NodeId node) const;
   uint64_t GetLagBytes(uint64_t applied_round) const;
-  Duration GetSilence(wire::Role role, uint32_t id, Time now);
+  uint64_t GetLagLimit() const;
   uint64_t ComputeClosedRound() const;
   uint64_t ComputeDurableRound() const;
-  wire::NodeState ChooseNodeState(NodeId node, Time now);
+  // For a node that has not been silent for the node timeout.
+  wire::NodeState ChooseNodeState(NodeId node, uint64_t lag_limit, Time now);
+  // Returns the round that a node must have applied not to limit the cluster.
+  uint64_t FindDueRound() const;
   void SummarizeReports();
   void SelectExcludedNodes(const std::vector<const wire::ProcessReport*>& reports);
   bool IsDelayingResults(const wire::ProcessReport& report, uint64_t healthy_answered_round) const;
+  // Returns whether the other replicas would probably answer sooner than the silent `node`.
+  bool IsPausedTooLong(NodeId node) const;
   bool HasSubstitutes(NodeId node) const;
 
   const ControlState& state_;
   const CoordinatorOptions& options_;
+  FailureDetector failure_detector_;
+  // Stalls count from here: the start of the term, or the end of a pause of the coordinator.
   Time start_time_{};
+  Time last_detection_time_{};
+  // Where ComputeClosedRound last found a shard that keeps the next round open.
+  mutable size_t open_shard_index_ = 0;
   // SummarizeReports() updates these once per interval.
   Time next_summary_time_{};
   SlowDiskDetector slow_disks_;
+  SlowCpuDetector slow_cpus_;
   Duration result_deadline_{};
   uint64_t control_state_limit_bytes_ = 0;
+  uint64_t view_limit_bytes_ = 0;
   // Slow nodes that are kept joining, so that other replicas answer the queries which they hold.
   std::set<NodeId> excluded_nodes_;
   std::map<std::pair<wire::Role, uint32_t>, Process> processes_;
-  // By incarnation, for processes that have registered but not yet reported.
-  std::map<uint64_t, Time> registration_times_;
 };
 
 }  // namespace buftree

@@ -28,12 +28,14 @@ std::optional<RepairLimits> RepairPacer::ComputeLimits(
     // A restart resets the node's count.
     copied_bytes += total_bytes - std::min(std::exchange(previous_bytes, total_bytes), total_bytes);
   }
-  if (copied_bytes > 0) progress_time_ = now;
-  if (remaining_bytes == 0 || !progress_time_ || now - *progress_time_ > kProgressTimeout) {
-    progress_time_.reset();
+  if (copied_bytes > 0 && remaining_bytes > 0) progress_time_ = now;
+  const bool has_progress = progress_time_ && now - *progress_time_ <= kProgressTimeout;
+  if (remaining_bytes == 0 || !has_progress) {
     paced_bytes_.reset();
     max_remaining_bytes_ = 0;
-    return std::nullopt;
+    if (!has_progress) return std::nullopt;
+    // The log is freed some time after the last copy.
+    return RepairLimits{UINT64_MAX, UINT64_MAX};
   }
 
   // The size of the whole repair is the margin for uneven targets and for their merges. The insert

@@ -36,7 +36,8 @@ struct RepairLimits {
 // once. Beyond that, copying a fraction of what remains admits the same fraction of the free space.
 class RepairPacer {
  public:
-  // `progress` has the nodes that are not down. Returns nothing unless a repair is making progress.
+  // `progress` has the nodes that are not down. Returns nothing unless a repair is making progress,
+  // or has just ended.
   std::optional<RepairLimits> ComputeLimits(const wire::ClusterRecord& cluster,
                                             const std::map<NodeId, RepairProgress>& progress,
                                             Time now);

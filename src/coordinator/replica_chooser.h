@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
+#include <tuple>
 #include <vector>
 
 #include "control/control_state.h"
@@ -37,11 +40,22 @@ class ReplicaChooser {
     std::map<NodeId, double> shared_weights;
   };
 
-  Candidate* ChooseCopy(const std::vector<Candidate*>& replicas, double weight);
+  // A candidate's query weight, its copy weight and its index in `candidates_`.
+  using Rank = std::tuple<double, double, size_t>;
+
+  size_t ChooseQueryNode(double weight) const;
+  // Chooses among `indexes`. `replicas` has the indexes chosen so far.
+  std::optional<size_t> ChooseCopy(std::span<const size_t> indexes,
+                                   std::span<const size_t> replicas, double weight) const;
+  void AddWeights(size_t index, double query_weight, double copy_weight);
 
   const uint32_t replication_factor_;
   size_t host_count_ = 0;
   std::vector<Candidate> candidates_;
+  std::vector<size_t> all_indexes_;
+  std::map<NodeId, std::vector<size_t>> indexes_by_group_;
+  // Nearly all nodes have the same capacity.
+  std::map<double, std::set<Rank>> ranks_by_capacity_;
 };
 
 }  // namespace buftree

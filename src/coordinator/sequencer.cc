@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -11,24 +10,18 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "control/control_client.h"
-#include "control/process_report.h"
+#include "control/control_timeouts.h"
+#include "control/recovery_transitions.h"
 #include "control/transitions.h"
-#include "coordinator/placement.h"
+#include "coordinator/round_size.h"
 
 namespace buftree {
 namespace {
 
 using std::chrono::milliseconds;
 
-// A proposal that is not admitted within this time is deferred, before its caller's timeout.
-constexpr Duration kAdmissionTimeout = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(20);
-// An idle coordinator still appends, to advance cluster time and to learn that it was deposed.
-constexpr Duration kIdleEntryInterval = milliseconds(500);
 constexpr Duration kProgressEntryInterval = milliseconds(50);
-// Every round costs each node a call per source, so rounds are further apart in a larger cluster.
-constexpr Duration kRoundIntervalPerNode = std::chrono::microseconds(500);
 
 // After a failure, every open batch is routed again for a small part of the keys. No result is
 // complete until then, so this must not take one round per round of the original flood.
@@ -41,17 +34,21 @@ constexpr size_t kMaxCommandBytes = 512 * kKiB;
 constexpr int64_t kMinCheckpointIntervalBytes = 256 * kKiB;
 // What the store spends on an entry besides its contents.
 constexpr int64_t kEntryOverheadBytes = 128;
-// A batch with this many times the bytes of its table so far chooses the table's splitters anew.
-constexpr uint64_t kPlacementGrowthFactor = 3;
 
 const wire::CommitBatch* FindCommit(const wire::Propose& request) {
   const wire::ClientRequest& client_request = request.command().client_request();
   return client_request.has_commit_batch() ? &client_request.commit_batch() : nullptr;
 }
 
+// A node's incarnation reaches no disk before it is in the backup, and the backup needs nodes.
+bool MayIssueNumber(const wire::Command& command) {
+  return command.has_client_request() || command.has_register_gateway();
+}
+
 void LogCommand(const wire::Command& command) {
   if (command.has_set_node_state()) {
-    static constexpr std::array kReasons = {"down: it is silent", "joining: it is stalled or slow",
+    static constexpr std::array kReasons = {"down: it is silent, or its disk has failed",
+                                            "joining: it is stalled, paused or slow",
                                             "up: it has caught up"};
     spdlog::info("node {} is {}", command.set_node_state().node(),
                  kReasons.at(command.set_node_state().state()));
@@ -62,19 +59,21 @@ void LogCommand(const wire::Command& command) {
 
 }  // namespace
 
-Sequencer::Sequencer(Runtime& runtime, ControlStore& store, ControlReplica& replica,
+Sequencer::Sequencer(Rpc& rpc, ControlStore& store, ControlReplica& replica,
                      ProcessMonitor& monitor, const CoordinatorOptions& options)
-    : runtime_(runtime),
+    : runtime_(rpc.runtime()),
       store_(store),
       replica_(replica),
       state_(replica.state()),
       monitor_(monitor),
       options_(options),
       traffic_(state_, options),
-      input_arrived_(runtime),
-      overload_found_(runtime),
-      proposals_finished_(runtime),
-      scope_(runtime) {}
+      placer_(state_, monitor, options),
+      urgent_tracker_(state_, monitor),
+      backup_writer_(rpc, replica, [this] { NotifyInput(); }),
+      input_arrived_(runtime_),
+      overload_found_(runtime_),
+      scope_(runtime_) {}
 
 Task<Status> Sequencer::RunTerm() {
   // The high half counts terms. The low half is random, to tell diverged logs apart.
@@ -92,9 +91,11 @@ Task<Status> Sequencer::RunTerm() {
   is_active_ = is_appended.ValueOr(false);
   if (is_active_) spdlog::info("active from control log entry {}", state_.cluster.index());
   admission_ = {};
-  last_entry_time_ = last_build_time_ = runtime_.GetTime();
-  monitor_.RestartTimeouts(runtime_.GetTime());
-  while (is_active_) {
+  placer_.Reset();
+  backup_writer_.StartTerm();
+  last_entry_time_ = runtime_.GetTime();
+  monitor_.StartTerm(runtime_.GetTime());
+  for (Time head_check_time{}; is_active_;) {
     has_input_ = false;
     Proposals proposals;
     const Time start_time = runtime_.GetTime();
@@ -102,20 +103,31 @@ Task<Status> Sequencer::RunTerm() {
     if (entry) {
       is_appended = co_await AppendEntry(*std::move(entry), term, std::move(proposals));
       is_active_ = is_appended.ValueOr(false);
+    } else if (state_.cluster.is_halted() && start_time >= head_check_time) {
+      // A halted coordinator makes no append that would tell it that it was deposed.
+      head_check_time = start_time + kIdleEntryInterval;
+      const auto head = co_await Offload(runtime_, [this] { return store_.ReadHead(); });
+      is_active_ = !head.ok() || *head == GetHead();
     } else {
       co_await input_arrived_.WaitUntil([this] { return has_input_; }, kPollInterval);
     }
     const Duration remaining_time = start_time + GetControlInterval(state_) - runtime_.GetTime();
     if (remaining_time > Duration::zero()) co_await Sleep(runtime_, remaining_time);
   }
+  for (const auto& proposal : std::exchange(waiting_proposals_, {})) {
+    proposal->Finish(Status::IOError("the coordinator was deposed"));
+  }
   co_return is_appended.status();
 }
+
+LogHead Sequencer::GetHead() const { return {state_.GetPosition().term(), state_.GetStoreIndex()}; }
 
 Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t term,
                                           Proposals proposals) {
   entry.set_format_version(kControlFormatVersion);
+  const LogHead head = GetHead();
+  entry.set_previous_term(head.term);
   std::string serialized = entry.SerializeAsString();
-  const LogHead head{state_.GetPosition().term(), state_.cluster.index()};
   const Result<bool> is_appended =
       co_await Offload(runtime_, [&] { return store_.CompareAndAppend(head, term, serialized); });
 
@@ -127,18 +139,14 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
     if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
   }
   for (const auto& proposal : proposals) {
-    proposal->result = outcomes.Map(
-        [&](const auto& all_outcomes) { return all_outcomes[proposal->command_index.value()]; });
+    proposal->Finish(outcomes.Map(
+        [&](const auto& all_outcomes) { return all_outcomes[proposal->command_index.value()]; }));
   }
-  proposals_finished_.NotifyAll();
   co_return is_appended;
 }
 
 std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   const Time now = runtime_.GetTime();
-  if (now - std::exchange(last_build_time_, now) > monitor_.GetNodeTimeout() / 2) {
-    monitor_.RestartTimeouts(now);
-  }
   wire::RecordProgress progress = monitor_.ComputeProgress();
   const uint64_t closed_round = progress.closed_round();
   const wire::RecordProgress reported_progress = progress;
@@ -150,32 +158,40 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   bool is_needed =
       (has_progress && completes_results) ||
       now - last_entry_time_ >= (has_progress ? kProgressEntryInterval : kIdleEntryInterval);
+  urgent_tracker_.AddAnsweredSubscriptions(progress);
+  is_needed |= !progress.answered_subscriptions().empty();
   progress.set_elapsed_time((now - last_entry_time_).count());
-  progress.set_insert_limit_bytes(monitor_.ComputeInsertLimit());
+  const AdmissionLimits admission_limits = monitor_.GetAdmissionLimits();
+  progress.set_insert_limit_bytes(admission_limits.insert_limit_bytes);
+  progress.set_paces_inserts(admission_.paces_inserts());
+  if (auto mark = backup_writer_.UpdateBackups(options_.node_timeout)) {
+    *progress.mutable_backup() = *std::move(mark);
+    is_needed = true;
+  }
 
   wire::ControlEntry entry;
   *entry.add_commands()->mutable_record_progress() = std::move(progress);
-  for (wire::Command& command : monitor_.DetectStateChanges(now)) {
-    LogCommand(command);
-    *entry.add_commands() = std::move(command);
+  if (auto position = backup_writer_.TakeLostPosition()) {
+    *entry.add_commands()->mutable_seen_position() = *std::move(position);
   }
-  admission_.Update(state_, closed_round, monitor_.GetAdmissionLimits(), now);
-  included = TakeProposals();
-  std::set<uint32_t> placed_table_ids;
-  for (const auto& proposal : included) {
-    const wire::CommitBatch* commit = FindCommit(proposal->request);
-    if (commit != nullptr && proposal->request.has_dense_samples() && OutgrowsTable(*commit) &&
-        placed_table_ids.insert(commit->table_id()).second) {
-      AddPlacement(proposal->request, entry);
+  if (!state_.cluster.is_halted()) {
+    for (wire::Command& command : monitor_.DetectStateChanges(now)) {
+      LogCommand(command);
+      *entry.add_commands() = std::move(command);
     }
   }
+  admission_.Update(state_, closed_round, admission_limits, now);
+  DeferExpiredProposals(now);
+  placer_.AddCommands(entry, now);
+  included = TakeProposals();
   for (const auto& proposal : included) {
     proposal->command_index = entry.commands_size();
     *entry.add_commands() = proposal->request.command();
   }
   is_needed |= entry.commands_size() > 1;
 
-  if (now - last_round_time_ >= kRoundIntervalPerNode * std::ssize(state_.nodes) &&
+  if (now - last_round_time_ >=
+          ComputeRoundInterval(state_, monitor_.GetRoundBytes(), admission_.result_delay()) &&
       monitor_.CanPlanRound(closed_round, now) && (!included.empty() || HasWorkToPlan(state_))) {
     wire::PlanRound& plan = *entry.add_commands()->mutable_plan_round();
     plan.set_byte_limit(monitor_.GetRoundBytes());
@@ -189,22 +205,43 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   return entry;
 }
 
+void Sequencer::Proposal::Finish(Result<wire::Outcome> outcome) {
+  result = std::move(outcome);
+  finished.NotifyAll();
+}
+
+void Sequencer::DeferExpiredProposals(Time now) {
+  waiting_proposals_.remove_if([&](const auto& proposal) {
+    if (now < proposal->deadline && !proposal->caller.HasLeft()) return false;
+    wire::Outcome outcome;
+    outcome.set_is_deferred(true);
+    proposal->Finish(std::move(outcome));
+    return true;
+  });
+}
+
 Sequencer::Proposals Sequencer::TakeProposals() {
   Proposals taken;
   std::map<std::string, uint64_t> next_counters;
   size_t byte_count = 0;
+  const bool can_issue_numbers = HasReservedNumbers(state_) || state_.cluster.is_halted();
   // A pass may admit the predecessor of a batch that an earlier pass skipped.
   for (bool has_taken = true; has_taken;) {
     has_taken = false;
     for (auto next = waiting_proposals_.begin();
          next != waiting_proposals_.end() && byte_count < kMaxProposedBytes;) {
       const auto proposal = next++;
-      const wire::Propose& request = (*proposal)->request;
+      wire::Propose& request = (*proposal)->request;
+      if (!can_issue_numbers && MayIssueNumber(request.command())) continue;
       const wire::CommitBatch* commit = FindCommit(request);
       if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
           (are_commits_paused_ || traffic_.has_severe_overload() ||
-           !AdmitCommit(*commit, next_counters))) {
+           placer_.DelaysCommits(commit->table_id()) || !AdmitCommit(*commit, next_counters))) {
         continue;
+      }
+      if (commit != nullptr && commit->has_urgency() && !admission_.AdmitQueriedRanges(*commit)) {
+        wire::ClientRequest& client_request = *request.mutable_command()->mutable_client_request();
+        client_request.mutable_commit_batch()->mutable_urgency()->clear_queried_ranges();
       }
       byte_count += request.command().ByteSizeLong();
       taken.splice(taken.end(), waiting_proposals_, proposal);
@@ -230,23 +267,6 @@ bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
   return true;
 }
 
-bool Sequencer::OutgrowsTable(const wire::CommitBatch& commit) const {
-  const wire::TableRecord* table = state_.FindTable(commit.table_id());
-  return table != nullptr && state_.IsSmall(*table) &&
-         CountUpdateBytes(commit.segments()) > kPlacementGrowthFactor * table->committed_bytes();
-}
-
-void Sequencer::AddPlacement(const wire::Propose& request, wire::ControlEntry& entry) {
-  size_t byte_count = entry.ByteSizeLong();
-  for (wire::Command& command :
-       PlanPlacement(state_, ComputeNodeLoads(state_, monitor_), options_,
-                     FindCommit(request)->table_id(), GetKeySamples(request))) {
-    byte_count += command.ByteSizeLong();
-    if (byte_count > kMaxProposedBytes) break;
-    *entry.add_commands() = std::move(command);
-  }
-}
-
 void Sequencer::NotifyInput() {
   has_input_ = true;
   input_arrived_.NotifyAll();
@@ -261,29 +281,27 @@ void Sequencer::SetCommitsPaused(bool is_paused) {
   NotifyInput();
 }
 
-Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request) {
+Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller caller) {
   if (!is_active_) co_return Status::IOError("this coordinator is a standby");
   if (request.command().ByteSizeLong() > kMaxCommandBytes) {
     co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
-  if (const wire::CommitBatch* commit = FindCommit(request);
-      commit != nullptr && !OutgrowsTable(*commit)) {
-    traffic_.AddBatch(request, runtime_.GetTime());
+  if (const wire::CommitBatch* commit = FindCommit(request)) {
+    placer_.AddBatch(request, runtime_.GetTime());
+    // The directory does not show yet where a delayed batch will go.
+    if (!placer_.DelaysCommits(commit->table_id())) traffic_.AddBatch(request, runtime_.GetTime());
     if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
+    // The batches that wait may have far more samples than the coordinator has memory.
+    request.mutable_key_samples()->DeleteSubrange(0, request.key_samples_size());
+    request.mutable_query_samples()->DeleteSubrange(0, request.query_samples_size());
   }
-  const auto proposal = std::make_shared<Proposal>(std::move(request));
+  const auto proposal =
+      std::make_shared<Proposal>(std::move(request), std::move(caller),
+                                 runtime_.GetTime() + kAdmissionTimeout, Notifier(runtime_));
   waiting_proposals_.push_back(proposal);
   NotifyInput();
-  const auto is_finished = [&] { return proposal->result.has_value(); };
-  co_await proposals_finished_.WaitUntil(is_finished, kAdmissionTimeout * GetTimeoutFactor(state_));
-  if (!proposal->command_index) {
-    waiting_proposals_.remove(proposal);
-    wire::Outcome outcome;
-    outcome.set_is_deferred(true);
-    co_return outcome;
-  }
-  co_await proposals_finished_.WaitUntil(is_finished);
+  co_await proposal->finished.WaitUntil([&] { return proposal->result.has_value(); });
   co_return std::move(proposal->result).value();
 }
 
@@ -303,14 +321,20 @@ Task<> Sequencer::ProposeAll(std::vector<wire::Command> commands) {
   co_await AwaitAll(runtime_, std::move(tasks));
 }
 
-void Sequencer::RecordReport(const wire::ProcessReport& report) {
-  monitor_.RecordReport(report, runtime_.GetTime());
+void Sequencer::RecordReport(wire::ProcessReport report) {
+  if (state_.ContainsPosition(report.position())) {
+    backup_writer_.RequestBackup(report.awaited_backup_index());
+  }
+  const bool has_answers = is_active_ && !report.answered_items().empty();
+  const NodeId node = report.id();
+  monitor_.RecordReport(std::move(report), runtime_.GetTime());
+  if (has_answers) urgent_tracker_.RecordAnswers(node);
   NotifyInput();
 }
 
 Task<> Sequencer::WriteCheckpoint() {
   is_writing_checkpoint_ = true;
-  const ControlCheckpoint checkpoint{state_.cluster.index(), state_.SerializeSnapshot()};
+  const ControlCheckpoint checkpoint{state_.GetStoreIndex(), state_.SerializeSnapshot()};
   bytes_until_checkpoint_ =
       std::max(kMinCheckpointIntervalBytes, 2 * std::ssize(checkpoint.contents));
   const Status status =

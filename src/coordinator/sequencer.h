@@ -13,10 +13,13 @@
 #include "control/calls.pb.h"
 #include "control/control_replica.h"
 #include "coordinator/admission.h"
+#include "coordinator/backup_writer.h"
 #include "coordinator/control_store.h"
 #include "coordinator/coordinator_options.h"
 #include "coordinator/process_monitor.h"
+#include "coordinator/table_placer.h"
 #include "coordinator/traffic_monitor.h"
+#include "coordinator/urgent_tracker.h"
 
 namespace buftree {
 
@@ -24,7 +27,7 @@ namespace buftree {
 // all waiting commands and, if the barrier admits one, the next round.
 class Sequencer {
  public:
-  Sequencer(Runtime& runtime, ControlStore& store, ControlReplica& replica, ProcessMonitor& monitor,
+  Sequencer(Rpc& rpc, ControlStore& store, ControlReplica& replica, ProcessMonitor& monitor,
             const CoordinatorOptions& options);
 
   // Starts a term and appends entries until an append fails. Returns OK if another coordinator has
@@ -42,32 +45,37 @@ class Sequencer {
   Task<bool> WaitForSevereOverload(Duration timeout);
   void SetCommitsPaused(bool is_paused);
 
-  // Returns the command's outcome, which is deferred if the command was not admitted in time.
-  Task<Result<wire::Outcome>> Propose(wire::Propose request);
+  // Returns the command's outcome, which is deferred if the command was not admitted within
+  // kAdmissionTimeout. The command is dropped if `caller` leaves before that.
+  Task<Result<wire::Outcome>> Propose(wire::Propose request, Caller caller = {});
   Task<Result<wire::Outcome>> Propose(wire::Command command);
   // For commands that their proposer plans again if they are not applied.
   Task<> ProposeAll(std::vector<wire::Command> commands);
 
-  void RecordReport(const wire::ProcessReport& report);
+  void RecordReport(wire::ProcessReport report);
 
  private:
   struct Proposal {
     wire::Propose request;
+    Caller caller;
+    Time deadline;
+    Notifier finished;
     // Its position in the entry that is being appended.
     std::optional<int> command_index;
     std::optional<Result<wire::Outcome>> result;
+
+    void Finish(Result<wire::Outcome> outcome);
   };
   using Proposals = std::list<std::shared_ptr<Proposal>>;
 
+  LogHead GetHead() const;
   Task<Result<bool>> AppendEntry(wire::ControlEntry entry, uint64_t term, Proposals proposals);
   // Returns nothing if no entry is needed yet.
   std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
+  void DeferExpiredProposals(Time now);
   Proposals TakeProposals();
   bool AdmitCommit(const wire::CommitBatch& commit, std::map<std::string, uint64_t>& next_counters);
-  // Returns whether `commit` is so large next to its table that it should choose the splitters.
-  bool OutgrowsTable(const wire::CommitBatch& commit) const;
   void NotifyInput();
-  void AddPlacement(const wire::Propose& request, wire::ControlEntry& entry);
   Task<> WriteCheckpoint();
 
   Runtime& runtime_;
@@ -80,15 +88,16 @@ class Sequencer {
   bool is_active_ = false;
   Admission admission_;
   TrafficMonitor traffic_;
+  TablePlacer placer_;
+  UrgentTracker urgent_tracker_;
+  BackupWriter backup_writer_;
   bool are_commits_paused_ = false;
   Proposals waiting_proposals_;
   bool has_input_ = false;
   Notifier input_arrived_;
   Notifier overload_found_;
-  Notifier proposals_finished_;
 
   wire::RecordProgress last_progress_;
-  Time last_build_time_{};
   Time last_entry_time_{};
   Time last_round_time_{};
 

@@ -1,19 +1,27 @@
 #include "coordinator/status_document.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cmath>
 #include <map>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <string_view>
 
 #include <nlohmann/json.hpp>
+
+#include "base/work_counters.h"
+#include "coordinator/table_status.h"
 
 namespace buftree {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// By wire::DiskFault.
+constexpr std::array kDiskFaultNames = {"none", "hung", "unreadable"};
 
 // After a takeover, a node that has died is up in the control state until its timeout passes.
 bool IsKnownUp(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
@@ -40,23 +48,13 @@ size_t CountUnderreplicatedSegments(const ControlState& state, const ProcessMoni
   return count;
 }
 
-// Omits the keys, which are card data.
-Json DescribeHotRanges(const ControlState& state) {
-  std::map<uint32_t, Json> ranges;
-  const auto add_range = [&](const wire::Striping& striping, std::string_view state_name) {
-    ranges[striping.id()] = {
-        {"id", striping.id()},
-        {"table", state.FindTable(GetTableId(striping.range().lower()))->name()},
-        {"stripe_count", std::max(striping.stripe_count(), 1U)},
-        {"state", state_name}};
-  };
-  const std::shared_ptr<const Layout> layout = state.GetLayout();
-  for (const wire::Striping& striping : layout->stripings()) add_range(striping, "striped");
-  for (const wire::LayoutChange& change : state.layout_changes) {
-    if (state.IsReady(change)) continue;
-    add_range(change.striping(), change.striping().stripe_count() <= 1 ? "merging" : "migrating");
+// Returns the hosts that can hold a batch's segments.
+size_t CountAvailableHosts(const ControlState& state) {
+  std::set<std::string_view> hosts;
+  for (const auto& [node, record] : state.nodes) {
+    if (!state.IsDown(node)) hosts.insert(record.process().host());
   }
-  return ranges | std::views::values | std::ranges::to<Json::array_t>();
+  return hosts.size();
 }
 
 Json DescribeProcess(std::string_view role, const wire::ProcessInfo& process,
@@ -73,6 +71,7 @@ Json DescribeProcess(std::string_view role, const wire::ProcessInfo& process,
       {"host", process.host()},
       {"state", state},
       {"pid", process.pid()},
+      {"version", process.version()},
       {"data_directory", process.data_directory()},
       {"address", process.flight_address().empty() ? process.address() : process.flight_address()},
       {"counters", std::move(counters)},
@@ -91,6 +90,7 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     Json& process = processes.emplace_back(DescribeProcess("node", node.process(), name, report));
     process["is_slow"] = monitor.GetDiskCapacity(id) < 1;
     process["capacity_percent"] = std::lround(100 * monitor.GetDiskCapacity(id));
+    process["disk_fault"] = kDiskFaultNames.at(monitor.GetDiskFault(id));
     process["mode"] = "active";
     if (node.mode() == wire::NODE_MODE_ACTIVE) continue;
     if (!are_segments_drained) {
@@ -118,6 +118,21 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
   return processes;
 }
 
+// Returns the node that is up and has applied the fewest rounds, or null if all have applied
+// every planned round.
+Json FindSlowestNode(const ControlState& state, const ProcessMonitor& monitor) {
+  Json slowest_node;
+  uint64_t lowest_round = state.cluster.planned_round();
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    if (!IsKnownUp(state, monitor, node)) continue;
+    const uint64_t round = monitor.FindReport(wire::ROLE_NODE, node)->applied_round();
+    if (round >= lowest_round) continue;
+    lowest_round = round;
+    slowest_node = node;
+  }
+  return slowest_node;
+}
+
 Json DescribeRoundTimes(const RoundTimer& round_timer) {
   Json counts = Json::object();
   for (const auto& [bound, count] : round_timer.histogram()) {
@@ -129,8 +144,9 @@ Json DescribeRoundTimes(const RoundTimer& round_timer) {
 }  // namespace
 
 std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
-                                const Admission& admission, const RoundTimer& round_timer,
-                                const CoordinatorOptions& options, Time now) {
+                                const Admission& admission, const TrafficMonitor& traffic,
+                                const RoundTimer& round_timer, const CoordinatorOptions& options,
+                                Time now) {
   const wire::ClusterRecord& cluster = state.cluster;
   const auto count_shards = [&](auto is_counted) {
     return std::ranges::count_if(state.directory->shards(), [&](const auto& shard) {
@@ -150,26 +166,30 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   const bool is_ready = !cluster.is_halted() && std::ranges::all_of(state.nodes, is_up) &&
                         state.directory->GetUnreachableRanges().IsEmpty() &&
                         state.ChooseNodes({}, 0).size() == cluster.replication_factor();
-  const Json document = {
+  Json document = {
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
       {"is_disk_space_low", !state.HasDiskSpace(0)},
       {"replication_factor", cluster.replication_factor()},
+      {"available_host_count", CountAvailableHosts(state)},
       {"sequence", cluster.last_sequence()},
+      {"planned_sequence", cluster.planned_sequence()},
       {"planned_round", cluster.planned_round()},
       {"closed_round", cluster.closed_round()},
       {"answered_round", cluster.answered_round()},
       {"durable_round", cluster.durable_round()},
       {"term", state.GetPosition().term() >> 32},
       {"control_log_index", cluster.index()},
+      {"control_backup_index", cluster.backup().position().index()},
       {"round_counts_by_microseconds", DescribeRoundTimes(round_timer)},
       {"backlog_bytes", admission.backlog_bytes()},
       {"backlog_limit_bytes", admission.limit_bytes()},
       {"control_state_bytes", admission.control_state_bytes()},
+      {"control_view_bytes", admission.view_bytes()},
+      {"control_view_limit_bytes", admission.view_limit_bytes()},
       {"control_state_limit_bytes", admission.control_state_limit_bytes()},
-      {"result_delay_microseconds", admission.result_delay().count()},
       {"commit_wait_reason", admission.GetWaitReason()},
-      {"unconfirmed_batch_count", state.open_sequences.size()},
+      {"slowest_node", FindSlowestNode(state, monitor)},
       {"shard_count", count_shards([](const wire::Shard&) { return true; })},
       {"backfilling_shard_count", count_shards([](const wire::Shard& shard) {
          return !std::ranges::all_of(shard.replicas(), IsComplete);
@@ -177,11 +197,14 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"underreplicated_shard_count", count_shards(is_underreplicated)},
       {"unreachable_shard_count",
        count_shards([](const wire::Shard& shard) { return !shard.has_query_node(); })},
+      {"damaged_shard_count", count_shards(HasDamagedReplica)},
       {"underreplicated_segment_count", CountUnderreplicatedSegments(state, monitor, true)},
-      {"hot_ranges", DescribeHotRanges(state)},
       {"processes", DescribeProcesses(state, monitor, options, now)},
   };
-  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  AddTableStatus(state, monitor, traffic, document);
+  std::string text = document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  CountWork(Work::kStatusBytes, text.size());
+  return text;
 }
 
 }  // namespace buftree

@@ -8,12 +8,14 @@
 #include "coordinator/coordinator_options.h"
 #include "coordinator/process_monitor.h"
 #include "coordinator/round_timer.h"
+#include "coordinator/traffic_monitor.h"
 
 namespace buftree {
 
 // Returns the JSON document of the `status` action in docs/protocol.md.
 std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
-                                const Admission& admission, const RoundTimer& round_timer,
-                                const CoordinatorOptions& options, Time now);
+                                const Admission& admission, const TrafficMonitor& traffic,
+                                const RoundTimer& round_timer, const CoordinatorOptions& options,
+                                Time now);
 
 }  // namespace buftree

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -13,7 +14,14 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kMildInterval = milliseconds(2000);
+constexpr Duration kNonSevereInterval = milliseconds(2000);
+// Every move costs every process several commands. The other overloads are reported again.
+constexpr int kMaxMovesPerInterval = 16;
+// A few batches for one range pass in seconds, but a striping lasts a whole cooling period and is
+// copied twice. So a range must have given its node, and a node must have in excess, these
+// fractions of cooling_bytes_per_node. The overload is reported again when its excess has doubled.
+constexpr double kHotRangeDivisor = 40;
+constexpr double kMovedExcessDivisor = 64;
 constexpr Duration kCoolingInterval = milliseconds(1000);
 // After this long, the horizon is probably held by an abandoned export or result, which expires
 // only after 10 minutes or an hour.
@@ -36,6 +44,15 @@ constexpr double kTableBytesPerBurstByte = 4;
 constexpr size_t kMaxStripesPerNode = 24;
 constexpr size_t kMinStripeLimit = 512;
 constexpr size_t kMaxPendingChanges = 1024;
+// A layout change cannot be refused once it has begun, and keeps the old records until it has
+// settled. So it copies at most this fraction of what inserts may still add.
+constexpr uint64_t kCopySpaceDivisor = 4;
+
+uint64_t GetMaxCopyBytes(const ControlState& state, uint64_t byte_limit) {
+  if (!state.HasDiskSpace(0)) return 0;
+  const uint64_t space_bytes = state.cluster.insert_limit_bytes() - state.cluster.committed_bytes();
+  return std::min(byte_limit, space_bytes / kCopySpaceDivisor);
+}
 
 }  // namespace
 
@@ -43,22 +60,29 @@ ReplicaChooser TrafficBalancer::MakeChooser() const {
   return {state_, ComputeNodeLoads(state_, processes_)};
 }
 
-Task<> TrafficBalancer::RelieveNodes() {
-  for (Time mild_time = runtime_.GetTime();;) {
-    co_await sequencer_.WaitForSevereOverload(mild_time - runtime_.GetTime());
-    const bool takes_mild_ones = runtime_.GetTime() >= mild_time;
-    if (takes_mild_ones) mild_time = runtime_.GetTime() + kMildInterval;
-    const auto overloads = traffic_.TakeOverloads(takes_mild_ones);
+Task<> TrafficBalancer::HandleOverloads() {
+  int move_credit = 0;
+  for (Time non_severe_time = runtime_.GetTime();;) {
+    co_await sequencer_.WaitForSevereOverload(non_severe_time - runtime_.GetTime());
+    const bool includes_non_severe = runtime_.GetTime() >= non_severe_time;
+    if (includes_non_severe) {
+      non_severe_time = runtime_.GetTime() + kNonSevereInterval;
+      move_credit = kMaxMovesPerInterval;
+    }
+    auto overloads = traffic_.TakeOverloads(includes_non_severe);
+    std::ranges::stable_sort(overloads, std::greater(), &TrafficMonitor::Overload::excess);
     sequencer_.SetCommitsPaused(false);
     if (!sequencer_.is_active()) continue;
     const NodeLoads loads = ComputeNodeLoads(state_, processes_);
     traffic_.SetCapacities(loads);
     if (overloads.empty() || options_.hot_range_policy == HotRangePolicy::kNone) continue;
+    if (balancer_.is_restoring_copies()) continue;
 
     // A repair shifts the traffic by itself, and needs the disks.
     const bool may_move = std::ranges::all_of(loads, [&](const auto& entry) {
       return state_.CanTakeData(entry.first) || entry.second.shard_indexes.empty();
     });
+    const auto cooling_bytes = static_cast<double>(options_.cooling_bytes_per_node);
     TrafficPlanner planner(state_, traffic_);
     RangeSet hot_ranges;
     std::vector<Task<>> spreads;
@@ -67,11 +91,16 @@ Task<> TrafficBalancer::RelieveNodes() {
       std::optional<HotRange> hot_range;
       if (overload.is_severe) hot_range = planner.FindHotRange(overload);
       if (hot_range) {
+        if (hot_range->node_weight < cooling_bytes / kHotRangeDivisor) continue;
         const KeyRange range = hot_range->range;
         if (hot_ranges.Overlaps(range.lower, range.upper)) continue;
         hot_ranges.Add(range);
         spreads.push_back(SpreadRange(*std::move(hot_range), overload));
-      } else if (auto move = may_move ? planner.PlanRelief(overload.node, loads) : std::nullopt) {
+      } else if (may_move && move_credit > 0 &&
+                 overload.excess >= cooling_bytes / kMovedExcessDivisor) {
+        --move_credit;
+        std::optional<Move> move = planner.PlanTrafficMove(overload.node, loads);
+        if (!move) continue;
         move->byte_count = GetMaxMoveBytes(loads.at(overload.node), options_);
         moves.push_back(balancer_.StartMove(*std::move(move)));
       }
@@ -89,7 +118,7 @@ bool TrafficBalancer::CanChangeLayout() const {
   // Results and exports wait for the copies, which must still find holders after the loss of a
   // host.
   return MakeChooser().host_count() > state_.cluster.replication_factor() &&
-         state_.layout_changes.size() < kMaxPendingChanges;
+         state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
 }
 
 bool TrafficBalancer::PrefersStriping(const HotRange& hot_range, double excess) const {
@@ -107,7 +136,8 @@ bool TrafficBalancer::PrefersStriping(const HotRange& hot_range, double excess) 
 }
 
 Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload) {
-  const auto max_bytes = static_cast<double>(kMaxCopyRounds * options_.round_bytes_per_node);
+  const auto max_bytes =
+      static_cast<double>(GetMaxCopyBytes(state_, kMaxCopyRounds * options_.round_bytes_per_node));
   const double byte_limit = std::min(kCopyBytesPerExcessByte * overload.excess, max_bytes);
   bool stripes = PrefersStriping(hot_range, overload.excess) && CanChangeLayout();
   if (stripes) {
@@ -141,10 +171,10 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
                  100 * hot_range.load_share, commands.size());
   }
   if (commands.empty()) co_return;
-  const std::vector<NodeId> relieved_nodes = GetLastingNodes(
+  const std::vector<NodeId> source_nodes = GetLastingNodes(
       state_.directory->GetShard(state_.directory->FindShard(hot_range.stored_range.lower)));
   co_await sequencer_.ProposeAll(std::move(commands));
-  for (const NodeId node : relieved_nodes) {
+  for (const NodeId node : source_nodes) {
     traffic_.AdjustLevel(node, std::min(1 - traffic_.GetLevel(node), 0.0));
   }
 }
@@ -167,27 +197,29 @@ std::optional<wire::Striping> TrafficBalancer::ChooseColdStriping(bool is_horizo
   };
   if (std::ranges::any_of(state_.layout_changes, is_merging)) return std::nullopt;
   // The other half is left for hot ranges.
-  const bool takes_unsettled =
+  const bool includes_unsettled =
       is_horizon_stalled && state_.layout_changes.size() < kMaxPendingChanges / 2;
   const std::shared_ptr<const Layout> layout = state_.GetLayout();
   size_t stripe_count = 0;
   const wire::Striping* coldest = nullptr;
-  const auto get_heat = [&](const wire::Striping& striping) {
+  const auto get_traffic_rank = [&](const wire::Striping& striping) {
     return std::pair(!traffic_.cold_striping_ids().contains(striping.id()),
                      traffic_.GetStripingWeight(striping.id()) / striping.stripe_count());
   };
   for (const wire::Striping& striping : layout->stripings()) {
     stripe_count += striping.stripe_count();
     const wire::LayoutChange* change = state_.FindLayoutChange(striping.id());
-    const bool is_eligible = change == nullptr || (takes_unsettled && state_.IsReady(*change) &&
+    const bool is_eligible = change == nullptr || (includes_unsettled && state_.IsReady(*change) &&
                                                    striping.stripe_count() > 1);
-    if (is_eligible && (coldest == nullptr || get_heat(striping) < get_heat(*coldest))) {
+    if (is_eligible &&
+        (coldest == nullptr || get_traffic_rank(striping) < get_traffic_rank(*coldest))) {
       coldest = &striping;
     }
   }
-  const bool has_too_many =
+  const bool exceeds_stripe_limit =
       stripe_count > std::max(kMinStripeLimit, kMaxStripesPerNode * state_.nodes.size());
-  if (coldest == nullptr || (get_heat(*coldest).first && !has_too_many)) return std::nullopt;
+  if (coldest == nullptr || (get_traffic_rank(*coldest).first && !exceeds_stripe_limit))
+    return std::nullopt;
   return *coldest;
 }
 
@@ -198,14 +230,16 @@ Task<> TrafficBalancer::UnstripeRanges() {
     if (std::exchange(horizon, state_.cluster.horizon()) != state_.cluster.horizon()) {
       horizon_time = runtime_.GetTime();
     }
-    if (!sequencer_.is_active() || !CanChangeLayout()) continue;
+    if (!sequencer_.is_active() || balancer_.is_restoring_copies() || !CanChangeLayout()) continue;
     const auto striping =
         ChooseColdStriping(runtime_.GetTime() - horizon_time >= kHorizonStallTimeout);
     if (!striping) continue;
     // Each stripe is a uniform sample of the interval.
     const auto stored_range = co_await LimitRange(
         GetStoredRange(*striping, 0, FromWire(striping->range())),
-        kUnstripingRounds * options_.round_bytes_per_node / striping->stripe_count() + 1);
+        GetMaxCopyBytes(state_, kUnstripingRounds * options_.round_bytes_per_node) /
+                striping->stripe_count() +
+            1);
     if (!stored_range) continue;
     ReplicaChooser chooser = MakeChooser();
     // The unstriped keys are free only once the change that striped them has settled. Until then

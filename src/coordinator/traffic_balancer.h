@@ -28,12 +28,12 @@ class TrafficBalancer {
         balancer_(balancer),
         options_(options),
         scope_(runtime) {
-    scope_.Spawn(RelieveNodes());
+    scope_.Spawn(HandleOverloads());
     scope_.Spawn(UnstripeRanges());
   }
 
  private:
-  Task<> RelieveNodes();
+  Task<> HandleOverloads();
   Task<> UnstripeRanges();
   Task<> SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload);
   bool CanChangeLayout() const;

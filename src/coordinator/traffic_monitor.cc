@@ -23,8 +23,6 @@ constexpr size_t kMinSampleBytes = 256 * kKiB;
 constexpr size_t kSampleBytesPerNode = 4 * kKiB;
 constexpr size_t kMaxSeenIds = 8192;
 
-size_t GetSize(const KeySample& sample) { return sizeof sample + sample.key.size(); }
-
 }  // namespace
 
 std::vector<NodeId> GetLoadedNodes(const wire::Shard& shard, const KeySample& sample) {
@@ -49,7 +47,7 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
   std::vector<KeySample> samples = GetKeySamples(request);
   const size_t max_bytes = kMinSampleBytes + kSampleBytesPerNode * state_.nodes.size();
   size_t byte_count = 0;
-  for (const KeySample& sample : samples) byte_count += GetSize(sample);
+  for (const KeySample& sample : samples) byte_count += GetMemoryBytes(sample);
   // A large batch is retained as a whole, more sparsely.
   const size_t stride = 2 * byte_count / max_bytes + 1;
 
@@ -71,10 +69,10 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
     }
     if (index % stride != 0) continue;
     sample.weight *= static_cast<double>(stride);
-    sample_bytes_ += GetSize(samples_.emplace_back(std::move(sample)));
+    sample_bytes_ += GetMemoryBytes(samples_.emplace_back(std::move(sample)));
   }
   for (; sample_bytes_ > max_bytes; samples_.pop_front())
-    sample_bytes_ -= GetSize(samples_.front());
+    sample_bytes_ -= GetMemoryBytes(samples_.front());
 
   for (const auto& [node, weight] : weights) AddWeight(node, weight, position, now);
   position_ = position;
@@ -153,11 +151,11 @@ bool TrafficMonitor::IsSevere(NodeId id) const {
          (kSevereLevel - kToleratedLevel) * GetFairShare(id) * (position_ - node.onset_position);
 }
 
-std::vector<TrafficMonitor::Overload> TrafficMonitor::TakeOverloads(bool takes_mild_ones) {
+std::vector<TrafficMonitor::Overload> TrafficMonitor::TakeOverloads(bool includes_non_severe) {
   has_severe_overload_ = false;
   std::vector<Overload> overloads;
   for (auto& [id, node] : nodes_) {
-    if (!IsOverloaded(node) || (!takes_mild_ones && !IsSevere(id))) continue;
+    if (!IsOverloaded(node) || (!includes_non_severe && !IsSevere(id))) continue;
     overloads.push_back({id, node.excess, node.onset_position, IsSevere(id)});
     while (IsOverloaded(node)) node.threshold_factor *= 2;
   }

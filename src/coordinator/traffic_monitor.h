@@ -52,7 +52,7 @@ class TrafficMonitor {
 
   bool has_severe_overload() const { return has_severe_overload_; }
   // Returns the overloads that have reached their thresholds, and doubles those.
-  std::vector<Overload> TakeOverloads(bool takes_mild_ones);
+  std::vector<Overload> TakeOverloads(bool includes_non_severe);
   // Records that a move changes the node's level by `change`, and forgets its excess.
   void AdjustLevel(NodeId node, double change);
 

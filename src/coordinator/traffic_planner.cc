@@ -12,6 +12,7 @@ namespace {
 // A shard or striping is hot if it alone gives a node this fraction of its fair share.
 constexpr double kHotLoad = 0.5;
 constexpr size_t kMinHotSamples = 16;
+constexpr double kOldestFraction = 0.25;
 // A range is moving if this fraction of its newer samples lies beyond all the older ones.
 constexpr double kMovingFraction = 0.08;
 constexpr ptrdiff_t kMinPrefixStepBytes = 3;
@@ -91,6 +92,15 @@ std::optional<HotRange> TrafficPlanner::FindHotRange(
   }
 
   HotRange hot_range;
+  // The traffic from the overload's onset to the first sample is taken to be like that of the
+  // oldest samples.
+  hot_range.node_weight = heaviest_weight;
+  for (const RoutedSample* routed : node_samples->second) {
+    if (routed->sample->position > onset + kOldestFraction * total_weight) break;
+    if (routed->shard_index != heaviest->shard_index) continue;
+    hot_range.node_weight += routed->sample->weight * (onset - overload.onset_position) /
+                             (kOldestFraction * total_weight);
+  }
   const std::string& key = heaviest->sample->key;
   if (heaviest->striping != nullptr) {
     hot_range.striping = *heaviest->striping;
@@ -143,7 +153,7 @@ std::pair<KeyRange, double> TrafficPlanner::CutShard(Samples samples, double wei
   return piece;
 }
 
-std::optional<Move> TrafficPlanner::PlanRelief(NodeId node, const NodeLoads& loads) {
+std::optional<Move> TrafficPlanner::PlanTrafficMove(NodeId node, const NodeLoads& loads) {
   std::map<size_t, Samples> samples_by_shard;
   double node_weight = 0;
   for (const RoutedSample* routed : samples_by_node_[node]) {
@@ -157,12 +167,16 @@ std::optional<Move> TrafficPlanner::PlanRelief(NodeId node, const NodeLoads& loa
     }
   }
   std::ranges::sort(targets);
+  // The updates of a shard with replicas in two groups are relayed twice.
+  std::ranges::stable_partition(targets, [&](const auto& target) {
+    return GetGroupId(state_, target.second) == GetGroupId(state_, node);
+  });
   const double level = monitor_.GetLevel(node);
   for (const auto& [target_level, target] : targets) {
     const double size_ratio = monitor_.GetFairShare(target) / monitor_.GetFairShare(node);
     const double moved_level =
         std::min(level - 1, (level - target_level) * size_ratio / (1 + size_ratio));
-    if (moved_level < kMinMovedLevel || target_level > 1) break;
+    if (moved_level < kMinMovedLevel || target_level > 1) continue;
     Move move{Move::Kind::kTraffic, node, target, node};
     double best_weight = 0;
     for (const auto& [index, samples] : samples_by_shard) {

@@ -24,6 +24,8 @@ struct HotRange {
   std::vector<KeySample> samples;
   // The fraction of all traffic.
   double load_share = 0;
+  // What its shard has given the overloaded node since the overload began, in packed bytes.
+  double node_weight = 0;
   // Whether the newer samples lie beyond the older ones, so that a cut would spread nothing.
   bool is_moving = false;
   // Set if the range is striped already.
@@ -42,7 +44,7 @@ class TrafficPlanner {
 
   // Returns a move of the node's traffic above its fair share to a node with less, and has the
   // monitor anticipate it.
-  std::optional<Move> PlanRelief(NodeId node, const NodeLoads& loads);
+  std::optional<Move> PlanTrafficMove(NodeId node, const NodeLoads& loads);
 
  private:
   struct RoutedSample {

@@ -11,8 +11,8 @@
 #include <fmt/ranges.h>
 #include <asio/ip/host_name.hpp>
 
-#include "client/command.h"
 #include "cluster/tuning_options.h"
+#include "console/command.h"
 #include "deploy/name_pattern.h"
 #include "deploy/toml_table.h"
 #include "etcd/etcd_command.h"
@@ -92,6 +92,8 @@ class DeploymentReader {
     ARROW_RETURN_NOT_OK(CompleteCoordinators());
     ARROW_RETURN_NOT_OK(root_.CheckAllKeysRead());
     ARROW_RETURN_NOT_OK(CheckCluster());
+    deployment_.coordinator_addresses = coordinator_addresses_;
+    deployment_.credentials_pattern = credentials_;
     return std::move(deployment_);
   }
 

@@ -42,6 +42,9 @@ struct Deployment {
   std::vector<Machine> machines;
   // For clients.
   std::vector<std::string> gateway_addresses;
+  std::vector<std::string> coordinator_addresses;
+  // The processes' credentials, with "{machine}". Empty without TLS.
+  std::string credentials_pattern;
 };
 
 // Returns Status::Invalid, with the line, unless the file describes a consistent cluster.

@@ -30,6 +30,8 @@ struct MemberOptions {
   std::filesystem::path executable;
   // With these, all connections of the member and its supervisor use mutual TLS.
   std::optional<HostCredentials> credentials;
+  // The prefix of the control log's keys, which the audit reads.
+  std::string key_prefix;
 };
 
 // Returns "host:port" with `offset` added to the port.

@@ -11,6 +11,7 @@
 #include "etcd/etcd.pb.h"
 #include "etcd/etcd_methods.h"
 #include "etcd/hedged_client.h"
+#include "etcd/logged_read.h"
 
 namespace buftree {
 namespace {
@@ -69,6 +70,11 @@ Result<Fixed> DecodeFixed(const etcd::KeyValue& pair) {
   return value;
 }
 
+Result<LogHead> DecodeHead(const etcd::RangeResponse& response) {
+  if (response.pairs().empty()) return LogHead{};
+  return DecodeFixed<LogHead>(response.pairs(0));
+}
+
 uint64_t GenerateId() {
   thread_local std::random_device random;
   return std::uniform_int_distribution<uint64_t>()(random);
@@ -112,12 +118,27 @@ class EtcdControlStore final : public ControlStore {
         prefix_(options.key_prefix),
         head_key_(prefix_ + "head"),
         manifest_key_(prefix_ + "checkpoint"),
-        may_have_single_voter_(options.may_have_single_voter) {}
+        may_have_single_voter_(options.may_have_single_voter),
+        asks_second_member_(options.asks_second_member),
+        read_revision_(options.read_revision) {}
 
   Result<LogHead> ReadHead() override {
-    ARROW_ASSIGN_OR_RAISE(const auto response, ReadRange(head_key_));
-    if (response.pairs().empty()) return LogHead{};
-    return DecodeFixed<LogHead>(response.pairs(0));
+    if (!asks_second_member_) {
+      ARROW_ASSIGN_OR_RAISE(const auto response, ReadRange(head_key_));
+      return DecodeHead(response);
+    }
+    // Each read is linearizable, so the later of two heads is too.
+    LogHead latest;
+    int answer_count = 0;
+    const auto record_head = [&](const etcd::TransactionResponse& response) -> Status {
+      ARROW_ASSIGN_OR_RAISE(const auto range, etcd::GetLoggedReadResult(response));
+      ARROW_ASSIGN_OR_RAISE(const LogHead head, DecodeHead(range));
+      if (head.index >= latest.index) latest = head;
+      return CountAnswer(answer_count);
+    };
+    ARROW_RETURN_NOT_OK(client_.CallUntilAccepted<etcd::TransactionResponse>(
+        etcd::kTransactionMethod, etcd::MakeLoggedRead(head_key_), record_head));
+    return latest;
   }
 
   Result<bool> CompareAndAppend(LogHead expected, uint64_t term,
@@ -134,16 +155,30 @@ class EtcdControlStore final : public ControlStore {
     *request.add_on_success()->mutable_put() = MakePut(head_key_, EncodeFixed(head));
     *request.add_on_success()->mutable_put() = MakePut(entry_key, EncodeFixed(append_id) + entry);
     *request.add_on_failure()->mutable_read() = MakeRange(entry_key);
-    ARROW_ASSIGN_OR_RAISE(const auto response, RunTransaction(request));
-    if (may_have_single_voter_) ARROW_RETURN_NOT_OK(ReadRange(head_key_));
-    if (response.succeeded()) return true;
+    *request.add_on_failure()->mutable_read() = MakeRange(head_key_);
 
-    // The comparison also fails after another copy of this request has succeeded.
-    if (!response.responses().empty() && !response.responses(0).read().pairs().empty()) {
-      ARROW_ASSIGN_OR_RAISE(const auto stored_id,
-                            DecodeFixed<uint64_t>(response.responses(0).read().pairs(0)));
-      return stored_id == append_id;
-    }
+    bool is_appended = false;
+    bool has_entry = false;
+    int answer_count = 0;
+    const auto record_outcome = [&](const etcd::TransactionResponse& response) -> Status {
+      is_appended = response.succeeded();
+      if (is_appended) return Status::OK();
+      if (response.responses_size() != 2) return MakeCorruption("etcd omits a transaction's reads");
+      // The comparison also fails after another copy of this request has succeeded.
+      for (const etcd::KeyValue& pair : response.responses(0).read().pairs()) {
+        ARROW_ASSIGN_OR_RAISE(const auto stored_id, DecodeFixed<uint64_t>(pair));
+        has_entry = true;
+        is_appended = stored_id == append_id;
+      }
+      if (is_appended) return Status::OK();
+      ARROW_RETURN_NOT_OK(DecodeHead(response.responses(1).read()));
+      return CountAnswer(answer_count);
+    };
+    ARROW_RETURN_NOT_OK(client_.CallUntilAccepted<etcd::TransactionResponse>(
+        etcd::kTransactionMethod, request, record_outcome));
+    if (may_have_single_voter_) ARROW_RETURN_NOT_OK(ReadRange(head_key_));
+    if (is_appended || has_entry) return is_appended;
+
     ARROW_ASSIGN_OR_RAISE(const StoredManifest stored, ReadManifest());
     if (stored.manifest.index < head.index) return false;
     return MakeUnknownOutcome("control log entry ", head.index, " was replaced by a checkpoint");
@@ -210,12 +245,29 @@ class EtcdControlStore final : public ControlStore {
                        chunk_number);
   }
 
-  Result<etcd::RangeResponse> ReadRange(const std::string& key, const std::string& end_key = "") {
-    return client_.Call<etcd::RangeResponse>(etcd::kRangeMethod, MakeRange(key, end_key));
+  etcd::KeyRange MakeRead(const std::string& key, const std::string& end_key = "") const {
+    etcd::KeyRange range = MakeRange(key, end_key);
+    range.set_revision(read_revision_);
+    range.set_is_serializable(read_revision_ != 0);
+    return range;
   }
 
-  Result<etcd::TransactionResponse> RunTransaction(const etcd::TransactionRequest& request) {
-    return client_.Call<etcd::TransactionResponse>(etcd::kTransactionMethod, request);
+  // Counts a valid answer that a diverged member could have given. Succeeds if it is the last
+  // needed.
+  Status CountAnswer(int& answer_count) const {
+    if (++answer_count > 1 || !asks_second_member_) return Status::OK();
+    return Status::IOError("only one etcd member gave a valid answer");
+  }
+
+  Result<etcd::RangeResponse> ReadRange(const std::string& key, const std::string& end_key = "") {
+    int answer_count = 0;
+    const auto check_values = [&](const etcd::RangeResponse& response) -> Status {
+      for (const etcd::KeyValue& pair : response.pairs()) ARROW_RETURN_NOT_OK(DecodeValue(pair));
+      const bool has_key = !response.pairs().empty() && response.pairs(0).key() == key;
+      return has_key ? Status::OK() : CountAnswer(answer_count);
+    };
+    return client_.CallUntilAccepted<etcd::RangeResponse>(etcd::kRangeMethod,
+                                                          MakeRead(key, end_key), check_values);
   }
 
   Result<StoredManifest> ReadManifest() {
@@ -235,7 +287,7 @@ class EtcdControlStore final : public ControlStore {
         MakeRange(GetEntryKey(0), GetEntryKey(manifest.index + 1));
     *request.add_on_success()->mutable_erase() =
         MakeRange(GetChunkKey({}, 0), GetChunkKey({.index = manifest.index}, 0));
-    return RunTransaction(request);
+    return client_.Call<etcd::TransactionResponse>(etcd::kTransactionMethod, request);
   }
 
   Status DeleteChunks(const Manifest& manifest) {
@@ -261,6 +313,8 @@ class EtcdControlStore final : public ControlStore {
   const std::string head_key_;
   const std::string manifest_key_;
   const bool may_have_single_voter_;
+  const bool asks_second_member_;
+  const int64_t read_revision_;
 };
 
 }  // namespace

@@ -24,6 +24,12 @@ struct EtcdStoreOptions {
   // syncing it, so each append is followed by a read, which waits for that sync. It is off
   // otherwise, because the read adds a round trip. See journal/library-audit.md.
   bool may_have_single_voter = false;
+  // Set it if `endpoints` lists all of several voters. A member that has diverged gives valid but
+  // old answers, so the head, a missing key and a failed comparison then count only once a second
+  // member has answered. It is off otherwise, because that one may not exist. See journal/etcd.md.
+  bool asks_second_member = false;
+  // If not 0, reads see this etcd revision instead of the latest. Every endpoint has applied it.
+  int64_t read_revision = 0;
 };
 
 // Returns a store on etcd 3.4 or later. Does not wait for a connection.
@@ -33,7 +39,8 @@ struct EtcdStoreOptions {
 //   entry/<index>                 the id of the append, then the entry
 //   checkpoint                    the index, id and chunk count of the current checkpoint
 //   chunk/<index>/<id>/<number>   a part of that checkpoint's contents
-// Each value is a version byte, the XXH3 of its payload, and the payload.
+// Each value is a version byte, the XXH3 of its payload, and the payload. An answer with a value
+// that fails its checksum is discarded, and the next member is asked.
 std::unique_ptr<ControlStore> CreateEtcdControlStore(const EtcdStoreOptions& options);
 
 }  // namespace buftree

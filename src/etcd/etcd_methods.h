@@ -11,6 +11,8 @@ constexpr char kMemberListMethod[] = "/etcdserverpb.Cluster/MemberList";
 constexpr char kMemberAddMethod[] = "/etcdserverpb.Cluster/MemberAdd";
 constexpr char kMemberRemoveMethod[] = "/etcdserverpb.Cluster/MemberRemove";
 constexpr char kMemberPromoteMethod[] = "/etcdserverpb.Cluster/MemberPromote";
+constexpr char kMemberUpdateMethod[] = "/etcdserverpb.Cluster/MemberUpdate";
+constexpr char kHashMethod[] = "/etcdserverpb.Maintenance/HashKV";
 constexpr char kStatusMethod[] = "/etcdserverpb.Maintenance/Status";
 
 }  // namespace buftree::etcd

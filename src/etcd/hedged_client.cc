@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <set>
 
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
@@ -107,24 +108,35 @@ HedgedClient::HedgedClient(std::vector<std::string> endpoints, std::stop_token s
 }
 
 Status HedgedClient::CallInto(const std::string& method, const Message& request,
+                              const std::function<Status(const Message&)>& check,
                               const CallOptions& options, Message& response) {
   const Clock::time_point deadline = Clock::now() + options.timeout;
   Clock::time_point hedge_time = Clock::now();
   size_t next_index = preferred_index_;
   size_t failure_count = 0;
   Status error = Status::IOError(method, " timed out");
+  Status rejection;
+  std::set<size_t> rejected_indexes;
   AttemptSet attempts;
   for (auto now = Clock::now(); now < deadline && !stop_token_.stop_requested();
        now = Clock::now()) {
     if (now >= hedge_time) {
+      while (rejected_indexes.contains(next_index % channels_.size())) ++next_index;
       const size_t index = next_index++ % channels_.size();
       attempts.StartAttempt(index, channels_[index], method, request, response);
       hedge_time = options.is_hedged ? now + kHedgeInterval : deadline;
     }
     AttemptSet::Attempt* attempt = attempts.WaitForAttempt(
         std::chrono::ceil<Duration>(std::min({hedge_time, deadline, now + kHedgeInterval}) - now));
-    if (attempt == nullptr) continue;
+    if (attempt == nullptr || rejected_indexes.contains(attempt->endpoint_index)) continue;
     if (attempt->status.ok()) {
+      rejection = check(*attempt->response);
+      if (!rejection.ok()) {
+        rejected_indexes.insert(attempt->endpoint_index);
+        if (!options.is_hedged || rejected_indexes.size() == channels_.size()) break;
+        hedge_time = now;
+        continue;
+      }
       preferred_index_ = attempt->endpoint_index;
       response.GetReflection()->Swap(&response, attempt->response.get());
       return Status::OK();
@@ -139,9 +151,9 @@ Status HedgedClient::CallInto(const std::string& method, const Message& request,
     }
     if (!options.is_hedged) return error;
     // Pauses only after as many failures as there are endpoints.
-    if (++failure_count % channels_.size() != 0) hedge_time = now;
+    if (++failure_count % (channels_.size() - rejected_indexes.size()) != 0) hedge_time = now;
   }
-  return error;
+  return rejection.ok() ? error : rejection;
 }
 
 }  // namespace buftree

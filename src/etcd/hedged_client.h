@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -44,13 +45,28 @@ class HedgedClient {
   template <typename Response>
   Result<Response> Call(const std::string& method, const google::protobuf::Message& request,
                         const CallOptions& options = {}) {
+    return CallUntilAccepted<Response>(
+        method, request, [](const Response&) { return Status::OK(); }, options);
+  }
+
+  // As Call, but returns only a response that passes `check`, which sees at most one per endpoint.
+  // If none does, returns the last error of `check`.
+  template <typename Response>
+  Result<Response> CallUntilAccepted(const std::string& method,
+                                     const google::protobuf::Message& request,
+                                     const std::function<Status(const Response&)>& check,
+                                     const CallOptions& options = {}) {
     Response response;
-    ARROW_RETURN_NOT_OK(CallInto(method, request, options, response));
+    const auto check_message = [&](const google::protobuf::Message& message) {
+      return check(static_cast<const Response&>(message));
+    };
+    ARROW_RETURN_NOT_OK(CallInto(method, request, check_message, options, response));
     return response;
   }
 
  private:
   Status CallInto(const std::string& method, const google::protobuf::Message& request,
+                  const std::function<Status(const google::protobuf::Message&)>& check,
                   const CallOptions& options, google::protobuf::Message& response);
 
   std::vector<std::string> endpoints_;

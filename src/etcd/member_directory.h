@@ -8,9 +8,13 @@
 
 namespace buftree {
 
-// A coordinator's data directory: etcd's files in etcd/, the empty file REJOINING while they must
-// not be used for voting, and the empty file TLS if their peer URL is https. Each change is durable
-// on return.
+// A coordinator's data directory. Each change is durable on return.
+//   etcd/            etcd's files
+//   etcd.previous/   the files that a rebuild replaces, until the replacement is verified
+//   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
+//                    the log with which the member last voted
+//   SURVIVOR         exists from when this member became the only voter until all members vote
+//   TLS              exists if the member's peer URL is https
 class MemberDirectory {
  public:
   // Creates the directory if necessary. Fails if another process has it open.
@@ -18,24 +22,39 @@ class MemberDirectory {
 
   std::filesystem::path GetEtcdPath() const { return path_ / "etcd"; }
 
-  // Returns {0, 0} during a rejoin. Thread-safe.
+  // Returns {0, 0} while the directory is marked for a rebuild. Thread-safe.
   Result<RaftPosition> ReadPosition() const;
 
-  bool IsRejoining() const { return PathExists(GetMarkerPath()); }
-
   bool HasTlsPeerUrl() const { return PathExists(GetTlsMarkerPath()); }
-  // REQUIRES: etcd's files hold no log.
   Status SetTlsPeerUrl(bool uses_tls) const;
 
-  // Discards etcd's files. REQUIRES: etcd is not running.
-  Status BeginRejoin() const;
-  Status EndRejoin() const { return RemovePath(GetMarkerPath()); }
+  bool IsMarkedForRebuild() const { return PathExists(GetMarkerPath()); }
+  Status MarkAsDamaged() const { return ReplaceFile(GetMarkerPath(), "damaged\n"); }
+
+  // Returns {0, 0} except between MarkAsDamaged and BeginRebuild. Thread-safe.
+  RaftPosition ReadRetainedPosition() const;
+
+  bool IsSoleSurvivor() const { return PathExists(GetSurvivorMarkerPath()); }
+  Status SetSoleSurvivor(bool is_survivor) const;
+
+  // Returns the inode of etcd's database, which a received snapshot replaces, or 0.
+  uint64_t GetDatabaseInode() const;
+
+  // Marks the directory and moves etcd's files to etcd.previous/. If that exists, they are an
+  // unverified replacement, and are deleted. REQUIRES: etcd is not running.
+  Status BeginRebuild() const;
+  Status EndRebuild() const { return RemovePath(GetMarkerPath()); }
+
+  // REQUIRES: the member has been verified since EndRebuild.
+  Status RemovePreviousFiles() const { return RemovePath(GetPreviousPath()); }
 
  private:
   MemberDirectory(std::filesystem::path path, Descriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
+  std::filesystem::path GetPreviousPath() const { return path_ / "etcd.previous"; }
   std::filesystem::path GetMarkerPath() const { return path_ / "REJOINING"; }
+  std::filesystem::path GetSurvivorMarkerPath() const { return path_ / "SURVIVOR"; }
   std::filesystem::path GetTlsMarkerPath() const { return path_ / "TLS"; }
 
   std::filesystem::path path_;

@@ -1,9 +1,13 @@
 #include "etcd/member_supervisor.h"
 
+#include <sys/wait.h>
+
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <random>
+#include <set>
 #include <span>
 #include <thread>
 
@@ -12,6 +16,7 @@
 
 #include "etcd/etcd.pb.h"
 #include "etcd/etcd_methods.h"
+#include "etcd/member_audit.h"
 #include "etcd/member_directory.h"
 #include "etcd/membership.h"
 #include "etcd/start_rule.h"
@@ -21,13 +26,51 @@ namespace buftree {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-using supervisor::v1::GetMemberStateRequest;
-using supervisor::v1::GetMemberStateResponse;
+using supervisor::v2::GetMemberStateRequest;
+using supervisor::v2::GetMemberStateResponse;
+using supervisor::v2::ReadRetainedLogRequest;
+using supervisor::v2::ReadRetainedLogResponse;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 constexpr Duration kWarningInterval = std::chrono::seconds(5);
 constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kAuditInterval = std::chrono::seconds(5);
+constexpr Duration kAuditRetryDelay = std::chrono::milliseconds(50);
+// How long etcd may answer no audit while the cluster commits.
+constexpr Duration kStallTimeout = std::chrono::seconds(20);
+// This many crashes or stalls, without a run of kStableRunTime between them, mean a faulty
+// directory.
+constexpr int kMaxFailureCount = 2;
+constexpr Duration kStableRunTime = std::chrono::minutes(2);
+
+// Several elections.
+constexpr Duration kNoLeaderTimeout = std::chrono::seconds(5);
+// With one more entry of at most 2 MiB, a response stays below kMaxGrpcResponseBytes.
+constexpr size_t kRetainedLogPageBytes = 2 * kMiB;
+
+enum class StartMode : uint8_t { kOwnDirectory, kSoleSurvivor, kRebuild };
+
+enum class ExitKind : uint8_t { kRunning, kKilled, kCrashed };
+
+// Does not reap the child. The Go runtime turns panics and memory faults into exit codes, so an end
+// by a signal says nothing about the directory.
+ExitKind GetExitKind(const ProcessHandle& child) {
+  siginfo_t info{};
+  if (waitid(P_PID, child.pid(), &info, WEXITED | WNOHANG | WNOWAIT) != 0) return ExitKind::kKilled;
+  if (info.si_pid == 0) return ExitKind::kRunning;
+  return info.si_code == CLD_EXITED ? ExitKind::kCrashed : ExitKind::kKilled;
+}
+
+uint64_t GenerateStopId() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+Status PrepareSoleSurvivor(const MemberDirectory& directory) {
+  ARROW_RETURN_NOT_OK(CommitWholeLog(directory.GetEtcdPath()));
+  return directory.SetSoleSurvivor(true);
+}
 
 std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(
     const std::optional<HostCredentials>& credentials) {
@@ -40,13 +83,14 @@ std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(
   return grpc::SslServerCredentials(options);
 }
 
-class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor::Service {
+class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor::Service {
  public:
   EtcdSupervisor(MemberOptions options, MemberDirectory directory, EtcdRecovery recovery)
       : options_(std::move(options)),
         directory_(std::move(directory)),
         recovery_(recovery),
         supervisors_(options_.coordinator_addresses, stop_.get_token(), options_.credentials),
+        auditor_(options_, stop_.get_token()),
         own_member_({GetEtcdEndpoints(options_.coordinator_addresses)[options_.id]},
                     stop_.get_token(), options_.credentials) {
     if (options_.coordinator_addresses.size() > 1)
@@ -76,37 +120,69 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
     return pid == 0 ? std::nullopt : std::optional(pid);
   }
 
-  bool IsVoter() const override { return is_voter_running_; }
+  bool IsVoter() const override { return is_verified_; }
+  bool NeedsRebuild() const override { return IsFailing() || directory_.IsMarkedForRebuild(); }
+  int GetDamageCount() const override { return damage_count_; }
   bool IsLeader() const override { return is_voter_running_ && is_leader_; }
 
  private:
   grpc::Status GetMemberState(grpc::ServerContext* /*context*/,
                               const GetMemberStateRequest* request,
                               GetMemberStateResponse* response) override {
+    // It is read first: the log is final only if etcd had ended before.
+    const bool is_stopped = etcd_pid_ == 0 && !is_voter_running_;
     const Result<RaftPosition> position =
         request->includes_position() ? directory_.ReadPosition() : RaftPosition{};
-    if (!position.ok()) return {grpc::INTERNAL, position.status().message()};
+    // A running etcd may delete a file during the read.
+    if (!position.ok() && etcd_pid_ != 0) return {grpc::INTERNAL, position.status().message()};
     response->set_id(options_.id);
-    response->set_term(position->term);
-    response->set_index(position->index);
+    response->set_term(position.ValueOr(RaftPosition{}).term);
+    response->set_index(position.ValueOr(RaftPosition{}).index);
     response->set_is_running(is_voter_running_);
-    response->set_needs_tls_rejoin(NeedsTlsRejoin());
+    response->set_is_failing(IsFailing());
+    response->set_is_verified(is_verified_);
+    response->set_needs_tls_peer_url(NeedsTlsPeerUrl());
+    if (request->includes_position() && is_stopped) {
+      const RaftPosition retained_position = directory_.ReadRetainedPosition();
+      response->set_retained_term(retained_position.term);
+      response->set_retained_index(retained_position.index);
+    }
+    response->set_stop_id(stop_id_);
+    const std::scoped_lock lock(mutex_);
+    response->mutable_observed_stop_ids()->Assign(observed_stop_ids_.begin(),
+                                                  observed_stop_ids_.end());
     return grpc::Status::OK;
   }
 
+  grpc::Status ReadRetainedLog(grpc::ServerContext* /*context*/,
+                               const ReadRetainedLogRequest* request,
+                               ReadRetainedLogResponse* response) override {
+    const auto entries =
+        ReadRaftEntries(directory_.GetEtcdPath(), request->first_index(), kRetainedLogPageBytes);
+    if (!entries.ok()) return {grpc::INTERNAL, entries.status().message()};
+    for (const RaftEntry& entry : *entries) {
+      ReadRetainedLogResponse::Entry& message = *response->add_entries();
+      message.set_term(entry.position.term);
+      message.set_index(entry.position.index);
+      message.set_data(entry.data);
+    }
+    return grpc::Status::OK;
+  }
+
+  bool IsFailing() const { return failure_count_ >= kMaxFailureCount; }
+
   // A sole member has no peer that uses its URL.
-  bool NeedsTlsRejoin() const {
+  bool NeedsTlsPeerUrl() const {
     return options_.credentials && rejoin_client_ && !directory_.HasTlsPeerUrl();
   }
 
-  // Returns whether all members vote, and this is the first one that has yet to rejoin with TLS.
-  bool IsNextToRejoin() {
-    if (!NeedsTlsRejoin()) return false;
+  // Returns whether all members are verified, and this is the first that has yet to turn on TLS.
+  bool IsNextToTurnOnTls() {
+    if (!NeedsTlsPeerUrl()) return false;
     const auto states = supervisors_.CollectStates(/*includes_position=*/false);
-    return states.ok() && std::ranges::all_of(*states, &MemberState::is_running) &&
+    return states.ok() && std::ranges::all_of(*states, &MemberState::is_verified) &&
            std::ranges::none_of(std::span(*states).first(options_.id),
-                                &MemberState::needs_tls_rejoin) &&
-           rejoin_client_->CommitProbe().ok();
+                                &MemberState::needs_tls_peer_url);
   }
 
   void SuperviseMember() {
@@ -124,19 +200,31 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
 
   // Returns why etcd could not start, or after it has ended.
   Status RunMember() {
-    if (const EtcdRecovery recovery = std::exchange(recovery_, EtcdRecovery::kNone);
-        recovery != EtcdRecovery::kNone) {
+    const EtcdRecovery recovery = std::exchange(recovery_, EtcdRecovery::kNone);
+    if (recovery != EtcdRecovery::kNone || !rejoin_client_) {
       return RunOnOwnDirectory(/*forces_new_cluster=*/recovery == EtcdRecovery::kSoleSurvivor);
     }
-    Result<std::vector<MemberState>> states = supervisors_.CollectStates();
-    // Skips the probe's timeout where it cannot succeed.
-    const bool may_have_quorum =
-        !states.ok() || std::ranges::any_of(*states, [](const auto& state) {
-          return state.is_running && state.position != RaftPosition{};
-        });
-    if (rejoin_client_ && may_have_quorum) {
-      if (rejoin_client_->CommitProbe().ok()) return RunAsLearner();
-      states = supervisors_.CollectStates();
+    ARROW_ASSIGN_OR_RAISE(StartMode mode, ChooseStartMode());
+    if (mode == StartMode::kOwnDirectory) {
+      // Only a decision made after this announcement counts. The first one avoids an announcement
+      // that would needlessly hold back another member.
+      is_voter_running_ = true;
+      ARROW_ASSIGN_OR_RAISE(mode, ChooseStartMode());
+    }
+    if (mode != StartMode::kRebuild) {
+      return RunOnOwnDirectory(/*forces_new_cluster=*/mode == StartMode::kSoleSurvivor);
+    }
+    is_voter_running_ = false;
+    return RunAsLearner();
+  }
+
+  // Returns an error if the member must wait.
+  Result<StartMode> ChooseStartMode() {
+    Result<std::vector<MemberState>> states = ObserveStates();
+    if (!states.ok() || IsProbeUseful(*states)) {
+      const auto verdicts = auditor_.AuditMembers(/*always_reads_log=*/true);
+      if (verdicts.ok()) return ChooseStartModeWithQuorum(*verdicts);
+      states = ObserveStates();
     }
     if (!states.ok()) {
       return Status::IOError(
@@ -144,13 +232,83 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
           "coordinator, with an empty directory if its own is lost. Now ",
           states.status().message());
     }
-    if (!MayStartOnOwnDirectory(*states, options_.id)) {
-      return Status::IOError("waiting for the members with later logs to form a quorum");
+    return ChooseStartModeWithoutQuorum(*states);
+  }
+
+  // REQUIRES: etcd is not running.
+  Result<std::vector<MemberState>> ObserveStates() {
+    ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, supervisors_.CollectStates());
+    const std::scoped_lock lock(mutex_);
+    observed_stop_ids_.clear();
+    for (const MemberState& state : states) observed_stop_ids_.push_back(state.stop_id);
+    return states;
+  }
+
+  Result<StartMode> ChooseStartModeWithoutQuorum(std::span<const MemberState> states) {
+    if (const auto id = FindLogForSoleSurvivor(states, options_.id, directory_.IsSoleSurvivor())) {
+      spdlog::warn("the other etcd members are damaged or lost; this one becomes the only voter");
+      if (*id != options_.id) {
+        ARROW_RETURN_NOT_OK(supervisors_.CopyRetainedLog(*id, states[*id].retained_position,
+                                                         directory_.GetEtcdPath()));
+      }
+      ARROW_RETURN_NOT_OK(PrepareSoleSurvivor(directory_));
+      return StartMode::kSoleSurvivor;
     }
-    if (directory_.IsRejoining()) {
-      return Status::IOError("all other members have empty directories");
+    const auto survivor_id = FindSurvivorOfSharedFailure(states, options_.id);
+    if (survivor_id && !directory_.IsMarkedForRebuild() &&
+        CanExtendLog(states[*survivor_id].position)) {
+      ARROW_RETURN_NOT_OK(directory_.MarkAsDamaged());
     }
-    return RunOnOwnDirectory(/*forces_new_cluster=*/false);
+    if (!MayStartWithoutQuorum(states)) {
+      return Status::IOError("waiting for the other members to form a quorum");
+    }
+    for (size_t id = 0; id < states.size(); ++id) {
+      if (HasOutlivedMember(states, id, options_.id)) {
+        return Status::IOError("waiting for the member of coordinator ", id, " to restart");
+      }
+    }
+    return StartMode::kOwnDirectory;
+  }
+
+  // Returns whether this member's log has no gap after `position`.
+  bool CanExtendLog(RaftPosition position) const {
+    const auto entries = ReadRaftEntries(directory_.GetEtcdPath(), position.index, 0);
+    return entries.ok() && (entries->empty() || entries->front().position.index == position.index);
+  }
+
+  bool MayStartWithoutQuorum(std::span<const MemberState> states) const {
+    return !directory_.IsMarkedForRebuild() && MayStartOnOwnDirectory(states, options_.id);
+  }
+
+  // Avoids the probe's timeout in a cold start. Fewer members than a majority have a quorum only
+  // after kSoleSurvivor, and this one is then no member.
+  bool IsProbeUseful(std::span<const MemberState> states) const {
+    const size_t running_count = std::ranges::count_if(states, [&](const MemberState& state) {
+      return &state != &states[options_.id] && state.is_running &&
+             state.position.term > kBootstrapTerm;
+    });
+    return running_count > states.size() / 2 ||
+           (running_count > 0 && !MayStartWithoutQuorum(states));
+  }
+
+  // REQUIRES: the audit that gave `verdicts` began after this member stopped.
+  Result<StartMode> ChooseStartModeWithQuorum(const std::vector<AuditVerdict>& verdicts) {
+    ARROW_ASSIGN_OR_RAISE(const std::set<uint32_t> voter_ids, rejoin_client_->ListVoters());
+    // Any voter may become the leader, and replace this member's database with its own.
+    for (const uint32_t id : voter_ids) {
+      if (id != options_.id && !IsValidSource(verdicts[id])) {
+        return Status::IOError("the member of coordinator ", id, " has not passed the audit");
+      }
+    }
+    const RaftPosition position = directory_.ReadPosition().ValueOr(RaftPosition{});
+    if (position == RaftPosition{} || IsFailing() || !voter_ids.contains(options_.id)) {
+      return StartMode::kRebuild;
+    }
+    if (NeedsTlsPeerUrl()) {
+      ARROW_RETURN_NOT_OK(rejoin_client_->SetTlsPeerUrl());
+      ARROW_RETURN_NOT_OK(directory_.SetTlsPeerUrl(true));
+    }
+    return StartMode::kOwnDirectory;
   }
 
   Status RunOnOwnDirectory(bool forces_new_cluster) {
@@ -158,16 +316,17 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
         MakeEtcdCommand(options_, directory_.GetEtcdPath(), directory_.HasTlsPeerUrl());
     if (forces_new_cluster) command.arguments.emplace_back("--force-new-cluster");
     spdlog::info("starting etcd on its own directory");
-    if (NeedsTlsRejoin()) spdlog::warn("etcd's peer port has no TLS until all coordinators run");
+    if (NeedsTlsPeerUrl()) spdlog::warn("etcd's peer port has no TLS until all coordinators run");
     is_voter_running_ = true;
+    is_forcing_new_cluster_ = forces_new_cluster;
     return RunEtcd(command);
   }
 
-  // REQUIRES: the others have committed a probe since this member stopped.
+  // REQUIRES: the others have passed an audit since this member stopped.
   Status RunAsLearner() {
-    spdlog::info("rejoining etcd as a learner");
-    // The directory is discarded first: once a removal is in any log, it can no longer vote.
-    ARROW_RETURN_NOT_OK(directory_.BeginRejoin());
+    spdlog::info("rebuilding etcd's directory as a learner");
+    // The directory is marked first: once a removal is in any log, it can no longer vote.
+    ARROW_RETURN_NOT_OK(directory_.BeginRebuild());
     const bool uses_tls = options_.credentials.has_value();
     ARROW_RETURN_NOT_OK(directory_.SetTlsPeerUrl(uses_tls));
     ARROW_ASSIGN_OR_RAISE(const PeerUrls members, rejoin_client_->ReplaceWithLearner());
@@ -177,38 +336,130 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
   Status RunEtcd(const SpawnOptions& command) {
     ARROW_ASSIGN_OR_RAISE(const ProcessHandle etcd, ProcessHandle::Spawn(command));
     etcd_pid_ = etcd.pid();
-    bool is_rejoin_due = false;
-    while (!is_rejoin_due && !stop_.stop_requested() && !etcd.WaitForExit(kPollInterval)) {
-      if (!is_voter_running_) ReportDelay(FinishRejoin());
-      is_rejoin_due = IsNextToRejoin();
-      PollLeadership();
+    const Clock::time_point start_time = Clock::now();
+    next_audit_time_ = last_leader_time_ = start_time;
+    stall_start_time_.reset();
+    Status reason;
+    while (reason.ok() && !stop_.stop_requested()) {
+      SleepFor(kPollInterval);
+      if (is_verified_ && Clock::now() - start_time > kStableRunTime) failure_count_ = 0;
+      reason = CheckEtcd(etcd);
     }
+    is_verified_ = false;
     // A graceful shutdown would wait for seconds on peers that are stopping too.
     etcd.Kill();
+    stop_id_ = GenerateStopId();
     etcd_pid_ = 0;
-    if (is_rejoin_due) {
-      spdlog::info("restarting etcd to turn on TLS for its peers");
-    } else if (!stop_.stop_requested()) {
-      spdlog::warn("etcd process {} exited", etcd.pid());
+    if (!reason.ok()) spdlog::warn("etcd process {} ended: {}", etcd.pid(), reason.message());
+    return Status::OK();
+  }
+
+  // Returns why `etcd` has ended or must end, if so.
+  Status CheckEtcd(const ProcessHandle& etcd) {
+    const ExitKind exit_kind = GetExitKind(etcd);
+    if (exit_kind == ExitKind::kKilled) return Status::IOError("it received a signal");
+    if (exit_kind == ExitKind::kCrashed) return CountFailure("it exited");
+    if (!is_voter_running_) {
+      ReportDelay(FinishRebuild());
+      return Status::OK();
+    }
+    if (const uint64_t inode = directory_.GetDatabaseInode();
+        std::exchange(database_inode_, inode) != inode) {
+      // The sender of the snapshot may have been damaged since its last audit.
+      is_verified_ = false;
+      next_audit_time_ = Clock::now();
+    }
+    ARROW_RETURN_NOT_OK(PollLeadership());
+    if (Clock::now() >= next_audit_time_) {
+      ARROW_RETURN_NOT_OK(AuditOwnMember());
+      next_audit_time_ = Clock::now() + (is_verified_ ? kAuditInterval : kAuditRetryDelay);
+    }
+    return IsNextToTurnOnTls() ? Status::Cancelled("it restarts to turn on TLS for its peers")
+                               : Status::OK();
+  }
+
+  Status CountFailure(const std::string& reason) {
+    if (!IsFailing() && ++failure_count_ == kMaxFailureCount) ++damage_count_;
+    return Status::IOError(reason);
+  }
+
+  // Returns an error if etcd must stop.
+  Status AuditOwnMember() {
+    const auto verdicts = auditor_.AuditMembers(/*always_reads_log=*/!is_verified_);
+    if (verdicts.ok() && (*verdicts)[options_.id] == AuditVerdict::kNoAnswer) {
+      if (!stall_start_time_) stall_start_time_ = Clock::now();
+      if (Clock::now() - *stall_start_time_ < kStallTimeout) return Status::OK();
+      return CountFailure("it answers no request although the cluster commits");
+    }
+    stall_start_time_.reset();
+    if (!verdicts.ok()) return Status::OK();
+    const AuditVerdict verdict = (*verdicts)[options_.id];
+    if (verdict == AuditVerdict::kDamaged || IsDamageShared(*verdicts, options_.id)) {
+      failure_count_ = kMaxFailureCount;
+      ++damage_count_;
+      ARROW_RETURN_NOT_OK(directory_.MarkAsDamaged());
+      return MakeCorruption("its data is damaged or has diverged, and will be rebuilt");
+    }
+    if (verdict == AuditVerdict::kUnreadable) {
+      is_verified_ = false;
+      ReportDelay(MakeCorruption("the control log is damaged in every member that answers"));
+    } else if (verdict == AuditVerdict::kVerified && !is_verified_) {
+      failure_count_ = std::min<int>(failure_count_, kMaxFailureCount - 1);
+      ReportDelay(directory_.RemovePreviousFiles());
+      is_verified_ = true;
+      spdlog::info("etcd has caught up and is verified");
+    }
+    if (directory_.IsSoleSurvivor() && supervisors_.CheckAllVote().ok()) {
+      ReportDelay(directory_.SetSoleSurvivor(false));
     }
     return Status::OK();
   }
 
-  void PollLeadership() {
-    if (!is_voter_running_ || Clock::now() < next_leader_poll_time_) return;
+  // Returns an error if etcd must stop.
+  Status PollLeadership() {
+    if (Clock::now() < next_leader_poll_time_) return Status::OK();
     const auto status = own_member_.Call<etcd::StatusResponse>(
         etcd::kStatusMethod, etcd::Empty(), {kLeaderPollInterval, /*is_hedged=*/false});
     is_leader_ = status.ok() && status->leader_id() == status->header().member_id();
     next_leader_poll_time_ = Clock::now() + kLeaderPollInterval;
+    if (status.ok() && status->leader_id() != 0) {
+      last_leader_time_ = Clock::now();
+      is_forcing_new_cluster_ = false;
+      return Status::OK();
+    }
+    return is_forcing_new_cluster_ || !rejoin_client_ ? Status::OK() : CheckWithoutLeader();
   }
 
-  Status FinishRejoin() {
+  // Returns an error if a quorum can form only after etcd has stopped.
+  Status CheckWithoutLeader() {
+    const auto states = supervisors_.CollectStates();
+    if (!states.ok()) return Status::OK();
+    const bool has_timed_out = Clock::now() - last_leader_time_ > kNoLeaderTimeout;
+    if (has_timed_out &&
+        FindLogForSoleSurvivor(*states, options_.id, directory_.IsSoleSurvivor())) {
+      return Status::Cancelled("it restarts as the only voter");
+    }
+    if (!has_timed_out && std::ranges::count_if(*states, &MemberState::is_running) > 1) {
+      return Status::OK();
+    }
+    for (size_t id = 0; id < states->size(); ++id) {
+      if (!(*states)[id].is_running && MayStartOnOwnDirectory(*states, id) &&
+          HasOutlivedMember(*states, options_.id, id)) {
+        return Status::Cancelled("it has no quorum, and restarts with the member of coordinator ",
+                                 id);
+      }
+    }
+    return Status::OK();
+  }
+
+  Status FinishRebuild() {
     // The learner itself may answer no client until seconds after it has caught up.
     ARROW_ASSIGN_OR_RAISE(const RaftPosition position, ReadRaftPosition(directory_.GetEtcdPath()));
     ARROW_RETURN_NOT_OK(rejoin_client_->PromoteLearner(position));
-    ARROW_RETURN_NOT_OK(directory_.EndRejoin());
+    ARROW_RETURN_NOT_OK(directory_.EndRebuild());
+    failure_count_ = 0;
     is_voter_running_ = true;
-    spdlog::info("etcd has caught up and is a voter");
+    spdlog::info("etcd is promoted to a voter");
     return Status::OK();
   }
 
@@ -230,14 +481,28 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v1::Supervisor
   const MemberDirectory directory_;
   std::stop_source stop_;
   std::atomic<bool> is_voter_running_ = false;
+  std::atomic<bool> is_verified_ = false;
+  std::atomic<int> failure_count_ = 0;
+  std::atomic<int> damage_count_ = 0;
   std::atomic<bool> is_leader_ = false;
   std::atomic<int> etcd_pid_ = 0;
+  std::atomic<uint64_t> stop_id_ = GenerateStopId();
+  std::mutex mutex_;
+  // Guarded by `mutex_`.
+  std::vector<uint64_t> observed_stop_ids_;
 
   // Used by `thread_` only.
   EtcdRecovery recovery_;
   SupervisorClient supervisors_;
+  MemberAuditor auditor_;
   HedgedClient own_member_;
+  Clock::time_point next_audit_time_;
+  std::optional<Clock::time_point> stall_start_time_;
   Clock::time_point next_leader_poll_time_;
+  Clock::time_point last_leader_time_;
+  // From a start with --force-new-cluster until etcd has a leader.
+  bool is_forcing_new_cluster_ = false;
+  uint64_t database_inode_ = 0;
   std::optional<RejoinClient> rejoin_client_;
   Clock::time_point last_report_time_ = Clock::now();
 
@@ -258,10 +523,13 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::Start(MemberOptions 
   }
   if (recovery != EtcdRecovery::kNone) {
     ARROW_ASSIGN_OR_RAISE(const RaftPosition position, directory.ReadPosition());
-    if (position == RaftPosition{}) {
+    if (position.term <= kBootstrapTerm) {
       return Status::Invalid("cannot recover etcd from ", options.data_directory.string(),
                              ": it holds no complete log");
     }
+  }
+  if (recovery == EtcdRecovery::kSoleSurvivor) {
+    ARROW_RETURN_NOT_OK(PrepareSoleSurvivor(directory));
   }
   auto supervisor =
       std::make_unique<EtcdSupervisor>(std::move(options), std::move(directory), recovery);

@@ -20,15 +20,21 @@ enum class EtcdRecovery {
 // Keeps a coordinator's bundled etcd member running, from a thread of its own. The member is killed
 // when the supervisor is destroyed or its process ends.
 //
-// Before each start of etcd, the directory may be current, old or empty:
-// - If the others can commit a write, the member discards its directory, is removed, is added as a
-//   learner, and is promoted once it has caught up.
+// Before each start of etcd, the directory may be intact, old, damaged or empty:
+// - If the others commit a write and pass the audit (member_audit.h), they hold all that this
+//   member can have lost. It starts on its own directory, unless that is known to be faulty. Then
+//   it is rebuilt: its files are set aside, and it is removed, added as a learner and promoted.
 // - Otherwise it waits until the supervisors of all members answer, and follows start_rule.h.
 //
-// A member's peer URL is fixed when it joins. So after TLS is turned on, the members start with
-// their http URLs, and then rejoin with https one at a time, in id order.
+// A directory is known to be faulty if it is empty, if the member fails the audit, which runs after
+// each start, after each received snapshot and periodically, or if etcd repeatedly crashes or
+// stalls on it. If a snapshot has copied the damage, the third member takes the entries that it
+// lacks from the write-ahead logs of the two, and becomes the only voter until they are rebuilt.
 //
-// No acknowledged write is lost if at most one directory at a time is old, empty or rejoining.
+// After TLS is turned on, the members start with their http peer URLs, and then restart with https
+// one at a time, in id order.
+//
+// No acknowledged write is lost if at most one directory at a time is faulty.
 class MemberSupervisor {
  public:
   // Fails if the directory or the supervisor's port is in use. Does not wait for etcd.
@@ -40,8 +46,15 @@ class MemberSupervisor {
   // Returns nothing while etcd is not running. Thread-safe.
   virtual std::optional<int> GetEtcdPid() const = 0;
 
-  // Returns whether etcd runs and may vote. Thread-safe.
+  // Returns whether etcd votes, and has caught up and passed the audit since its start.
+  // Thread-safe.
   virtual bool IsVoter() const = 0;
+
+  // Returns whether the directory is known to be faulty and is not yet rebuilt. Thread-safe.
+  virtual bool NeedsRebuild() const = 0;
+
+  // Returns how often this supervisor has found the directory damaged. Thread-safe.
+  virtual int GetDamageCount() const = 0;
 
   // Returns whether etcd was the Raft leader when it was last asked, within 1 s. Thread-safe.
   virtual bool IsLeader() const = 0;

@@ -10,11 +10,13 @@
 namespace buftree {
 namespace {
 
-constexpr char kGetMemberStateMethod[] = "/buftree.supervisor.v1.Supervisor/GetMemberState";
+constexpr char kGetMemberStateMethod[] = "/buftree.supervisor.v2.Supervisor/GetMemberState";
+constexpr char kReadRetainedLogMethod[] = "/buftree.supervisor.v2.Supervisor/ReadRetainedLog";
 constexpr char kProbeKey[] = "/buftree-supervisor/probe";
 // Longer than an election.
 constexpr CallOptions kProbeCall{.timeout = std::chrono::milliseconds(1500)};
 constexpr CallOptions kSingleCall{.is_hedged = false};
+constexpr CallOptions kLogCall{.timeout = std::chrono::seconds(30), .is_hedged = false};
 
 std::vector<std::string> GetOtherEndpoints(const MemberOptions& options) {
   std::vector<std::string> endpoints = GetEtcdEndpoints(options.coordinator_addresses);
@@ -32,10 +34,12 @@ std::optional<etcd::Member> FindMember(const auto& response, const HostPort& add
 }
 
 // The list is local to the endpoint that answered last, so it is as recent as that answer.
+Result<etcd::MemberListResponse> ListMembers(HedgedClient& client) {
+  return client.Call<etcd::MemberListResponse>(etcd::kMemberListMethod, etcd::Empty(), kSingleCall);
+}
+
 Result<std::optional<etcd::Member>> ReadMember(HedgedClient& client, const MemberOptions& options) {
-  ARROW_ASSIGN_OR_RAISE(
-      const auto response,
-      client.Call<etcd::MemberListResponse>(etcd::kMemberListMethod, etcd::Empty(), kSingleCall));
+  ARROW_ASSIGN_OR_RAISE(const auto response, ListMembers(client));
   return FindMember(response, options.coordinator_addresses[options.id]);
 }
 
@@ -55,6 +59,26 @@ Status RejoinClient::CommitProbe() {
   etcd::PutRequest request;
   request.set_key(kProbeKey);
   return other_members_.Call<etcd::Empty>(etcd::kPutMethod, request, kProbeCall).status();
+}
+
+Result<std::set<uint32_t>> RejoinClient::ListVoters() {
+  ARROW_RETURN_NOT_OK(CommitProbe());
+  ARROW_ASSIGN_OR_RAISE(const auto response, ListMembers(other_members_));
+  std::set<uint32_t> ids;
+  for (uint32_t id = 0; id < options_.coordinator_addresses.size(); ++id) {
+    const auto member = FindMember(response, options_.coordinator_addresses[id]);
+    if (member && !member->is_learner()) ids.insert(id);
+  }
+  return ids;
+}
+
+Status RejoinClient::SetTlsPeerUrl() {
+  ARROW_ASSIGN_OR_RAISE(const auto member, ReadMember(other_members_, options_));
+  if (!member) return Status::IOError("member ", options_.id, " is not in the member list");
+  etcd::MemberUpdateRequest request;
+  request.set_id(member->id());
+  request.add_peer_urls(GetPeerUrl(options_.coordinator_addresses[options_.id], /*uses_tls=*/true));
+  return other_members_.Call<etcd::Empty>(etcd::kMemberUpdateMethod, request, kSingleCall).status();
 }
 
 Result<PeerUrls> RejoinClient::ReplaceWithLearner() {
@@ -119,18 +143,40 @@ Result<std::vector<MemberState>> SupervisorClient::CollectStates(bool includes_p
 Status SupervisorClient::CheckAllVote() {
   for (uint32_t id = 0; id < supervisors_.size(); ++id) {
     ARROW_ASSIGN_OR_RAISE(const MemberState state, GetState(id, /*includes_position=*/false));
-    if (!state.is_running || state.needs_tls_rejoin) {
+    if (!state.is_verified || state.needs_tls_peer_url) {
       return Status::IOError("the member of coordinator ", id,
-                             state.is_running ? " has yet to rejoin with TLS" : " is not a voter");
+                             state.is_verified ? " has yet to turn on TLS" : " is not a voter");
     }
   }
   return Status::OK();
 }
 
+Status SupervisorClient::CopyRetainedLog(uint32_t id, RaftPosition end,
+                                         const std::filesystem::path& etcd_path) {
+  ARROW_ASSIGN_OR_RAISE(uint64_t first_index, ReadCommitIndex(etcd_path));
+  while (true) {
+    supervisor::v2::ReadRetainedLogRequest request;
+    request.set_first_index(first_index);
+    ARROW_ASSIGN_OR_RAISE(const auto response,
+                          supervisors_[id]->Call<supervisor::v2::ReadRetainedLogResponse>(
+                              kReadRetainedLogMethod, request, kLogCall));
+    std::vector<RaftEntry> entries;
+    for (const auto& entry : response.entries()) {
+      entries.push_back({{entry.term(), entry.index()}, entry.data()});
+    }
+    ARROW_RETURN_NOT_OK(ExtendRaftLog(etcd_path, entries));
+    if (entries.back().position == end) return Status::OK();
+    if (entries.back().position.index <= first_index) {
+      return Status::IOError("the log of coordinator ", id, " ends before index ", end.index);
+    }
+    first_index = entries.back().position.index;
+  }
+}
+
 Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_position) {
-  supervisor::v1::GetMemberStateRequest request;
+  supervisor::v2::GetMemberStateRequest request;
   request.set_includes_position(includes_position);
-  const auto response = supervisors_[id]->Call<supervisor::v1::GetMemberStateResponse>(
+  const auto response = supervisors_[id]->Call<supervisor::v2::GetMemberStateResponse>(
       kGetMemberStateMethod, request, kSingleCall);
   if (!response.ok()) {
     return Status::IOError("coordinator ", id, " does not answer: ", response.status().message());
@@ -139,8 +185,15 @@ Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_positi
     return Status::IOError("the process at the address of coordinator ", id, " has id ",
                            response->id());
   }
-  return MemberState{
-      {response->term(), response->index()}, response->is_running(), response->needs_tls_rejoin()};
+  return MemberState{.position = {response->term(), response->index()},
+                     .is_running = response->is_running(),
+                     .is_failing = response->is_failing(),
+                     .is_verified = response->is_verified(),
+                     .needs_tls_peer_url = response->needs_tls_peer_url(),
+                     .retained_position = {response->retained_term(), response->retained_index()},
+                     .stop_id = response->stop_id(),
+                     .observed_stop_ids = {response->observed_stop_ids().begin(),
+                                           response->observed_stop_ids().end()}};
 }
 
 }  // namespace buftree

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -20,9 +22,11 @@ class RejoinClient {
  public:
   RejoinClient(const MemberOptions& options, const std::stop_token& stop_token);
 
-  // Commits a write through the others. If this member is not running, success proves that a quorum
-  // of the others holds every acknowledged write.
-  Status CommitProbe();
+  // Returns the ids of the coordinators whose members are voters.
+  Result<std::set<uint32_t>> ListVoters();
+
+  // Changes this member's peer URL to https. REQUIRES: it is not running.
+  Status SetTlsPeerUrl();
 
   // Removes this member if it is one, and adds it as a learner with a new Raft id. Returns the
   // URLs of all members.
@@ -34,6 +38,8 @@ class RejoinClient {
   Status PromoteLearner(RaftPosition own_position);
 
  private:
+  Status CommitProbe();
+
   const MemberOptions& options_;
   HedgedClient other_members_;
   std::optional<uint64_t> previous_commit_index_;
@@ -49,8 +55,11 @@ class SupervisorClient {
   // Returns the state of every member, in id order, or else an error.
   Result<std::vector<MemberState>> CollectStates(bool includes_position = true);
 
-  // Succeeds if every member runs as a voter, and none has yet to rejoin with TLS.
+  // Succeeds if every member is a verified voter, and none has yet to turn on TLS.
   Status CheckAllVote();
+
+  // Extends the log in `etcd_path` to `end` with the entries of the log that member `id` retains.
+  Status CopyRetainedLog(uint32_t id, RaftPosition end, const std::filesystem::path& etcd_path);
 
  private:
   Result<MemberState> GetState(uint32_t id, bool includes_position);

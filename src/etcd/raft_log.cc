@@ -1,7 +1,12 @@
 #include "etcd/raft_log.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
+#include <functional>
+#include <limits>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -22,13 +27,18 @@ constexpr int64_t kHardStateRecord = 3;
 constexpr int64_t kChecksumRecord = 4;
 constexpr int64_t kSnapshotRecord = 5;
 constexpr uint64_t kMaxRecordBytes = 10 * kMiB;
-// Each founding member writes the initial membership in this term, before any election.
-constexpr uint64_t kBootstrapTerm = 1;
+// A record's checksum does not cover its type. A hard state that is read as an entry has its vote,
+// which is 0 or a random 64-bit id, in place of the term.
+constexpr uint64_t kMaxTerm = uint64_t{1} << 40;
 
 struct FileSummary {
   std::optional<RaftPosition> last_entry;
   // etcd ignores a snapshot until a hard state commits it.
   RaftPosition committed_snapshot;
+  etcd::WalHardState hard_state;
+  // The offset and the checksum after the last valid record.
+  int64_t end_offset = 0;
+  absl::crc32c_t checksum{0};
 };
 
 // A frame is a little-endian word, a record and padding. The word has the record's size in its low
@@ -43,7 +53,20 @@ bool ReadRecord(std::istream& file, std::string& buffer, etcd::WalRecord& record
   return file && record.ParseFromArray(buffer.data(), static_cast<int>(record_bytes));
 }
 
-Result<FileSummary> SummarizeFile(const std::filesystem::path& path) {
+// Padding aligns the next frame, and is flagged by the word's highest bit.
+std::string EncodeFrame(const etcd::WalRecord& record) {
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding_bytes = (8 - bytes.size() % 8) % 8;
+  const uint64_t word = bytes.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56);
+  return std::string(reinterpret_cast<const char*>(&word), sizeof(word)) + bytes +
+         std::string(padding_bytes, '\0');
+}
+
+// Receives each entry, and each snapshot with empty `data`.
+using EntryVisitor = std::function<void(RaftPosition position, const std::string& data)>;
+
+Result<FileSummary> SummarizeFile(const std::filesystem::path& path,
+                                  const EntryVisitor& visit = {}) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return MakeSystemError("open", path);
   FileSummary summary;
@@ -51,16 +74,21 @@ Result<FileSummary> SummarizeFile(const std::filesystem::path& path) {
   std::string buffer;
   etcd::WalRecord record;
   etcd::WalEntry entry;
-  etcd::WalHardState state;
+  etcd::WalHardState& state = summary.hard_state;
   etcd::WalSnapshot snapshot;
   while (ReadRecord(file, buffer, record)) {
     checksum = record.type() == kChecksumRecord ? absl::crc32c_t{record.checksum()}
                                                 : absl::ExtendCrc32c(checksum, record.data());
     if (checksum != absl::crc32c_t{record.checksum()}) break;
     if (record.type() == kEntryRecord && entry.ParseFromString(record.data())) {
+      if (entry.term() == 0 || entry.term() > kMaxTerm) {
+        return MakeCorruption(path.string(), " has an entry with term ", entry.term());
+      }
       summary.last_entry = {entry.term(), entry.index()};
+      if (visit) visit(*summary.last_entry, record.data());
     } else if (record.type() == kSnapshotRecord) {
       if (!snapshot.ParseFromString(record.data())) break;
+      if (visit) visit({snapshot.term(), snapshot.index()}, {});
     } else if (record.type() == kHardStateRecord) {
       if (!state.ParseFromString(record.data())) break;
     }
@@ -68,6 +96,8 @@ Result<FileSummary> SummarizeFile(const std::filesystem::path& path) {
       summary.committed_snapshot =
           std::max(summary.committed_snapshot, {snapshot.term(), snapshot.index()});
     }
+    summary.end_offset = file.tellg();
+    summary.checksum = checksum;
   }
   if (file.bad()) return MakeSystemError("read", path);
   return summary;
@@ -86,6 +116,40 @@ Result<std::set<std::filesystem::path>> ListLogFiles(const std::filesystem::path
   return paths;
 }
 
+struct LastFile {
+  std::filesystem::path path;
+  FileSummary summary;
+};
+
+Result<LastFile> ReadLastFile(const std::filesystem::path& data_directory) {
+  ARROW_ASSIGN_OR_RAISE(const auto paths, ListLogFiles(data_directory / "member" / "wal"));
+  if (paths.empty()) return Status::Invalid(data_directory.string(), " has no write-ahead log");
+  ARROW_ASSIGN_OR_RAISE(FileSummary summary, SummarizeFile(*paths.rbegin()));
+  return LastFile{*paths.rbegin(), std::move(summary)};
+}
+
+Status AppendRecords(const LastFile& file, int64_t type,
+                     const std::vector<std::string_view>& records) {
+  std::string frames;
+  absl::crc32c_t checksum = file.summary.checksum;
+  for (const std::string_view data : records) {
+    checksum = absl::ExtendCrc32c(checksum, data);
+    etcd::WalRecord record;
+    record.set_type(type);
+    record.set_data(data);
+    record.set_checksum(static_cast<uint32_t>(checksum));
+    frames += EncodeFrame(record);
+  }
+  // A zero word ends the log before the rest of a torn record.
+  frames.append(sizeof(uint64_t), '\0');
+  ARROW_ASSIGN_OR_RAISE(const Descriptor descriptor, OpenDescriptor(file.path, O_WRONLY | O_DSYNC));
+  if (pwrite(descriptor.get(), frames.data(), frames.size(), file.summary.end_offset) !=
+      std::ssize(frames)) {
+    return MakeSystemError("write", file.path);
+  }
+  return Status::OK();
+}
+
 }  // namespace
 
 Result<RaftPosition> ReadRaftPosition(const std::filesystem::path& data_directory) {
@@ -97,7 +161,79 @@ Result<RaftPosition> ReadRaftPosition(const std::filesystem::path& data_director
         {position, summary.committed_snapshot, summary.last_entry.value_or(RaftPosition{})});
     if (summary.last_entry) break;
   }
-  return position.term <= kBootstrapTerm ? RaftPosition{} : position;
+  return position;
+}
+
+Result<uint64_t> ReadCommitIndex(const std::filesystem::path& data_directory) {
+  ARROW_ASSIGN_OR_RAISE(const LastFile file, ReadLastFile(data_directory));
+  return file.summary.hard_state.commit_index();
+}
+
+Result<std::vector<RaftEntry>> ReadRaftEntries(const std::filesystem::path& data_directory,
+                                               uint64_t first_index, size_t max_bytes) {
+  std::vector<RaftEntry> entries;
+  RaftPosition snapshot;
+  const auto add_entry = [&](RaftPosition position, const std::string& data) {
+    if (data.empty()) {
+      snapshot = position;
+      return;
+    }
+    // A later record of an index replaces the entries from there on.
+    while (!entries.empty() && entries.back().position.index >= position.index) entries.pop_back();
+    if (position.index < first_index) return;
+    if (!entries.empty() && entries.back().position.index + 1 != position.index) entries.clear();
+    if (snapshot.index + 1 == position.index && snapshot.index >= first_index &&
+        (entries.empty() || entries.back().position != snapshot)) {
+      entries = {{snapshot, {}}};
+    }
+    entries.push_back({position, data});
+  };
+  ARROW_ASSIGN_OR_RAISE(const auto paths, ListLogFiles(data_directory / "member" / "wal"));
+  for (const std::filesystem::path& path : paths) {
+    ARROW_RETURN_NOT_OK(SummarizeFile(path, add_entry));
+  }
+  size_t entry_count = 0;
+  for (size_t bytes = 0; entry_count < entries.size() && (entry_count < 2 || bytes < max_bytes);) {
+    bytes += entries[entry_count++].data.size();
+  }
+  entries.resize(entry_count);
+  return entries;
+}
+
+Status ExtendRaftLog(const std::filesystem::path& data_directory,
+                     std::span<const RaftEntry> entries) {
+  if (entries.empty()) return Status::Invalid("there are no entries to append");
+  ARROW_ASSIGN_OR_RAISE(const auto own_entries,
+                        ReadRaftEntries(data_directory, entries.front().position.index,
+                                        std::numeric_limits<size_t>::max()));
+  ARROW_ASSIGN_OR_RAISE(const RaftPosition own_position, ReadRaftPosition(data_directory));
+  const auto is_stored = [&](const RaftEntry& entry) {
+    return entry.position == own_position ||
+           std::ranges::binary_search(own_entries, entry.position, {}, &RaftEntry::position);
+  };
+  const auto last_stored = std::ranges::find_last_if(entries, is_stored);
+  if (last_stored.empty()) {
+    return Status::IOError("the log in ", data_directory.string(), " ends at index ",
+                           own_position.index, " and has none of the entries from index ",
+                           entries.front().position.index);
+  }
+  std::vector<std::string_view> records;
+  for (const RaftEntry& entry : last_stored.next()) records.emplace_back(entry.data);
+  ARROW_ASSIGN_OR_RAISE(const LastFile file, ReadLastFile(data_directory));
+  return AppendRecords(file, kEntryRecord, records);
+}
+
+Status CommitWholeLog(const std::filesystem::path& data_directory) {
+  ARROW_ASSIGN_OR_RAISE(const RaftPosition position, ReadRaftPosition(data_directory));
+  ARROW_ASSIGN_OR_RAISE(const LastFile file, ReadLastFile(data_directory));
+  etcd::WalHardState state = file.summary.hard_state;
+  if (state.commit_index() > position.index) {
+    return MakeCorruption(file.path.string(), " commits entry ", state.commit_index(),
+                          " but ends at entry ", position.index);
+  }
+  state.set_term(std::max(state.term(), position.term));
+  state.set_commit_index(position.index);
+  return AppendRecords(file, kHardStateRecord, {state.SerializeAsString()});
 }
 
 }  // namespace buftree

@@ -3,6 +3,9 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -16,9 +19,35 @@ struct RaftPosition {
   auto operator<=>(const RaftPosition&) const = default;
 };
 
+// Each founding member writes the initial membership in this term, before any election.
+constexpr uint64_t kBootstrapTerm = 1;
+
 // Reads the end of the write-ahead log in an etcd data directory, up to the first torn or damaged
-// record. Returns {0, 0} if there is no log, or if no leader has written to it. etcd may be
-// running.
+// record. Returns {0, 0} if there is no log. etcd may be running.
 Result<RaftPosition> ReadRaftPosition(const std::filesystem::path& data_directory);
+
+// Returns the highest index that the log records as committed.
+Result<uint64_t> ReadCommitIndex(const std::filesystem::path& data_directory);
+
+struct RaftEntry {
+  RaftPosition position;
+  // As stored in the log. Empty for the last entry of a received snapshot.
+  std::string data;
+};
+
+// Returns consecutive entries, from `first_index` or, if the log has a gap after it, from the end
+// of the last gap. Stops after `max_bytes` and two entries. REQUIRES: etcd is not running.
+Result<std::vector<RaftEntry>> ReadRaftEntries(const std::filesystem::path& data_directory,
+                                               uint64_t first_index, size_t max_bytes);
+
+// Durably appends those of `entries` that follow the last one that the log has, as a Raft follower
+// would. Fails if it has none of them. REQUIRES: etcd is not running.
+Status ExtendRaftLog(const std::filesystem::path& data_directory,
+                     std::span<const RaftEntry> entries);
+
+// Durably marks every entry of the log as committed. etcd's --force-new-cluster drops the entries
+// above the saved commit index, although they may be acknowledged and already in its database.
+// REQUIRES: etcd is not running, and this member is to become the only voter.
+Status CommitWholeLog(const std::filesystem::path& data_directory);
 
 }  // namespace buftree

@@ -6,8 +6,25 @@
 #include <vector>
 
 namespace buftree {
+namespace {
+
+bool IsFaulty(const MemberState& state) {
+  return state.is_failing || state.position == RaftPosition{};
+}
+
+}  // namespace
 
 bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id) {
+  const bool is_new_cluster = std::ranges::all_of(
+      states, [](const MemberState& state) { return state.position.term <= kBootstrapTerm; });
+  if (is_new_cluster) return true;
+
+  const size_t quorum_size = states.size() / 2 + 1;
+  if (quorum_size < states.size() && std::ranges::count_if(states, IsFaulty) == 1 &&
+      !std::ranges::find_if(states, IsFaulty)->is_running) {
+    return !IsFaulty(states[id]);
+  }
+
   // Freshest first, and by id among equals.
   std::vector<size_t> ranking(states.size());
   std::ranges::iota(ranking, 0);
@@ -15,11 +32,46 @@ bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id) {
                            [&](size_t member) { return states[member].position; });
   if (states[id].position == states[ranking.front()].position) return true;
   if (states[id].position == RaftPosition{}) return false;
-
-  const size_t quorum_size = states.size() / 2 + 1;
   return std::ranges::none_of(std::span(ranking).subspan(quorum_size), [&](size_t member) {
     return member == id || states[member].is_running;
   });
+}
+
+bool HasOutlivedMember(std::span<const MemberState> states, size_t running_id, size_t stopped_id) {
+  const std::vector<uint64_t>& stop_ids = states[running_id].observed_stop_ids;
+  return running_id != stopped_id && states[running_id].is_running &&
+         (stopped_id >= stop_ids.size() || stop_ids[stopped_id] != states[stopped_id].stop_id);
+}
+
+std::optional<size_t> FindLogForSoleSurvivor(std::span<const MemberState> states, size_t id,
+                                             bool is_in_every_quorum) {
+  if (states[id].position.term <= kBootstrapTerm) return std::nullopt;
+  size_t freshest_id = id;
+  RaftPosition freshest_position = states[id].position;
+  size_t log_count = 1;
+  for (size_t other_id = 0; other_id < states.size(); ++other_id) {
+    if (other_id == id) continue;
+    const MemberState& other = states[other_id];
+    if (other.is_running || other.position != RaftPosition{}) return std::nullopt;
+    if (other.retained_position != RaftPosition{}) ++log_count;
+    if (other.retained_position > freshest_position) {
+      freshest_id = other_id;
+      freshest_position = other.retained_position;
+    }
+  }
+  if (log_count <= states.size() / 2 && !is_in_every_quorum) return std::nullopt;
+  return freshest_id;
+}
+
+std::optional<size_t> FindSurvivorOfSharedFailure(std::span<const MemberState> states, size_t id) {
+  const auto has_log = [](const MemberState& state) {
+    return std::max(state.position, state.retained_position).term > kBootstrapTerm;
+  };
+  if (states.size() != 3 || !states[id].is_failing || !std::ranges::all_of(states, has_log) ||
+      std::ranges::count_if(states, IsFaulty) != 2) {
+    return std::nullopt;
+  }
+  return std::ranges::find_if_not(states, IsFaulty) - states.begin();
 }
 
 }  // namespace buftree

@@ -1,27 +1,59 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "etcd/raft_log.h"
 
 namespace buftree {
 
+// What a supervisor reports about its member.
 struct MemberState {
-  // {0, 0} for an empty directory, and from the start of a rejoin to its end.
+  // {0, 0} if the directory is empty, unreadable, or marked for a rebuild.
   RaftPosition position;
-  // Whether etcd runs and may vote.
+  // Whether etcd may vote. It is set before the observation that permits the start, so of two
+  // members that start concurrently, at least one sees the other.
   bool is_running = false;
+  // Whether etcd has repeatedly crashed or stalled on the directory.
+  bool is_failing = false;
+  // Whether etcd has caught up since its start, and its data equals another member's.
+  bool is_verified = false;
   // Whether it has credentials, but its peer URL is from a time without them.
-  bool needs_tls_rejoin = false;
+  bool needs_tls_peer_url = false;
+  // The end of the log in a directory that is marked as damaged, once its etcd has ended and until
+  // its rebuild begins. Otherwise {0, 0}.
+  RaftPosition retained_position = {};
+  // A random number that changes with the supervisor, and whenever etcd has ended.
+  uint64_t stop_id = 0;
+  // The `stop_id` of every member, as observed before this member's etcd started. May be empty.
+  std::vector<uint64_t> observed_stop_ids = {};
 };
 
 // Decides whether member `id` may start on its own directory when the others have no quorum.
 // `states` holds all members, in id order, as observed after that member stopped.
 //
-// If at most one member has lost part of its log, every acknowledged write is in the freshest log.
-// A member with the freshest log therefore always starts. A staler one starts only if it is needed
-// to complete the first quorum, so that the staler members can never form a quorum by themselves.
+// At most one directory is faulty. If the states show which, the others are intact and start.
+// Otherwise every acknowledged write is in the freshest log. A member with the freshest log always
+// starts, and a staler one only if it is needed to complete the first quorum, so that the staler
+// members can never form a quorum by themselves. journal/etcd.md has the proof.
 bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id);
+
+// Returns whether member `running_id` has run together with an earlier etcd process of the stopped
+// member `stopped_id`. It may then hold, in memory only, a vote or an acknowledgement that the
+// stopped member's directory has lost, and must restart before that member starts without a quorum.
+bool HasOutlivedMember(std::span<const MemberState> states, size_t running_id, size_t stopped_id);
+
+// Returns the member with the freshest log if member `id` may become the only voter after taking
+// the entries of that log. That is so if no other member can ever vote on its directory, and either
+// one retains its log or `is_in_every_quorum`.
+std::optional<size_t> FindLogForSoleSurvivor(std::span<const MemberState> states, size_t id,
+                                             bool is_in_every_quorum);
+
+// Returns the third member if etcd fails on the directory of member `id`, exactly one other member
+// is faulty too, and both have a log. A snapshot may then have copied the damage.
+std::optional<size_t> FindSurvivorOfSharedFailure(std::span<const MemberState> states, size_t id);
 
 }  // namespace buftree

@@ -1,9 +1,12 @@
 #include "flight/actions.h"
 
 #include <map>
+#include <optional>
 #include <ranges>
 #include <string_view>
 #include <utility>
+
+#include <spdlog/spdlog.h>
 
 #include "flight/caller_scope.h"
 #include "flight/json_request.h"
@@ -45,16 +48,22 @@ Reply ListTables(ServerContext& context, const Caller&, const JsonRequest&) {
   co_return Json{{"tables", std::move(descriptions)}};
 }
 
-Reply DropTable(ServerContext& context, const Caller&, const JsonRequest& request) {
+Reply DropTable(ServerContext& context, const Caller& caller, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
-  co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::DropTable, name));
+  const Status status = co_await context.CallGateway(&Gateway::DropTable, name);
+  if (!status.IsInvalid()) {
+    spdlog::info("drop_table {:?} by token {:?}: {}", name, caller.token_name,
+                 status.ok() ? "dropped" : status.message());
+  }
+  co_return MakeEmptyReply(status);
 }
 
 Reply OpenSession(ServerContext& context, const Caller& caller, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("session"));
   BUFTREE_CO_ASSIGN(
       const SessionInfo session,
-      co_await context.CallGateway(&Gateway::OpenSession, GetStoredSessionName(caller, name)));
+      co_await context.CallGateway(&Gateway::OpenSession, GetStoredSessionName(caller, name),
+                                   GetOwnerId(caller)));
   co_return Json{{"attempt", session.attempt}, {"next_counter", session.next_counter}};
 }
 
@@ -62,6 +71,11 @@ Reply CloseSession(ServerContext& context, const Caller& caller, const JsonReque
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("session"));
   co_return MakeEmptyReply(
       co_await context.CallGateway(&Gateway::CloseSession, GetStoredSessionName(caller, name)));
+}
+
+Reply ForgetExpiredSessions(ServerContext& context, const Caller& caller, const JsonRequest&) {
+  co_return MakeEmptyReply(
+      co_await context.CallGateway(&Gateway::ForgetExpiredSessions, GetOwnerId(caller)));
 }
 
 Reply SubscribeToResults(ServerContext& context, const Caller&, const JsonRequest& request) {
@@ -84,6 +98,25 @@ Reply EndExport(ServerContext& context, const Caller& caller, const JsonRequest&
   BUFTREE_CO_ASSIGN(ids, co_await AuthorizeRelease(context, caller, OwnedKind::kExports, ids));
   if (ids.empty()) co_return Json::object();
   co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::EndExport, export_id));
+}
+
+Reply ListPins(ServerContext& context, const Caller&, const JsonRequest&) {
+  BUFTREE_CO_ASSIGN(const std::string pins, co_await context.CallGateway(&Gateway::ListPins));
+  co_return Json::parse(pins, nullptr, /*allow_exceptions=*/false);
+}
+
+Reply ReleasePins(ServerContext& context, const Caller&, const JsonRequest& request) {
+  std::optional<std::string> table;
+  std::optional<std::string> session;
+  if (request.Has("table")) {
+    BUFTREE_CO_ASSIGN(table, request.GetString("table"));
+  }
+  if (request.Has("session")) {
+    BUFTREE_CO_ASSIGN(session, request.GetString("session"));
+  }
+  BUFTREE_CO_ASSIGN(const uint64_t count,
+                    co_await context.CallGateway(&Gateway::ReleasePins, table, session));
+  co_return Json{{"released_count", count}};
 }
 
 Reply GetStatus(ServerContext& context, const Caller&, const JsonRequest&) {
@@ -120,8 +153,12 @@ const std::map<std::string, Action>& GetActions() {
       {"drop_table", {DropTable, {"table"}}},
       {"open_session", {OpenSession, {"session"}, Access::kReadOnly}},
       {"close_session", {CloseSession, {"session"}, Access::kReadOnly}},
+      {"forget_expired_sessions", {ForgetExpiredSessions, {}, Access::kReadOnly}},
       {"subscribe", {SubscribeToResults, {"stream", "sequences"}, Access::kReadOnly}},
       {"confirm", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
+      {"cancel", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
+      {"list_pins", {ListPins, {}}},
+      {"release_pins", {ReleasePins, {"table", "session"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},
       {"set_node_mode", {SetNodeMode, {"node", "mode"}}},
       {"status", {GetStatus, {}, Access::kReadOnly}}};

@@ -11,8 +11,10 @@ std::string GetStoredSessionName(const Caller& caller, const std::string& name) 
 }
 
 uint64_t GetOwnerId(const Caller& caller) {
-  if (!caller.is_read_only) return 0;
-  return std::stoull(ComputeSha256(caller.token_name).substr(0, 16), nullptr, 16) | 1;
+  if (caller.token_name.empty()) return 0;
+  const uint64_t hash = std::stoull(ComputeSha256(caller.token_name).substr(0, 16), nullptr, 16);
+  // Never 0. IsReadOnlyOwner reads the lowest bit.
+  return caller.is_read_only ? hash | 1 : (hash | 2) & ~uint64_t{1};
 }
 
 Task<Result<std::vector<uint64_t>>> AuthorizeRelease(ServerContext& context, Caller caller,

@@ -15,7 +15,7 @@ namespace buftree {
 // invalid name is unchanged, so that it is still rejected.
 std::string GetStoredSessionName(const Caller& caller, const std::string& name);
 
-// Returns what the cluster stores with the caller's batches and exports: 0 unless it is read-only.
+// Returns the owner, as defined in control/quotas.h, of what the caller creates.
 uint64_t GetOwnerId(const Caller& caller);
 
 // Returns the `ids` to release. For a read-only caller it denies those of another token, and omits

@@ -5,8 +5,10 @@
 #include <arrow/record_batch.h>
 #include <arrow/util/base64.h>
 
+#include "flight/export_range.h"
 #include "flight/flight_data.h"
-#include "record/record_decoder.h"
+#include "flight/message_size.h"
+#include "record/column_selection.h"
 
 namespace buftree {
 namespace {
@@ -15,12 +17,20 @@ namespace {
 constexpr size_t kChunkReservationBytes = 2 * kMiB;
 constexpr uint64_t kMaxIdleSeconds = uint64_t{7} * 24 * 3600;
 
-std::string FormatTicket(uint64_t export_id, const KeyRange& range) {
-  return FormatJson({{"type", "export"},
-                     {"export", std::to_string(export_id)},
-                     {"lower", arrow::util::base64_encode(range.lower)},
-                     {"upper", arrow::util::base64_encode(range.upper)}});
-}
+// What the tickets of one export have in common.
+struct TicketScope {
+  std::string FormatTicket(const KeyRange& range) const {
+    Json ticket = {{"type", "export"},
+                   {"export", std::to_string(export_id)},
+                   {"lower", arrow::util::base64_encode(range.lower)},
+                   {"upper", arrow::util::base64_encode(range.upper)}};
+    if (column_names) ticket["columns"] = *column_names;
+    return FormatJson(ticket);
+  }
+
+  uint64_t export_id = 0;
+  ColumnNames column_names;
+};
 
 Result<std::string> ParseBound(const JsonRequest& ticket, const char* name) {
   ARROW_ASSIGN_OR_RAISE(const std::string text, ticket.GetString(name));
@@ -31,18 +41,52 @@ Result<std::string> ParseBound(const JsonRequest& ticket, const char* name) {
   return key;
 }
 
-Result<std::vector<Bytes>> EncodeChunk(const TableSchema& table, uint64_t export_id,
-                                       const ExportChunk& chunk) {
+// Removes the records of one message from the front of `packed`. `next_range` follows `packed`.
+Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const TicketScope& scope,
+                                       std::string_view& packed, KeyRange next_range) {
   EncodedRecords records;
-  for (const Entry entry : EntryRange(chunk.packed ? ViewBytes(chunk.packed) : "")) {
+  for (MessageSizeLimiter limiter(*selection.table().GetArrowSchema());
+       !packed.empty() && !limiter.IsFull();) {
+    const Entry entry = ReadEntry(packed.data());
+    packed.remove_prefix(GetPackedSize(entry));
+    limiter.AddRow(entry);
     records.keys.push_back(entry.key);
     records.values.push_back(entry.value);
   }
+  if (!packed.empty()) next_range.lower = ReadEntry(packed.data()).key;
   const auto row_count = std::ssize(records.keys);
-  ARROW_ASSIGN_OR_RAISE(arrow::ArrayVector columns, DecodeRecords(table, std::move(records)));
+  ARROW_ASSIGN_OR_RAISE(arrow::ArrayVector columns, selection.DecodeColumns(std::move(records)));
   return SerializeRows(
-      *arrow::RecordBatch::Make(table.GetArrowSchema(), row_count, std::move(columns)),
-      FormatTicket(export_id, chunk.remaining_range));
+      *arrow::RecordBatch::Make(selection.output().GetArrowSchema(), row_count, std::move(columns)),
+      scope.FormatTicket(next_range));
+}
+
+// Returns the serialized FlightInfo of the columns and keys that `request` selects.
+Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& request,
+                                   const arrow::flight::FlightDescriptor& descriptor) {
+  TicketScope scope{.export_id = pin.id};
+  ARROW_ASSIGN_OR_RAISE(scope.column_names, request.GetStrings("columns"));
+  ARROW_ASSIGN_OR_RAISE(const TableSchema table, TableSchema::Parse(pin.table.schema));
+  ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table, scope.column_names));
+  KeyRange keys = GetTableRange(pin.table.id);
+  if (request.Has("range")) {
+    ARROW_ASSIGN_OR_RAISE(const std::string bounds, request.GetObject("range"));
+    ARROW_ASSIGN_OR_RAISE(keys, ParseExportRange(pin.table.id, table, Json::parse(bounds)));
+  }
+  std::vector<arrow::flight::FlightEndpoint> endpoints;
+  for (const KeyRange& range : pin.ranges) {
+    const KeyRange part = range.Intersect(keys);
+    if (!part.IsEmpty()) endpoints.emplace_back().ticket.ticket = scope.FormatTicket(part);
+  }
+  if (endpoints.empty()) endpoints.emplace_back().ticket.ticket = scope.FormatTicket(keys);
+  ARROW_ASSIGN_OR_RAISE(
+      const auto info,
+      arrow::flight::FlightInfo::Make(
+          *selection.output().GetArrowSchema(), descriptor, endpoints, /*total_records=*/-1,
+          /*total_bytes=*/-1,
+          /*ordered=*/true,
+          FormatJson({{"export", std::to_string(pin.id)}, {"sequence", pin.sequence}})));
+  return info.SerializeToString();
 }
 
 }  // namespace
@@ -54,8 +98,8 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
     co_return Status::Invalid(
         R"(the descriptor must be a command such as {"type": "export", "table": "payments"})");
   }
-  BUFTREE_CO_RETURN_NOT_OK(
-      request.CheckFields({"type", "table", "sequence", "idle_timeout_seconds"}));
+  BUFTREE_CO_RETURN_NOT_OK(request.CheckFields(
+      {"type", "table", "sequence", "idle_timeout_seconds", "columns", "range"}));
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
   std::optional<uint64_t> sequence;
   if (request.Has("sequence")) {
@@ -68,38 +112,44 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
   BUFTREE_CO_ASSIGN(const ExportInfo pin,
                     co_await context.CallGateway(&Gateway::BeginExport, name, sequence,
                                                  std::chrono::seconds(idle_seconds), owner));
-  BUFTREE_CO_ASSIGN(const TableSchema table, TableSchema::Parse(pin.table.schema));
-  std::vector<arrow::flight::FlightEndpoint> endpoints;
-  for (const KeyRange& range : pin.ranges) {
-    endpoints.emplace_back().ticket.ticket = FormatTicket(pin.id, range);
-  }
-  BUFTREE_CO_ASSIGN(
-      const auto info,
-      arrow::flight::FlightInfo::Make(
-          *table.GetArrowSchema(), descriptor, endpoints, /*total_records=*/-1, /*total_bytes=*/-1,
-          /*ordered=*/true,
-          FormatJson({{"export", std::to_string(pin.id)}, {"sequence", pin.sequence}})));
-  co_return info.SerializeToString();
+  // Only the pin tells which table of that name the selection refers to.
+  Result<std::string> info = DescribeExport(pin, request, descriptor);
+  if (!info.ok()) std::ignore = co_await context.CallGateway(&Gateway::EndExport, pin.id);
+  co_return info;
 }
 
 Task<Status> ServeExport(ServerContext& context, GrpcCall& call, const JsonRequest& ticket) {
-  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "export", "lower", "upper"}));
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "export", "lower", "upper", "columns"}));
   BUFTREE_CO_ASSIGN(const uint64_t export_id, ticket.GetId("export"));
   KeyRange range;
   BUFTREE_CO_ASSIGN(range.lower, ParseBound(ticket, "lower"));
   BUFTREE_CO_ASSIGN(range.upper, ParseBound(ticket, "upper"));
   BUFTREE_CO_ASSIGN(const TableInfo table,
                     co_await context.CallGateway(&Gateway::GetExportTable, export_id));
+  if (!range.IsEmpty() && range.Intersect(GetTableRange(table.id)).IsEmpty()) {
+    co_return Status::Invalid("the ticket belongs to another table than export ", export_id,
+                              ", or to table '", table.name, "' before it was created again");
+  }
+  TicketScope scope{.export_id = export_id};
+  BUFTREE_CO_ASSIGN(scope.column_names, ticket.GetStrings("columns"));
   BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(table.schema));
-  BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*schema.GetArrowSchema()));
+  BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(schema, scope.column_names));
+  BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));
   BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
 
   for (range = range.Intersect(GetTableRange(table.id)); !range.IsEmpty();) {
     Budget::Reservation memory = co_await context.outgoing.Reserve(kChunkReservationBytes);
     BUFTREE_CO_ASSIGN(ExportChunk chunk,
                       co_await context.CallGateway(&Gateway::ReadExport, export_id, range));
-    BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker(
-                                   [&] { return EncodeChunk(schema, export_id, chunk); }));
+    std::string_view packed = chunk.packed ? ViewBytes(chunk.packed) : "";
+    while (true) {
+      BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker([&] {
+        return TakeMessage(selection, scope, packed, chunk.remaining_range);
+      }));
+      if (packed.empty()) break;
+      call.QueueMessage(std::move(message));
+      BUFTREE_CO_RETURN_NOT_OK(co_await call.WaitForOutput(memory));
+    }
     range = std::move(chunk.remaining_range);
     chunk.packed = nullptr;
     memory.Shrink(call.QueueMessage(std::move(message)));

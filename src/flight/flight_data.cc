@@ -9,6 +9,7 @@
 #include <arrow/ipc/message.h>
 #include <arrow/ipc/writer.h>
 #include <arrow/record_batch.h>
+#include <arrow/util/key_value_metadata.h>
 #include <google/protobuf/io/coded_stream.h>
 
 #include "flight/ipc_header.h"
@@ -145,9 +146,10 @@ Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::DecodeMessage(const Fligh
   ARROW_ASSIGN_OR_RAISE(const size_t decoded_header_bytes, MeasureIpcHeader(data.ipc_header));
   const Bytes header = MakeBytes(data.ipc_header);
   ARROW_ASSIGN_OR_RAISE(const auto message, arrow::ipc::Message::Open(header, data.ipc_body));
-  // Version 4 declares compression in custom metadata.
-  if (message->metadata_version() < arrow::ipc::MetadataVersion::V5) {
-    return Status::Invalid("metadata version 5 is required");
+  // Metadata version 4 declares compression here.
+  if (message->custom_metadata() &&
+      message->custom_metadata()->Contains("ARROW:experimental_compression")) {
+    return Status::Invalid(kCompressedIpcMessage);
   }
   if (message->body_length() < 0 || message->body_length() > data.ipc_body->size()) {
     return Status::Invalid("its body has ", data.ipc_body->size(), " bytes; expected ",

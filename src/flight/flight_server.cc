@@ -10,6 +10,8 @@
 #include <thread>
 #include <utility>
 
+#include "control/quotas.h"
+#include "flight/caller_scope.h"
 #include "flight/flight_service.h"
 #include "flight/grpc_connection.h"
 #include "flight/server_context.h"
@@ -26,6 +28,8 @@ constexpr size_t kMemoryPerCall = 128 * kKiB;
 constexpr size_t kMemoryPerConnection = 256 * kKiB;
 // Streams and unsent frames, of up to 3 KiB each.
 constexpr size_t kBacklogPerCall = 8;
+// Of calls and of connections. Among very many tokens, each can still pipeline its batches.
+constexpr size_t kMinQuotaPerToken = 32;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 constexpr int kKeepaliveSeconds = 10;
 constexpr int kMaxUnsentKernelBytes = 256 * kKiB;
@@ -49,7 +53,7 @@ class FlightServerImpl final : public FlightServer {
         connection_context_{
             .runtime = runtime_,
             .start_call = [this](auto call) { context_.Spawn(ServeCall(std::move(call))); },
-            .remove_connection = [this](const auto& connection) { connections_.erase(connection); },
+            .remove_connection = [this](const auto& connection) { RemoveConnection(connection); },
             .limit_backlog = [this] { LimitBacklog(); },
             // Higher than the limit on calls, so that excess calls are refused and not queued.
             .max_stream_count = static_cast<uint32_t>(2 * max_call_count_)} {}
@@ -60,13 +64,17 @@ class FlightServerImpl final : public FlightServer {
     if (options.credentials) {
       ARROW_ASSIGN_OR_RAISE(tls_, MakeTlsContext(*options.credentials, TlsPeers::kHttp2Clients));
       ARROW_ASSIGN_OR_RAISE(tokens_, TokenStore::Open(*options.credentials));
-      ReloadTokens();
+      runtime_.Post([this] {
+        PublishTokenOwners();
+        ReloadTokens();
+      });
     }
     ARROW_ASSIGN_OR_RAISE(const HostPort host_port, HostPort::Parse(options.address));
     ARROW_ASSIGN_OR_RAISE(
         acceptor_, OpenListener(runtime_.GetContext(), host_port, options.allows_remote_peers));
     port_ = acceptor_.local_endpoint().port();
     AcceptConnection();
+    runtime_.Post([this] { ResetExpiredCalls(); });
     thread_ = std::thread([this] { runtime_.Run(); });
     return Status::OK();
   }
@@ -75,18 +83,37 @@ class FlightServerImpl final : public FlightServer {
 
   void Shutdown() override {
     if (!thread_.joinable()) return;
-    runtime_.Stop();
+    runtime_.Post([this] { TerminateConnections(); });
     thread_.join();
-    asio::error_code ignored_error;
-    std::ignore = acceptor_.close(ignored_error);
-    for (const auto& connection : std::exchange(connections_, {})) connection->Close();
     context_.DestroyTasks();
     calls_.clear();
   }
 
  private:
+  // The event loop stops when the last one is closed.
+  void TerminateConnections() {
+    asio::error_code ignored_error;
+    std::ignore = acceptor_.close(ignored_error);
+    if (connections_.empty()) return runtime_.Stop();
+    for (const auto& connection : std::set(connections_)) connection->Terminate();
+  }
+
+  void RemoveConnection(const std::shared_ptr<GrpcConnection>& connection) {
+    connections_.erase(connection);
+    if (connections_.empty() && !acceptor_.is_open()) runtime_.Stop();
+  }
+
+  // A timer per call could not be cancelled, and would take memory until its deadline.
+  void ResetExpiredCalls() {
+    for (const auto& [call, caller] : calls_) {
+      if (call->IsExpired()) call->Reset(ResetReason::kDeadline);
+    }
+    runtime_.Schedule(GrpcCall::kPollInterval, [this] { ResetExpiredCalls(); });
+  }
+
   void AcceptConnection() {
     acceptor_.async_accept([this](const asio::error_code& error, Socket socket) {
+      if (!acceptor_.is_open()) return;
       if (error) return runtime_.Schedule(kAcceptRetryDelay, [this] { AcceptConnection(); });
       if (connections_.size() < max_connection_count_ && ConfigureSocket(socket)) {
         const auto connection = std::make_shared<GrpcConnection>(
@@ -108,14 +135,45 @@ class FlightServerImpl final : public FlightServer {
     return tokens_ ? tokens_->Authenticate(call.GetAuthorization()) : Caller{};
   }
 
+  // Also lets the connections of revoked tokens time out.
+  void PublishTokenOwners() {
+    std::set<uint64_t> owners;
+    for (const Caller& caller : tokens_->GetCallers()) owners.insert(GetOwnerId(caller));
+    token_counts_ = {};
+    for (const uint64_t owner : owners) token_counts_.AddOwner(owner);
+    for (const auto& connection : std::set(connections_)) {
+      if (connection->owner() && !owners.contains(*connection->owner())) connection->RemoveOwner();
+    }
+    context_.Spawn(context_.CallGateway(&Gateway::SetTokenOwners, std::move(owners)));
+  }
+
   // Also ends the open calls of revoked tokens.
   void ReloadTokens() {
     if (tokens_->Reload()) {
       for (const auto& [call, caller] : calls_) {
         if (!Authenticate(*call).Equals(caller)) call->Reset();
       }
+      PublishTokenOwners();
     }
     runtime_.Schedule(TokenStore::kReloadInterval, [this] { ReloadTokens(); });
+  }
+
+  size_t GetQuota(size_t total, uint64_t owner) const {
+    return std::max(token_counts_.GetShare(total, owner), kMinQuotaPerToken);
+  }
+
+  Status AdmitCall(GrpcCall& call, uint64_t owner) {
+    if (const size_t quota = GetQuota(max_connection_count_, owner);
+        !call.AssignConnection(owner, quota)) {
+      return MakeRefusal("the token's quota of ", quota, " connections to this gateway is used up");
+    }
+    if (calls_.size() >= max_call_count_) {
+      return MakeRefusal("the gateway has reached its limit of ", max_call_count_, " open calls");
+    }
+    if (const size_t quota = GetQuota(max_call_count_, owner); call_counts_[owner] >= quota) {
+      return MakeRefusal("the token's quota of ", quota, " open calls on this gateway is used up");
+    }
+    return Status::OK();
   }
 
   Task<> ServeCall(std::shared_ptr<GrpcCall> call) {
@@ -124,15 +182,16 @@ class FlightServerImpl final : public FlightServer {
       call->Finish(caller.status());
       co_return;
     }
-    call->MarkAuthenticated();
-    if (calls_.size() >= max_call_count_) {
-      call->Finish(
-          MakeRefusal("the gateway has reached its limit of ", max_call_count_, " open calls"));
+    const uint64_t owner = GetOwnerId(*caller);
+    if (Status status = AdmitCall(*call, owner); !status.ok()) {
+      call->Finish(std::move(status));
       co_return;
     }
+    ++call_counts_[owner];
     calls_.emplace(call, *caller);
     call->Finish(co_await ServeFlightCall(context_, call, *caller));
     calls_.erase(call);
+    --call_counts_[owner];
   }
 
   const size_t max_call_count_;
@@ -143,6 +202,9 @@ class FlightServerImpl final : public FlightServer {
   asio::ip::tcp::acceptor acceptor_{runtime_.GetContext()};
   std::set<std::shared_ptr<GrpcConnection>> connections_;
   std::map<std::shared_ptr<GrpcCall>, Caller> calls_;
+  // By owner.
+  std::map<uint64_t, size_t> call_counts_;
+  TokenCounts token_counts_;
   TlsContext tls_;
   std::optional<TokenStore> tokens_;
   int port_ = 0;

@@ -38,8 +38,8 @@ class FlightServer {
 
   virtual int GetPort() const = 0;
 
-  // Stops listening and cancels every open call. Idempotent, callable from any one thread, and
-  // independent of whether the runtime is running.
+  // Stops listening, sends GOAWAY and cancels every open call. Idempotent, callable from any one
+  // thread, and independent of whether the runtime is running.
   virtual void Shutdown() = 0;
 };
 

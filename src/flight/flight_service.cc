@@ -88,12 +88,13 @@ Task<Result<JsonRequest>> ReadTicket(ServerContext& context, GrpcCall& call,
   co_return JsonRequest::Parse(request.ticket);
 }
 
-Task<Status> ServeDoGet(ServerContext& context, GrpcCall& call) {
+Task<Status> ServeDoGet(ServerContext& context, GrpcCall& call, const Caller& caller) {
   Budget::Reservation memory;
   BUFTREE_CO_ASSIGN(JsonRequest ticket, co_await ReadTicket(context, call, memory));
   BUFTREE_CO_ASSIGN(const std::string type, ticket.GetString("type"));
   if (type == "results") {
-    co_return co_await ServeResults(context, call, std::move(ticket), std::move(memory));
+    co_return co_await ServeResults(context, call, GetOwnerId(caller), std::move(ticket),
+                                    std::move(memory));
   }
   if (type == "export") co_return co_await ServeExport(context, call, ticket);
   co_return Status::Invalid("unknown ticket type '", type, "'; expected results or export");
@@ -106,7 +107,7 @@ Task<Status> ServeFlightCall(ServerContext& context, std::shared_ptr<GrpcCall> c
   std::string_view method = call->GetMethod();
   if (method.starts_with(kServicePrefix)) method.remove_prefix(kServicePrefix.size());
   if (method == "DoPut") co_return co_await ServeUpload(context, call, caller);
-  if (method == "DoGet") co_return co_await ServeDoGet(context, *call);
+  if (method == "DoGet") co_return co_await ServeDoGet(context, *call, caller);
   if (method == "DoAction") co_return co_await ServeDoAction(context, *call, caller);
   if (method == "GetFlightInfo") co_return co_await ServeGetFlightInfo(context, *call, caller);
   if (method == "ListActions") co_return ServeListActions(*call);

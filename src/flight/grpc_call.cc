@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/parse_number.h"
+
 namespace buftree {
 namespace {
 
@@ -18,6 +20,29 @@ constexpr Duration kMaxBudgetDelay = std::chrono::milliseconds(500);
 Status MakeCancellation() { return Status::Cancelled("the client has cancelled the call"); }
 
 }  // namespace
+
+std::optional<Duration> ParseGrpcTimeout(std::string_view text) {
+  constexpr size_t kMaxDigitCount = 8;
+  if (text.empty() || text.size() > kMaxDigitCount + 1) return std::nullopt;
+  const std::optional<uint32_t> count = ParseNumber<uint32_t>(text.substr(0, text.size() - 1));
+  if (!count) return std::nullopt;
+  switch (text.back()) {
+    case 'H':
+      return std::chrono::hours(*count);
+    case 'M':
+      return std::chrono::minutes(*count);
+    case 'S':
+      return std::chrono::seconds(*count);
+    case 'm':
+      return std::chrono::milliseconds(*count);
+    case 'u':
+      return std::chrono::microseconds(*count);
+    case 'n':
+      return std::chrono::ceil<Duration>(std::chrono::nanoseconds(*count));
+    default:
+      return std::nullopt;
+  }
+}
 
 GrpcCall::GrpcCall(Runtime& runtime, Headers headers, Http2Stream& stream)
     : runtime_(runtime),
@@ -49,7 +74,7 @@ Result<std::optional<size_t>> GrpcCall::GetMessageSize() const {
   if (IsClosed()) return MakeCancellation();
   if (lookahead_.empty()) return std::nullopt;
   if (lookahead_.size() < kPrefixBytes) return Status::Invalid("truncated gRPC message prefix");
-  if (lookahead_.front() != 0) return Status::Invalid("gRPC compression is not supported");
+  if (lookahead_.front() != 0) return Status::NotImplemented("gRPC compression is not supported");
   return ReadLengthPrefix();
 }
 
@@ -69,6 +94,10 @@ Result<Bytes> GrpcCall::TakeMessage() {
   if (IsClosed()) return MakeCancellation();
   if (missing_bytes_ > 0) return Status::Invalid("truncated gRPC message");
   return std::exchange(message_, nullptr);
+}
+
+void GrpcCall::DisableRetries() {
+  if (!IsClosed()) stream_->StartResponse();
 }
 
 size_t GrpcCall::QueueMessage(std::vector<Bytes> parts) {
@@ -91,12 +120,17 @@ Task<Status> GrpcCall::WriteMessage(std::vector<Bytes> parts) {
 }
 
 Task<Status> GrpcCall::FlushOutput(Budget::Reservation memory) {
+  Status status = co_await WaitForOutput(memory);
+  memory.Shrink(0);
+  co_return status;
+}
+
+Task<Status> GrpcCall::WaitForOutput(const Budget::Reservation& memory) {
   const Time start_time = runtime_.GetTime();
   while (!co_await output_changed_.WaitUntil([this] { return output_.empty(); }, kPollInterval)) {
     // A status cannot follow part of a message.
     if (!CheckTransferTime(start_time, memory).ok()) Reset();
   }
-  memory.Shrink(0);
   co_return IsClosed() ? MakeCancellation() : Status::OK();
 }
 
@@ -116,14 +150,14 @@ void GrpcCall::Finish(Status status) {
   if (!IsClosed()) stream_->ResumeOutput();
 }
 
-void GrpcCall::Reset() {
+void GrpcCall::Reset(ResetReason reason) {
   if (IsClosed()) return;
-  stream_->Reset();
+  stream_->Reset(reason);
   DetachStream();
 }
 
-void GrpcCall::MarkAuthenticated() {
-  if (!IsClosed()) stream_->MarkAuthenticated();
+bool GrpcCall::AssignConnection(uint64_t owner, size_t max_connection_count) {
+  return IsClosed() || stream_->AssignConnection(owner, max_connection_count);
 }
 
 void GrpcCall::AppendInput(std::string_view data) {

@@ -20,6 +20,8 @@
 
 namespace buftree {
 
+enum class ResetReason : uint8_t { kLimit, kDeadline };
+
 // The HTTP/2 stream below a GrpcCall.
 class Http2Stream {
  public:
@@ -27,8 +29,11 @@ class Http2Stream {
   virtual void GrantWindow(size_t byte_count) = 0;
   // Has GrpcCall::TakeOutput called when the client can receive.
   virtual void ResumeOutput() = 0;
-  virtual void Reset() = 0;
-  virtual void MarkAuthenticated() = 0;
+  // Sends the response headers now. Otherwise they precede the first message, and a call without
+  // one has only trailers.
+  virtual void StartResponse() = 0;
+  virtual void Reset(ResetReason reason) = 0;
+  virtual bool AssignConnection(uint64_t owner, size_t max_connection_count) = 0;
 
  protected:
   ~Http2Stream() = default;
@@ -45,6 +50,7 @@ class GrpcCall {
     std::string method;
     std::string authorization;
     bool requests_heartbeats = false;
+    std::optional<Duration> timeout;
   };
 
   GrpcCall(Runtime& runtime, Headers headers, Http2Stream& stream);
@@ -55,6 +61,10 @@ class GrpcCall {
   const std::string& GetAuthorization() const { return headers_.authorization; }
   bool RequestsHeartbeats() const { return headers_.requests_heartbeats; }
   bool IsClosed() const { return stream_ == nullptr; }
+  // Returns whether the client's `grpc-timeout` has passed.
+  bool IsExpired() const {
+    return headers_.timeout && runtime_.GetTime() - start_time_ >= *headers_.timeout;
+  }
   // Returns a thread-safe equivalent of IsClosed that may outlive the call.
   std::function<bool()> MakeClosedPredicate() const;
 
@@ -71,12 +81,18 @@ class GrpcCall {
   // Returns the message in a mutable, aligned buffer.
   Result<Bytes> TakeMessage();
 
+  // Sends the response headers, after which a client's `retryPolicy` does not repeat the call.
+  void DisableRetries();
+
   // Queues the concatenation of `parts` as one message, and returns its size.
   size_t QueueMessage(std::vector<Bytes> parts);
   bool HasQueuedOutput() const { return !output_.empty(); }
 
   // Waits until the connection has taken the queued messages, which `memory` covers. Resets the
   // call if CheckTransferTime fails.
+  Task<Status> WaitForOutput(const Budget::Reservation& memory);
+
+  // WaitForOutput, which then releases `memory`.
   Task<Status> FlushOutput(Budget::Reservation memory);
 
   // QueueMessage and FlushOutput, for a small message.
@@ -90,10 +106,11 @@ class GrpcCall {
   void Finish(Status status);
 
   // Ends the call at once, without a status.
-  void Reset();
+  void Reset(ResetReason reason = ResetReason::kLimit);
 
-  // Keeps the connection open. One on which no call is authenticated is closed after a timeout.
-  void MarkAuthenticated();
+  // Counts the connection as `owner`'s, unless it has an owner. Returns false if `owner` already
+  // has `max_connection_count` others. A connection without an owner is closed after a timeout.
+  bool AssignConnection(uint64_t owner, size_t max_connection_count);
 
   // For the connection.
 
@@ -110,6 +127,7 @@ class GrpcCall {
 
   Runtime& runtime_;
   const Headers headers_;
+  const Time start_time_ = runtime_.GetTime();
   Http2Stream* stream_;
   const std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>(false);
   Notifier input_changed_;
@@ -124,5 +142,8 @@ class GrpcCall {
   size_t output_offset_ = 0;  // Within the first element of `output_`.
   std::optional<Status> final_status_;
 };
+
+// Parses the value of a `grpc-timeout` header, such as "250m". Returns nothing if it is malformed.
+std::optional<Duration> ParseGrpcTimeout(std::string_view text);
 
 }  // namespace buftree

@@ -26,6 +26,8 @@ constexpr size_t kMaxLargeWriteCount = 4;
 constexpr size_t kMaxHeaderValueBytes = 256;
 // Strangers must not use up the limit on connections.
 constexpr Duration kAuthenticationTimeout = std::chrono::seconds(10);
+// How long a client that reads nothing can delay the close after GOAWAY.
+constexpr Duration kTerminationTimeout = std::chrono::milliseconds(500);
 // Clients reject trailers above 8 KiB, which hold the message twice, once percent-encoded.
 constexpr size_t kMaxStatusMessageBytes = 1800;
 
@@ -73,23 +75,30 @@ nghttp2_nv MakeHeader(std::string_view name, std::string_view value) {
   return {get_bytes(name), get_bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
 }
 
-int SubmitTrailers(nghttp2_session* session, int32_t stream_id, const Status& status) {
-  if (status.ok()) {
-    const nghttp2_nv trailer = MakeHeader("grpc-status", "0");
-    return nghttp2_submit_trailer(session, stream_id, &trailer, 1);
-  }
+using HeaderList = std::vector<std::pair<std::string_view, std::string>>;
+
+std::vector<nghttp2_nv> ViewHeaders(const HeaderList& headers) {
+  std::vector<nghttp2_nv> views;
+  views.reserve(headers.size());
+  for (const auto& [name, value] : headers) views.push_back(MakeHeader(name, value));
+  return views;
+}
+
+HeaderList MakeResponseHeaders() {
+  return {{":status", "200"}, {"content-type", "application/grpc"}};
+}
+
+HeaderList MakeTrailers(const Status& status) {
+  if (status.ok()) return {{"grpc-status", "0"}};
   const ErrorClass error = ClassifyError(status);
   const std::string message = TruncateMessage(std::string(error.prefix) + status.message());
-  const std::string percent_message = EncodePercent(message);
   // Without the x-arrow trailers, Arrow's client puts its own text before the message.
-  const std::string arrow_status = std::to_string(static_cast<int>(
-      status.IsInvalid() ? arrow::StatusCode::Invalid : arrow::StatusCode::IOError));
-  const std::string base64_message = arrow::util::base64_encode(message);
-  const std::array trailers = {MakeHeader("grpc-status", error.grpc_status),
-                               MakeHeader("grpc-message", percent_message),
-                               MakeHeader("x-arrow-status", arrow_status),
-                               MakeHeader("x-arrow-status-message-bin", base64_message)};
-  return nghttp2_submit_trailer(session, stream_id, trailers.data(), trailers.size());
+  const arrow::StatusCode arrow_code =
+      status.IsInvalid() || status.IsNotImplemented() ? status.code() : arrow::StatusCode::IOError;
+  return {{"grpc-status", std::string(error.grpc_status)},
+          {"grpc-message", EncodePercent(message)},
+          {"x-arrow-status", std::to_string(static_cast<int>(arrow_code))},
+          {"x-arrow-status-message-bin", arrow::util::base64_encode(message)}};
 }
 
 }  // namespace
@@ -113,33 +122,74 @@ class GrpcConnection::Stream final : public Http2Stream {
   }
 
   void ResumeOutput() override {
+    StartResponse();
     nghttp2_session_resume_data(connection_.session_, id_);
     connection_.ScheduleFlush();
   }
 
-  void Reset() override {
-    nghttp2_submit_rst_stream(connection_.session_, NGHTTP2_FLAG_NONE, id_,
-                              NGHTTP2_ENHANCE_YOUR_CALM);
+  // A client applies its `retryPolicy` only to an error that comes without headers before it.
+  void StartResponse() override {
+    if (std::exchange(has_response_, true)) return;
+    HeaderList headers = MakeResponseHeaders();
+    const std::optional<Status>& status = call_->GetFinalStatus();
+    if (status) headers.append_range(MakeTrailers(*status));
+    const std::vector<nghttp2_nv> views = ViewHeaders(headers);
+    const nghttp2_data_provider2 provider{.source = {}, .read_callback = ProvideData};
+    nghttp2_submit_response2(connection_.session_, id_, views.data(), views.size(),
+                             status ? nullptr : &provider);
     connection_.ScheduleFlush();
   }
 
-  void MarkAuthenticated() override { connection_.is_authenticated_ = true; }
+  void Reset(ResetReason reason) override {
+    nghttp2_submit_rst_stream(
+        connection_.session_, NGHTTP2_FLAG_NONE, id_,
+        reason == ResetReason::kDeadline ? NGHTTP2_CANCEL : NGHTTP2_ENHANCE_YOUR_CALM);
+    connection_.ScheduleFlush();
+  }
+
+  bool AssignConnection(uint64_t owner, size_t max_connection_count) override {
+    if (connection_.owner_) return true;
+    size_t& connection_count = connection_.context_.connection_counts[owner];
+    if (connection_count >= max_connection_count) return false;
+    ++connection_count;
+    connection_.owner_ = owner;
+    return true;
+  }
 
  private:
+  static nghttp2_ssize ProvideData(nghttp2_session* session, int32_t stream_id, uint8_t* buffer,
+                                   size_t capacity, uint32_t* flags, nghttp2_data_source*,
+                                   void* user_data) {
+    GrpcCall* call = static_cast<GrpcConnection*>(user_data)->FindCall(stream_id);
+    if (call == nullptr || call->IsClosed()) return NGHTTP2_ERR_DEFERRED;
+    const size_t size = call->TakeOutput({buffer, capacity});
+    if (call->GetFinalStatus() && !call->HasQueuedOutput()) {
+      *flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
+      const HeaderList trailers = MakeTrailers(*call->GetFinalStatus());
+      const std::vector<nghttp2_nv> views = ViewHeaders(trailers);
+      if (nghttp2_submit_trailer(session, stream_id, views.data(), views.size()) != 0) {
+        return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
+      }
+    } else if (size == 0) {
+      return NGHTTP2_ERR_DEFERRED;
+    }
+    return static_cast<nghttp2_ssize>(size);
+  }
+
   GrpcConnection& connection_;
   const int32_t id_;
   const std::shared_ptr<GrpcCall> call_;
+  bool has_response_ = false;
 };
+
+GrpcCall* GrpcConnection::FindCall(int32_t stream_id) const {
+  const auto stream = streams_.find(stream_id);
+  return stream == streams_.end() ? nullptr : stream->second->GetCall().get();
+}
 
 struct GrpcConnection::Callbacks {
   static GrpcConnection& GetConnection(void* user_data) {
     return *static_cast<GrpcConnection*>(user_data);
-  }
-
-  static GrpcCall* FindCall(void* user_data, int32_t stream_id) {
-    const auto& streams = GetConnection(user_data).streams_;
-    const auto stream = streams.find(stream_id);
-    return stream == streams.end() ? nullptr : stream->second->GetCall().get();
   }
 
   // The headers of a rejected block, or of trailers, must not carry over to the next call.
@@ -158,17 +208,13 @@ struct GrpcConnection::Callbacks {
     if (name_text == ":path") headers.method = value_text;
     if (name_text == "authorization") headers.authorization = value_text;
     if (name_text == "buftree-heartbeats") headers.requests_heartbeats = value_text == "1";
+    if (name_text == "grpc-timeout") headers.timeout = ParseGrpcTimeout(value_text);
     return 0;
   }
 
   static void OpenStream(GrpcConnection& connection, int32_t stream_id) {
     const auto& stream = connection.streams_[stream_id] =
         std::make_unique<Stream>(connection, stream_id);
-    const std::array headers = {MakeHeader(":status", "200"),
-                                MakeHeader("content-type", "application/grpc")};
-    const nghttp2_data_provider2 provider{.source = {}, .read_callback = ProvideData};
-    nghttp2_submit_response2(connection.session_, stream_id, headers.data(), headers.size(),
-                             &provider);
     connection.context_.start_call(stream->GetCall());
   }
 
@@ -178,34 +224,17 @@ struct GrpcConnection::Callbacks {
     if (header.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
       OpenStream(GetConnection(user_data), header.stream_id);
     }
-    GrpcCall* call = FindCall(user_data, header.stream_id);
+    GrpcCall* call = GetConnection(user_data).FindCall(header.stream_id);
     if (call != nullptr && (header.flags & NGHTTP2_FLAG_END_STREAM) != 0) call->EndInput();
     return 0;
   }
 
   static int ReceiveData(nghttp2_session* session, uint8_t, int32_t stream_id, const uint8_t* data,
                          size_t size, void* user_data) {
-    if (GrpcCall* call = FindCall(user_data, stream_id)) {
+    if (GrpcCall* call = GetConnection(user_data).FindCall(stream_id)) {
       call->AppendInput({reinterpret_cast<const char*>(data), size});
     }
     return nghttp2_session_consume_connection(session, size);
-  }
-
-  static nghttp2_ssize ProvideData(nghttp2_session* session, int32_t stream_id, uint8_t* buffer,
-                                   size_t capacity, uint32_t* flags, nghttp2_data_source*,
-                                   void* user_data) {
-    GrpcCall* call = FindCall(user_data, stream_id);
-    if (call == nullptr || call->IsClosed()) return NGHTTP2_ERR_DEFERRED;
-    const size_t size = call->TakeOutput({buffer, capacity});
-    if (call->GetFinalStatus() && !call->HasQueuedOutput()) {
-      *flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
-      if (SubmitTrailers(session, stream_id, *call->GetFinalStatus()) != 0) {
-        return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
-      }
-    } else if (size == 0) {
-      return NGHTTP2_ERR_DEFERRED;
-    }
-    return static_cast<nghttp2_ssize>(size);
   }
 
   // After the trailers, tells a client that is still writing to stop.
@@ -256,12 +285,32 @@ void GrpcConnection::Start() {
   stream_->Start([self = shared_from_this()](const Status& status) {
     status.ok() ? self->StartSession() : self->Close();
   });
+  RemoveOwner();
+}
+
+void GrpcConnection::ReleaseQuota() {
+  if (const auto owner = std::exchange(owner_, std::nullopt)) --context_.connection_counts[*owner];
+}
+
+void GrpcConnection::RemoveOwner() {
+  ReleaseQuota();
   context_.runtime.Schedule(kAuthenticationTimeout, [connection = weak_from_this()] {
-    if (const auto self = connection.lock(); self && !self->is_authenticated_) self->Close();
+    if (const auto self = connection.lock(); self && !self->owner_) self->Terminate();
+  });
+}
+
+void GrpcConnection::Terminate() {
+  if (is_closed_ || !is_started_) return Close();
+  // FlushOutput closes the connection once the frame is written.
+  nghttp2_session_terminate_session(session_, NGHTTP2_NO_ERROR);
+  ScheduleFlush();
+  context_.runtime.Schedule(kTerminationTimeout, [connection = weak_from_this()] {
+    if (const auto self = connection.lock()) self->Close();
   });
 }
 
 void GrpcConnection::StartSession() {
+  is_started_ = true;
   const std::array<nghttp2_settings_entry, 3> settings = {
       {{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, GrpcCall::kWindowBytes},
        {NGHTTP2_SETTINGS_MAX_FRAME_SIZE, kMaxFrameBytes},
@@ -276,6 +325,7 @@ void GrpcConnection::StartSession() {
 
 void GrpcConnection::Close() {
   if (std::exchange(is_closed_, true)) return;
+  ReleaseQuota();
   stream_->Close();
   streams_.clear();
   CountBacklog();

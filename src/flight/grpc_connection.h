@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
     size_t backlog_count = 0;
     std::vector<uint8_t> read_buffer = std::vector<uint8_t>(256 * kKiB);
     size_t large_write_count = 0;
+    // Of the open connections, by owner.
+    std::map<uint64_t, size_t> connection_counts;
   };
 
   GrpcConnection(Context& context, std::unique_ptr<ByteStream> stream);
@@ -43,6 +46,15 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   // because even a refused call stays until its status is sent.
   size_t GetBacklogCount() const { return backlog_count_; }
 
+  // Of the first call that was admitted.
+  std::optional<uint64_t> owner() const { return owner_; }
+
+  // Has the connection closed after a timeout, unless a call assigns it to an owner before that.
+  void RemoveOwner();
+
+  // Sends GOAWAY, which tells the client the calls that were not started, and then calls Close.
+  void Terminate();
+
   // Closes the socket and every call. Idempotent.
   void Close();
 
@@ -50,7 +62,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   class Stream;
   struct Callbacks;
 
+  GrpcCall* FindCall(int32_t stream_id) const;
   void StartSession();
+  void ReleaseQuota();
   void ReadInput();
   void ScheduleFlush();
   void FlushOutput();
@@ -58,8 +72,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
 
   Context& context_;
   const std::unique_ptr<ByteStream> stream_;
+  bool is_started_ = false;
   bool is_closed_ = false;
-  bool is_authenticated_ = false;
+  std::optional<uint64_t> owner_;
   nghttp2_session* session_ = nullptr;
   std::map<int32_t, std::unique_ptr<Stream>> streams_;
   GrpcCall::Headers request_headers_;  // Of the header block that is being received.

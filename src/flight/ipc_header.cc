@@ -134,7 +134,7 @@ class HeaderWalker {
 
   Status AddBatch(size_t batch) {
     if (FindField(batch, kBatchCompression) != 0) {
-      return Status::Invalid("it is compressed; write record batches without IPC compression");
+      return Status::Invalid(kCompressedIpcMessage);
     }
     const size_t buffer_count = GetLength(FindObject(batch, kBatchBuffers));
     decoded_bytes_ += buffer_count * (kObjectBytes / 2);

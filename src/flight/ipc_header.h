@@ -7,6 +7,9 @@
 
 namespace buftree {
 
+inline constexpr std::string_view kCompressedIpcMessage =
+    "it is compressed; write record batches without IPC compression";
+
 // Examines the untrusted header of an Arrow IPC message before Arrow does, and returns an estimate
 // of the memory that Arrow will allocate for it. Returns Status::Invalid if the header is
 // malformed, declares compression, or would expand beyond the limits of docs/protocol.md.

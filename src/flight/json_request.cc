@@ -89,6 +89,15 @@ Result<std::vector<uint64_t>> JsonRequest::GetIntegers(const char* name) const {
   return field.get<std::vector<uint64_t>>();
 }
 
+Result<std::optional<std::vector<std::string>>> JsonRequest::GetStrings(const char* name) const {
+  const Json& field = GetField(name);
+  if (field.is_null()) return std::nullopt;
+  if (!field.is_array() || !std::ranges::all_of(field, &Json::is_string)) {
+    return MakeFieldError(name, "an array of strings");
+  }
+  return field.get<std::vector<std::string>>();
+}
+
 Result<uint64_t> JsonRequest::GetId(const char* name) const {
   ARROW_ASSIGN_OR_RAISE(const std::string text, GetString(name));
   if (const auto id = ParseNumber<uint64_t>(text)) return *id;

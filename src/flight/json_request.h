@@ -38,6 +38,8 @@ class JsonRequest {
                               std::optional<uint64_t> default_value = std::nullopt) const;
   Result<bool> GetBool(const char* name, bool default_value) const;
   Result<std::vector<uint64_t>> GetIntegers(const char* name) const;
+  // Returns nothing if the field is absent.
+  Result<std::optional<std::vector<std::string>>> GetStrings(const char* name) const;
   // A 64-bit id is a decimal string, because some JSON parsers round large numbers.
   Result<uint64_t> GetId(const char* name) const;
   // Returns the serialized object.

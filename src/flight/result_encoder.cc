@@ -8,6 +8,7 @@
 #include <arrow/record_batch.h>
 #include <arrow/util/bitmap_generate.h>
 
+#include "flight/message_size.h"
 #include "record/record_decoder.h"
 
 namespace buftree {
@@ -30,11 +31,11 @@ Result<std::shared_ptr<arrow::Array>> MakeLimitColumn(std::vector<uint64_t> limi
 
 }  // namespace
 
-ResultEncoder::ResultEncoder(TableSchema table) : table_(std::move(table)) {
+ResultEncoder::ResultEncoder(ColumnSelection columns) : columns_(std::move(columns)) {
   arrow::FieldVector fields = {arrow::field(kSequenceColumn, arrow::uint64(), /*nullable=*/false),
                                arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false),
                                arrow::field(kLimitColumn, arrow::uint64())};
-  fields.append_range(table_.GetArrowSchema()->fields());
+  fields.append_range(columns_.output().GetArrowSchema()->fields());
   schema_ = arrow::schema(std::move(fields));
 }
 
@@ -65,25 +66,27 @@ const BatchStamps* ResultEncoder::FindBatch(Stamp stamp) const {
 }
 
 Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
-    std::span<std::string_view>& chunks, size_t max_bytes) const {
+    std::span<std::string_view>& chunks) const {
+  MessageSizeLimiter limiter(*schema_);
   EncodedRecords records;
   std::vector<uint64_t> sequences;
   std::vector<uint64_t> op_indices;
   std::vector<uint64_t> limits;
   if (!chunks.empty() && !chunks.front().empty()) {
-    const size_t expected_count = max_bytes / GetPackedSize(ReadEntry(chunks.front().data())) + 1;
+    const size_t expected_count =
+        MessageSizeLimiter::kFullBytes / limiter.GetRowBytes(ReadEntry(chunks.front().data())) + 1;
     for (auto* views : {&records.keys, &records.values}) views->reserve(expected_count);
     for (auto* integers : {&sequences, &op_indices, &limits}) integers->reserve(expected_count);
   }
-  for (size_t taken_bytes = 0; !chunks.empty() && taken_bytes < max_bytes;) {
+  while (!chunks.empty() && !limiter.IsFull()) {
     std::string_view chunk = chunks.front();
-    while (!chunk.empty() && taken_bytes < max_bytes) {
+    while (!chunk.empty() && !limiter.IsFull()) {
       PrefetchLaterEntries(chunk.data());
       Entry entry = ReadEntry(chunk.data());
       chunk.remove_prefix(GetPackedSize(entry));
-      taken_bytes += GetPackedSize(entry);
       const BatchStamps* batch = FindBatch(entry.stamp);
       if (batch == nullptr) continue;
+      limiter.AddRow(entry);
       uint64_t limit = kNoLimit;
       if (entry.kind == EntryKind::kLimitedResult) {
         std::memcpy(&limit, entry.value.end() - sizeof limit, sizeof limit);
@@ -104,7 +107,7 @@ Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
                                 MakeIntegerColumn(std::move(op_indices))};
   ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), MakeLimitColumn(std::move(limits)));
   ARROW_ASSIGN_OR_RAISE(const arrow::ArrayVector table_columns,
-                        DecodeRecords(table_, std::move(records)));
+                        columns_.DecodeColumns(std::move(records)));
   columns.append_range(table_columns);
   return arrow::RecordBatch::Make(schema_, row_count, std::move(columns));
 }

@@ -11,16 +11,16 @@
 
 #include "base/status.h"
 #include "gateway/gateway.h"
-#include "record/schema.h"
+#include "record/column_selection.h"
 
 namespace buftree {
 
 // Converts the result entries of a stream's open batches to record batches.
 class ResultEncoder {
  public:
-  explicit ResultEncoder(TableSchema table);
+  explicit ResultEncoder(ColumnSelection columns);
 
-  // `sequence`, `op_index`, `limit`, then the table's columns.
+  // `sequence`, `op_index`, `limit`, then the selected columns.
   const std::shared_ptr<arrow::Schema>& GetSchema() const { return schema_; }
 
   // Does nothing if the batch is open.
@@ -28,15 +28,14 @@ class ResultEncoder {
   void CloseBatches(std::vector<uint64_t> sequences);
   bool HasOpenBatches() const { return !batches_.empty(); }
 
-  // Removes about `max_bytes` of packed entries from the front of `chunks`, and returns those whose
+  // Removes the packed entries of one message from the front of `chunks`, and returns those whose
   // stamps belong to open batches.
-  Result<std::shared_ptr<arrow::RecordBatch>> TakeRows(std::span<std::string_view>& chunks,
-                                                       size_t max_bytes) const;
+  Result<std::shared_ptr<arrow::RecordBatch>> TakeRows(std::span<std::string_view>& chunks) const;
 
  private:
   const BatchStamps* FindBatch(Stamp stamp) const;
 
-  TableSchema table_;
+  ColumnSelection columns_;
   std::shared_ptr<arrow::Schema> schema_;
   std::vector<BatchStamps> batches_;  // Ascending.
 };

@@ -13,7 +13,6 @@ namespace {
 
 constexpr size_t kMessagePackedBytes = kMiB;
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
-constexpr Duration kCoalescingDelay = std::chrono::milliseconds(5);
 
 size_t CountBytes(const std::vector<Bytes>& buffers) {
   size_t byte_count = 0;
@@ -27,8 +26,8 @@ bool EndsBatches(const ResultEvents& events) {
 
 class ResultStream {
  public:
-  ResultStream(ServerContext& context, GrpcCall& call, uint64_t stream_id, TableSchema table)
-      : context_(context), call_(call), stream_id_(stream_id), encoder_(std::move(table)) {}
+  ResultStream(ServerContext& context, GrpcCall& call, uint64_t stream_id, ColumnSelection columns)
+      : context_(context), call_(call), stream_id_(stream_id), encoder_(std::move(columns)) {}
 
   Task<Status> Serve(std::vector<uint64_t> sequences, bool is_following,
                      Budget::Reservation ticket_memory) {
@@ -59,21 +58,6 @@ class ResultStream {
     co_return events;
   }
 
-  // Adds later events to `events` until they fill a message.
-  Task<Status> CoalesceEvents(ResultEvents& events) {
-    const Time deadline = context_.runtime.GetTime() + kCoalescingDelay;
-    for (size_t byte_count = CountBytes(events.rows);
-         byte_count < kMessagePackedBytes && !EndsBatches(events);) {
-      const Duration timeout = deadline - context_.runtime.GetTime();
-      if (timeout <= Duration::zero() || context_.outgoing.HasWaiters()) break;
-      BUFTREE_CO_ASSIGN(ResultEvents later_events, co_await ReadEvents(timeout));
-      byte_count += CountBytes(later_events.rows);
-      later_events.rows.insert_range(later_events.rows.begin(), events.rows);
-      events = std::move(later_events);
-    }
-    co_return Status::OK();
-  }
-
   Task<Status> SendEvents(ResultEvents events) {
     if (!events.rows.empty()) BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(events));
     const bool needs_message = events.rows.empty() || EndsBatches(events);
@@ -92,7 +76,6 @@ class ResultStream {
     // Covers the packed rows and their record batches.
     Budget::Reservation memory = co_await context_.outgoing.Reserve(
         2 * std::max(CountBytes(events.rows), kMessagePackedBytes));
-    BUFTREE_CO_RETURN_NOT_OK(co_await CoalesceEvents(events));
     BUFTREE_CO_ASSIGN(auto messages,
                       co_await context_.RunOnWorker([&] { return EncodeMessages(events.rows); }));
     std::ranges::fill(events.rows, nullptr);
@@ -107,12 +90,9 @@ class ResultStream {
     std::vector<std::string_view> chunks;
     chunks.reserve(rows.size());
     for (const Bytes& packed : rows) chunks.push_back(ViewBytes(packed));
-    const size_t total_bytes = CountBytes(rows);
-    const size_t message_bytes =
-        total_bytes / std::max<size_t>(1, total_bytes / kMessagePackedBytes) + 1;
     std::vector<std::vector<Bytes>> messages;
     for (std::span remaining(chunks); !remaining.empty();) {
-      ARROW_ASSIGN_OR_RAISE(const auto batch, encoder_.TakeRows(remaining, message_bytes));
+      ARROW_ASSIGN_OR_RAISE(const auto batch, encoder_.TakeRows(remaining));
       ARROW_ASSIGN_OR_RAISE(messages.emplace_back(), SerializeRows(*batch, {}));
     }
     return messages;
@@ -142,9 +122,9 @@ Task<Result<TableInfo>> FindTable(ServerContext& context, const JsonRequest& tic
 
 }  // namespace
 
-Task<Status> ServeResults(ServerContext& context, GrpcCall& call, JsonRequest ticket,
-                          Budget::Reservation memory) {
-  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "sequences", "table", "follow"}));
+Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner,
+                          JsonRequest ticket, Budget::Reservation memory) {
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "sequences", "table", "follow", "columns"}));
   BUFTREE_CO_ASSIGN(const bool is_following, ticket.GetBool("follow", false));
   std::vector<uint64_t> sequences;
   if (!is_following || ticket.Has("sequences")) {
@@ -152,11 +132,13 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, JsonRequest ti
   }
   if (!is_following && sequences.empty()) co_return Status::Invalid("\"sequences\" is empty");
   BUFTREE_CO_ASSIGN(const TableInfo table, co_await FindTable(context, ticket, sequences));
+  BUFTREE_CO_ASSIGN(const ColumnNames names, ticket.GetStrings("columns"));
   ticket.Clear();
   BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(table.schema));
+  BUFTREE_CO_ASSIGN(ColumnSelection columns, ColumnSelection::Make(std::move(schema), names));
   BUFTREE_CO_ASSIGN(const uint64_t stream_id,
-                    co_await context.CallGateway(&Gateway::OpenResultStream, table.id));
-  ResultStream stream(context, call, stream_id, std::move(schema));
+                    co_await context.CallGateway(&Gateway::OpenResultStream, table.id, owner));
+  ResultStream stream(context, call, stream_id, std::move(columns));
   const Status status =
       co_await stream.Serve(std::move(sequences), is_following, std::move(memory));
   co_await context.CallGateway(&Gateway::CloseResultStream, stream_id);

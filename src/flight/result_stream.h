@@ -10,7 +10,7 @@ namespace buftree {
 
 // Serves a DoGet call whose ticket has the type "results". Releases `ticket`, and the `memory` that
 // covers it, once it has subscribed.
-Task<Status> ServeResults(ServerContext& context, GrpcCall& call, JsonRequest ticket,
-                          Budget::Reservation memory);
+Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner,
+                          JsonRequest ticket, Budget::Reservation memory);
 
 }  // namespace buftree

@@ -66,9 +66,11 @@ Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
     if (packed->size() < min_bytes) continue;
     Segment segment = co_await context_.RunOnWorker([&] {
       touches_unreachable_ranges_ |= TouchesRanges(*packed, upload_.unreachable_ranges);
-      return BuildSegment(*packed, upload_.sample_count);
+      return BuildSegment(*packed, upload_.sample_count,
+                          InterleavedQueries{buffered_.queries, first_buffered_query_index_});
     });
     packed->clear();
+    if (segment.holds_queries) first_buffered_query_index_ = segment.end_op_index;
     has_cut_segment_ = true;
     Budget::Reservation memory = co_await context_.stores.Reserve(segment.contents->size());
     ++running_store_count_;

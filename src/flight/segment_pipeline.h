@@ -54,6 +54,8 @@ class SegmentPipeline {
   BatchEncoder encoder_;
   Budget::Reservation encoder_permit_;
   PackedOperations buffered_;
+  // No query from this op_index on is in a segment yet.
+  uint64_t first_buffered_query_index_ = 0;
   bool has_cut_segment_ = false;  // Since AcquireEncoder.
   bool touches_unreachable_ranges_ = false;
   size_t running_store_count_ = 0;

@@ -1,5 +1,6 @@
 #include "flight/upload.h"
 
+#include <algorithm>
 #include <chrono>
 #include <optional>
 #include <utility>
@@ -30,6 +31,9 @@ constexpr Duration kHeartbeatDuration = std::chrono::minutes(1);
 // A schema and dictionaries up to this size, such as that of `op`, need no reservation.
 constexpr size_t kUnreservedParserBytes = 32 * kKiB;
 constexpr size_t kMaxDictionaryBytes = 8 * kMiB;
+constexpr const char* kDeadlineField = "result_deadline_milliseconds";
+// A year. Any deadline beyond the nodes' own has the same effect.
+constexpr uint64_t kMaxDeadlineMilliseconds = uint64_t{365} * 24 * 3600 * 1000;
 
 struct Message {
   Budget::Reservation memory;
@@ -60,6 +64,7 @@ class Upload {
       context_.Spawn(RepeatReply(context_.runtime, call_, heartbeat_token, R"({"heartbeat":true})",
                                  kHeartbeatInterval, kHeartbeatDuration));
     }
+    co_await context_.CallGateway(&Gateway::WaitForUploadTurn, batch_id_);
     const auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_);
     if (upload.status().IsInvalid()) co_return co_await Abort(/*upload_id=*/0, upload.status());
     BUFTREE_CO_RETURN_NOT_OK(upload.status());
@@ -67,19 +72,28 @@ class Upload {
     Status status = co_await ReceiveBatch(*upload, std::exchange(first, std::nullopt));
     if (pipeline_) status &= co_await pipeline_->WaitForStores();
     dictionary_memory_ = {};
-    if (status.ok()) co_return co_await Commit(upload->id);
-    co_return co_await Abort(upload->id, status);
+    status = co_await (status.ok() ? Commit(upload->id) : Abort(upload->id, status));
+    if (status.IsInvalid()) BUFTREE_CO_RETURN_NOT_OK(co_await CheckTableId(upload->table.id));
+    co_return status;
   }
 
  private:
+  // A batch that is invalid for a dropped table may be valid for the one that has its name now.
+  Task<Status> CheckTableId(uint32_t table_id) {
+    BUFTREE_CO_ASSIGN(const TableInfo table,
+                      co_await context_.CallGateway(&Gateway::GetTable, table_name_));
+    if (table.id != table_id) co_return MakeRefusal("the table was replaced during the upload");
+    co_return Status::OK();
+  }
+
   Status ParseDescriptor(std::string_view serialized) {
     const auto descriptor = arrow::flight::FlightDescriptor::Deserialize(serialized);
     if (!descriptor.ok() || descriptor->type != arrow::flight::FlightDescriptor::CMD) {
       return Status::Invalid(R"(the descriptor must be a command such as {"table": "payments"})");
     }
     ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(descriptor->cmd));
-    ARROW_RETURN_NOT_OK(
-        request.CheckFields({"table", "session", "attempt", "counter", "forget_below"}));
+    ARROW_RETURN_NOT_OK(request.CheckFields(
+        {"table", "session", "attempt", "counter", "forget_below", kDeadlineField}));
     ARROW_ASSIGN_OR_RAISE(table_name_, request.GetString("table"));
     ARROW_ASSIGN_OR_RAISE(const std::string session, request.GetString("session", ""));
     if (session.size() > kMaxNameBytes) {
@@ -91,6 +105,9 @@ class Upload {
     ARROW_ASSIGN_OR_RAISE(batch_id_.attempt, request.GetInteger("attempt", default_value));
     ARROW_ASSIGN_OR_RAISE(batch_id_.counter, request.GetInteger("counter", default_value));
     ARROW_ASSIGN_OR_RAISE(batch_id_.forget_below, request.GetInteger("forget_below", 0));
+    if (!request.Has(kDeadlineField)) return Status::OK();
+    ARROW_ASSIGN_OR_RAISE(const uint64_t milliseconds, request.GetInteger(kDeadlineField));
+    result_deadline_ = std::chrono::milliseconds(std::min(milliseconds, kMaxDeadlineMilliseconds));
     return Status::OK();
   }
 
@@ -214,6 +231,7 @@ class Upload {
   Task<Status> Commit(uint64_t upload_id) {
     BatchSummary summary = pipeline_->GetSummary();
     summary.owner = GetOwnerId(caller_);
+    summary.result_deadline = result_deadline_;
     summary.is_cancelled = call_->MakeClosedPredicate();
     pipeline_.reset();
     BUFTREE_CO_ASSIGN(
@@ -239,6 +257,7 @@ class Upload {
   const Caller caller_;
   std::string table_name_;
   BatchId batch_id_;
+  std::optional<Duration> result_deadline_;
   std::optional<SegmentPipeline> pipeline_;
   Budget::Reservation dictionary_memory_;
   // Exists from the commit marker on. Pending messages stop when it is destroyed.
@@ -248,6 +267,8 @@ class Upload {
 }  // namespace
 
 Task<Status> ServeUpload(ServerContext& context, std::shared_ptr<GrpcCall> call, Caller caller) {
+  // A broken connection is UNAVAILABLE too, and a batch without a session must not be sent twice.
+  call->DisableRetries();
   Upload upload(context, std::move(call), std::move(caller));
   co_return co_await upload.Serve();
 }

@@ -5,11 +5,14 @@
 #include <utility>
 
 #include "control/process_report.h"
+#include "control/recovery_transitions.h"
 
 namespace buftree {
 namespace {
 
 constexpr Duration kFenceInterval = std::chrono::milliseconds(500);
+// A cluster of this size has too many gateways for the coordinator to send each of them the log.
+constexpr size_t kMinRoutedNodeCount = 256;
 constexpr int kThinnedSampleCount = 256;
 
 // Drops most dense samples once another batch has given their table its splitters.
@@ -37,7 +40,7 @@ ClusterLink::ClusterLink(Rpc& rpc, GatewayOptions options)
     : rpc_(rpc),
       options_(std::move(options)),
       nonce_(rpc.runtime().GenerateRandom()),
-      replica_(rpc),
+      replica_(rpc, wire::ROLE_GATEWAY, options_.process.id),
       client_(rpc, replica_, options_.process.coordinator_addresses),
       scope_(rpc.runtime()) {
   scope_.Spawn(FollowLog());
@@ -49,22 +52,57 @@ ClusterLink::ClusterLink(Rpc& rpc, GatewayOptions options)
 template <typename Attempt>
 std::invoke_result_t<Attempt> ClusterLink::Retry(Attempt attempt) {
   const Time deadline = rpc_.runtime().GetTime() + kUnavailableTimeout;
+  Status error;
   do {
-    if (auto result = co_await attempt(); result.ok()) co_return result;
+    auto result = co_await attempt();
+    if (result.ok()) co_return result;
+    error = arrow::ToStatus(result);
     co_await Sleep(rpc_.runtime(), client_.GetRetryDelay());
   } while (rpc_.runtime().GetTime() < deadline);
-  co_return MakeRefusal("the gateway cannot reach an active coordinator");
+  co_return MakeRefusal("the gateway cannot use the control log: ", error.message());
 }
 
 Task<Status> ClusterLink::Refresh() {
   return Retry([this] { return client_.Refresh(); });
 }
 
-Task<Result<std::string>> ClusterLink::GetStatus() {
+bool ClusterLink::HasRecentState() const {
+  return rpc_.runtime().GetTime() < recent_state_deadline_;
+}
+
+Task<Result<wire::Outcome>> ClusterLink::Propose(wire::Propose proposal) {
+  const Time start_time = rpc_.runtime().GetTime();
+  auto outcome = co_await client_.Propose(std::move(proposal));
+  // The coordinator may defer or refuse a command without an append, which proves nothing.
+  if (outcome.ok() && !outcome->is_deferred() && outcome->error_code() == 0) {
+    recent_state_deadline_ = std::max(recent_state_deadline_, start_time + kMaxStateAge);
+  }
+  co_return outcome;
+}
+
+template <typename Request>
+Task<Result<std::string>> ClusterLink::FetchDocument() {
   BUFTREE_CO_ASSIGN(const auto response,
-                    co_await Retry([this] { return client_.Call(wire::GetStatus()); }));
-  if (response.payloads.size() != 1) co_return MakeCorruption("GetStatus returned no document");
+                    co_await Retry([this] { return client_.Call(Request()); }));
+  if (response.payloads.size() != 1) co_return MakeCorruption("the coordinator sent no document");
   co_return response.payloads.front()->ToString();
+}
+
+Task<Result<std::string>> ClusterLink::GetStatus() { return FetchDocument<wire::GetStatus>(); }
+Task<Result<std::string>> ClusterLink::ListPins() { return FetchDocument<wire::ListPins>(); }
+
+Task<Result<ControlState>> ClusterLink::FetchOpenBatches(std::vector<uint64_t> sequences) {
+  wire::GetOpenBatches request;
+  request.mutable_sequences()->Assign(sequences.begin(), sequences.end());
+  request.set_min_index(state().cluster.index());
+  BUFTREE_CO_ASSIGN(const auto response, co_await Retry([&] { return client_.Call(request); }));
+  ControlState open;
+  open.cluster.set_last_sequence(response.body.last_sequence());
+  for (const wire::BatchRecord& batch : response.body.batches()) {
+    open.batches.emplace(batch.sequence(), batch);
+    open.open_sequences.insert(batch.sequence());
+  }
+  co_return open;
 }
 
 bool ClusterLink::IsRegistered() const {
@@ -73,6 +111,7 @@ bool ClusterLink::IsRegistered() const {
 
 Task<Result<uint64_t>> ClusterLink::AllocateId() {
   if (!co_await changed().WaitUntil([this] { return IsRegistered(); }, kUnavailableTimeout)) {
+    if (state().cluster.is_halted()) co_return MakeRefusal(MakeHaltedError().message());
     co_return MakeRefusal("the gateway has not joined the cluster");
   }
   active_ids_.insert(next_id_);
@@ -86,7 +125,7 @@ Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
   while (true) {
     const auto outcome = co_await Retry([&] {
       ThinSamples(state(), proposal);
-      return client_.Propose(proposal);
+      return Propose(proposal);
     });
     if (!outcome.ok()) co_return MakeUnknownOutcome(outcome.status().message());
     BUFTREE_CO_RETURN_NOT_OK(buftree::GetStatus(*outcome));
@@ -114,8 +153,7 @@ Task<Result<wire::Outcome>> ClusterLink::Execute(wire::ClientRequest request) {
 Task<> ClusterLink::FollowLog() {
   while (true) {
     std::vector<std::string> peers;
-    // A large cluster has too many gateways for the coordinator to send each of them the log.
-    if (GetTimeoutFactor(state()) > 1) {
+    if (state().nodes.size() >= kMinRoutedNodeCount) {
       const size_t node =
           options_.process.id * state().nodes.size() / std::max<size_t>(state().gateways.size(), 1);
       peers = state().GetAddresses(GetAggregators(state(), node));
@@ -165,14 +203,15 @@ Task<> ClusterLink::SendReports() {
     report.set_report_number(report_number);
     *report.mutable_position() = state().GetPosition();
     AddProcessCounters(report, options_.process, rpc_.transport());
+    AddCounter(report, "known_batch_count", state().batches.size());
     std::ignore = co_await client_.Call(std::move(request));
-    co_await Sleep(rpc_.runtime(), client_.GetHeartbeatInterval());
+    co_await Sleep(rpc_.runtime(), GetCounterInterval(state()));
   }
 }
 
 Task<> ClusterLink::FenceReleasedIds() {
   while (true) {
-    co_await Sleep(rpc_.runtime(), kFenceInterval * GetTimeoutFactor(state()));
+    co_await Sleep(rpc_.runtime(), ScaleInterval(state(), kFenceInterval));
     if (!std::exchange(has_released_ids_, false)) continue;
     wire::Command command;
     wire::ReleaseRequests* release = command.mutable_release_requests();

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <type_traits>
+#include <vector>
 
 #include "base/task.h"
 #include "control/control_client.h"
@@ -21,6 +22,7 @@ class ClusterLink {
  public:
   // A call fails after this long without the processes that it needs.
   static constexpr Duration kUnavailableTimeout = std::chrono::seconds(10);
+  static constexpr Duration kMaxStateAge = std::chrono::seconds(2);
 
   ClusterLink(Rpc& rpc, GatewayOptions options);
 
@@ -30,7 +32,14 @@ class ClusterLink {
 
   // Returns once the local state includes everything that was acknowledged before the call.
   Task<Status> Refresh();
+  // Returns whether the local state includes everything that was acknowledged more than
+  // kMaxStateAge ago. That is a hint for work that the control log will check.
+  bool HasRecentState() const;
   Task<Result<std::string>> GetStatus();
+  Task<Result<std::string>> ListPins();
+  // Returns a state with only last_sequence and those of `sequences` that have open results, which
+  // the local view may lack. It is at least as recent as that view.
+  Task<Result<ControlState>> FetchOpenBatches(std::vector<uint64_t> sequences);
 
   // Returns an id that stays active until ReleaseId.
   Task<Result<uint64_t>> AllocateId();
@@ -45,10 +54,13 @@ class ClusterLink {
   Task<Result<wire::Outcome>> Execute(wire::ClientRequest request);
 
  private:
+  template <typename Request>
+  Task<Result<std::string>> FetchDocument();
   bool IsRegistered() const;
   // Calls `attempt` until it succeeds, or returns a refusal after kUnavailableTimeout.
   template <typename Attempt>
   std::invoke_result_t<Attempt> Retry(Attempt attempt);
+  Task<Result<wire::Outcome>> Propose(wire::Propose proposal);
   Task<> FollowLog();
   Task<> Register();
   Task<> SendReports();
@@ -63,6 +75,7 @@ class ClusterLink {
   uint64_t next_id_ = 0;
   std::set<uint64_t> active_ids_;
   bool has_released_ids_ = false;
+  Time recent_state_deadline_ = Time::min();
   TaskScope scope_;
 };
 

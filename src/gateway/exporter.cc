@@ -53,7 +53,8 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
   const auto pin = state_.exports.find(export_id);
   if (pin == state_.exports.end()) {
     co_return Status::Invalid("export ", export_id,
-                              " has ended or expired, or its table was dropped");
+                              " has ended or expired, was released by an operator, has reached its "
+                              "lifetime quota, or its table was dropped");
   }
   co_return pin->second;
 }

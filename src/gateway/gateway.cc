@@ -7,6 +7,7 @@
 #include "gateway/cluster_link.h"
 #include "gateway/exporter.h"
 #include "gateway/layout_copier.h"
+#include "gateway/owner_publisher.h"
 #include "gateway/result_router.h"
 #include "gateway/uploader.h"
 #include "net/rpc.h"
@@ -33,7 +34,8 @@ class GatewayProcess final : public Gateway {
         uploader_(rpc_, link_),
         router_(rpc_, link_),
         exporter_(rpc_, link_),
-        copier_(rpc_, link_, uploader_) {}
+        copier_(rpc_, link_, uploader_),
+        publisher_(rpc_.runtime(), link_) {}
 
   Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) override {
     BUFTREE_CO_RETURN_NOT_OK(CheckName("table", name));
@@ -45,9 +47,10 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Status> DropTable(std::string name) override {
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("table", name));
     wire::ClientRequest request;
     request.set_drop_table(std::move(name));
-    return Execute(std::move(request));
+    co_return co_await Execute(std::move(request));
   }
 
   Task<Result<TableInfo>> GetTable(std::string name) override {
@@ -63,22 +66,39 @@ class GatewayProcess final : public Gateway {
     co_return tables;
   }
 
-  Task<Result<SessionInfo>> OpenSession(std::string session) override {
+  Task<Result<SessionInfo>> OpenSession(std::string session, uint64_t owner) override {
     BUFTREE_CO_RETURN_NOT_OK(CheckName("session", session));
     wire::ClientRequest request;
+    request.set_owner(owner);
     request.set_open_session(std::move(session));
     BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
     co_return SessionInfo{outcome.attempt(), outcome.next_counter()};
   }
 
   Task<Status> CloseSession(std::string session) override {
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("session", session));
     wire::ClientRequest request;
     request.set_close_session(std::move(session));
+    co_return co_await Execute(std::move(request));
+  }
+
+  Task<Status> ForgetExpiredSessions(uint64_t owner) override {
+    wire::ClientRequest request;
+    request.set_forget_expired_sessions(owner);
     return Execute(std::move(request));
   }
 
+  Task<> WaitForUploadTurn(BatchId batch_id) override {
+    return uploader_.WaitForTurn(std::move(batch_id));
+  }
+
   Task<Result<UploadInfo>> BeginUpload(std::string table_name) override {
-    BUFTREE_CO_ASSIGN(TableInfo table, co_await GetTable(std::move(table_name)));
+    // The commit is checked against the current state, so a busy gateway needs no append here. One
+    // that may be cut off refuses now, because its commit would have an unknown outcome.
+    if (!link_.HasRecentState() || !state_.tables.contains(table_name)) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    }
+    BUFTREE_CO_ASSIGN(TableInfo table, FindTable(table_name));
     co_return co_await uploader_.BeginUpload(std::move(table));
   }
 
@@ -97,12 +117,14 @@ class GatewayProcess final : public Gateway {
 
   Task<Result<TableInfo>> GetResultTable(uint64_t sequence) override {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
-    BUFTREE_CO_RETURN_NOT_OK(CheckOpenResults(state_, sequence));
-    co_return FindTable(state_.FindBatch(sequence)->table_id());
+    BUFTREE_CO_ASSIGN(const ControlState open,
+                      co_await link_.FetchOpenBatches(std::vector(1, sequence)));
+    BUFTREE_CO_RETURN_NOT_OK(CheckOpenResults(open, sequence));
+    co_return FindTable(open.FindBatch(sequence)->table_id());
   }
 
-  Task<Result<uint64_t>> OpenResultStream(uint32_t table_id) override {
-    return router_.OpenStream(table_id);
+  Task<Result<uint64_t>> OpenResultStream(uint32_t table_id, uint64_t owner) override {
+    return router_.OpenStream(table_id, owner);
   }
 
   Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) override {
@@ -127,6 +149,7 @@ class GatewayProcess final : public Gateway {
 
   Task<Result<ExportInfo>> BeginExport(std::string table_name, std::optional<uint64_t> sequence,
                                        Duration idle_timeout, uint64_t owner) override {
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("table", table_name));
     BUFTREE_CO_ASSIGN(ExportInfo info, co_await exporter_.BeginExport(
                                            std::move(table_name), sequence, idle_timeout, owner));
     BUFTREE_CO_ASSIGN(info.table, co_await GetExportTable(info.id));
@@ -144,6 +167,20 @@ class GatewayProcess final : public Gateway {
 
   Task<Status> EndExport(uint64_t export_id) override { return exporter_.EndExport(export_id); }
 
+  Task<Result<std::string>> ListPins() override { return link_.ListPins(); }
+
+  Task<Result<uint64_t>> ReleasePins(std::optional<std::string> table_name,
+                                     std::optional<std::string> session) override {
+    if (!table_name && !session) co_return Status::Invalid("name a table, a session or both");
+    if (table_name) BUFTREE_CO_RETURN_NOT_OK(CheckName("table", *table_name));
+    if (session) BUFTREE_CO_RETURN_NOT_OK(CheckName("session", *session));
+    wire::ClientRequest request;
+    request.mutable_release_pins()->set_table_name(table_name.value_or(""));
+    request.mutable_release_pins()->set_session(session.value_or(""));
+    BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
+    co_return outcome.released_count();
+  }
+
   Task<Status> SetNodeMode(uint32_t node, NodeMode mode) override {
     wire::ClientRequest request;
     request.mutable_set_node_mode()->set_node(node);
@@ -155,14 +192,20 @@ class GatewayProcess final : public Gateway {
                                                        std::vector<uint64_t> ids) override {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
     std::map<uint64_t, uint64_t> owners;
+    if (kind == OwnedKind::kResults) {
+      BUFTREE_CO_ASSIGN(const ControlState open, co_await link_.FetchOpenBatches(std::move(ids)));
+      for (const auto& [sequence, batch] : open.batches) owners[sequence] = batch.owner();
+      co_return owners;
+    }
     for (const uint64_t id : ids) {
-      if (kind == OwnedKind::kResults && state_.open_sequences.contains(id)) {
-        owners[id] = state_.FindBatch(id)->owner();
-      } else if (kind == OwnedKind::kExports && state_.exports.contains(id)) {
-        owners[id] = state_.exports.at(id).owner();
-      }
+      if (state_.exports.contains(id)) owners[id] = state_.exports.at(id).owner();
     }
     co_return owners;
+  }
+
+  Task<> SetTokenOwners(std::set<uint64_t> owners) override {
+    publisher_.SetOwners(owners);
+    co_return;
   }
 
   Task<Result<std::string>> GetStatus() override { return link_.GetStatus(); }
@@ -188,6 +231,7 @@ class GatewayProcess final : public Gateway {
   ResultRouter router_;
   Exporter exporter_;
   LayoutCopier copier_;
+  OwnerPublisher publisher_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -72,8 +73,10 @@ struct BatchSummary {
   // Whether the batch has a lookup or range row, even one that can return nothing.
   bool has_queries = false;
   bool touches_unreachable_ranges = false;
-  // See Gateway::GetOwners.
+  // See control/quotas.h.
   uint64_t owner = 0;
+  // How soon after the commit the client expects the results.
+  std::optional<Duration> result_deadline;
   // Polled on the event loop while the commit waits. True once the client is gone.
   std::function<bool()> is_cancelled = [] { return false; };
 };
@@ -133,12 +136,18 @@ class Gateway {
 
   // Creates the session if necessary and starts a new attempt. No batch of an earlier attempt
   // commits afterwards.
-  virtual Task<Result<SessionInfo>> OpenSession(std::string session) = 0;
-  // Forgets a session whose name will not be used again.
+  virtual Task<Result<SessionInfo>> OpenSession(std::string session, uint64_t owner) = 0;
+  // Forgets a session, open or expired, whose batches will not be sent again.
   virtual Task<Status> CloseSession(std::string session) = 0;
+  // Does the same for all expired sessions of `owner`.
+  virtual Task<Status> ForgetExpiredSessions(uint64_t owner) = 0;
+
+  // Precedes BeginUpload. Waits while the batch is far ahead of commits that wait for admission.
+  virtual Task<> WaitForUploadTurn(BatchId batch_id) = 0;
 
   // Every upload ends with one call of CommitBatch or AbortUpload, after all its StoreSegment calls
-  // have returned.
+  // have returned. The table may have been dropped or replaced shortly before the call. The commit
+  // is then refused, and a batch counts as invalid only if GetTable confirms the table's id.
   virtual Task<Result<UploadInfo>> BeginUpload(std::string table_name) = 0;
 
   // Returns once the segment is durable on replication_factor hosts. Calls may overlap, but update
@@ -159,17 +168,19 @@ class Gateway {
   virtual Task<Result<TableInfo>> GetResultTable(uint64_t sequence) = 0;
 
   // Every stream ends with CloseResultStream.
-  virtual Task<Result<uint64_t>> OpenResultStream(uint32_t table_id) = 0;
+  virtual Task<Result<uint64_t>> OpenResultStream(uint32_t table_id, uint64_t owner) = 0;
   // Has the results of `sequences` computed and sent to the stream. All or nothing.
   virtual Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) = 0;
-  // Returns as soon as there is an event, or with none after `timeout`. One call at a time.
+  // Returns as soon as there is an event other than rows, or enough rows for a message, and at the
+  // latest after `timeout`. One call at a time.
   virtual Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout) = 0;
   virtual Task<> CloseResultStream(uint64_t stream_id) = 0;
-  // Releases the batches' logged queries and the versions that they need.
+  // Releases the batches' logged queries and the versions that they need, and cancels the queries
+  // that are unanswered.
   virtual Task<Status> ConfirmResults(std::vector<uint64_t> sequences) = 0;
 
   // Pins `sequence`, by default the latest one. The pin expires `idle_timeout`, and at least 10
-  // minutes, after its last use.
+  // minutes, after its last use, and at the end of the lifetime that `owner` is allowed.
   virtual Task<Result<ExportInfo>> BeginExport(std::string table_name,
                                                std::optional<uint64_t> sequence,
                                                Duration idle_timeout, uint64_t owner) = 0;
@@ -179,14 +190,25 @@ class Gateway {
   virtual Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) = 0;
   virtual Task<Status> EndExport(uint64_t export_id) = 0;
 
+  // Returns the JSON document of the `list_pins` action in docs/protocol.md.
+  virtual Task<Result<std::string>> ListPins() = 0;
+  // Ends the unconfirmed results and the exports of a table, a session or both, and returns their
+  // number. An export has no session.
+  virtual Task<Result<uint64_t>> ReleasePins(std::optional<std::string> table_name,
+                                             std::optional<std::string> session) = 0;
+
   // Draining moves a node's data to the others, in the background. Removal is refused unless the
   // node is down and has no replicas.
   virtual Task<Status> SetNodeMode(uint32_t node, NodeMode mode) = 0;
 
   // Returns the owner of each of `ids` that is open now: of unconfirmed results by sequence
-  // number, or of exports by id. An owner is opaque to the cluster.
+  // number, or of exports by id.
   virtual Task<Result<std::map<uint64_t, uint64_t>>> GetOwners(OwnedKind kind,
                                                                std::vector<uint64_t> ids) = 0;
+
+  // Names the owners of the tokens that this gateway accepts, and publishes them in the background.
+  // The cluster divides its quotas among them, and releases what a removed one holds.
+  virtual Task<> SetTokenOwners(std::set<uint64_t> owners) = 0;
 
   // Returns the JSON document of the `status` action in docs/protocol.md.
   virtual Task<Result<std::string>> GetStatus() = 0;

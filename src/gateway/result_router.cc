@@ -12,12 +12,12 @@ namespace {
 
 constexpr size_t kMemoryDivisor = 16;
 constexpr size_t kMaxStreamBytes = 2 * kMiB;
-// Shorter than a node's hedge timeout.
+// Short, because the other streams of a call wait with it.
 constexpr Duration kQueueTimeout = std::chrono::milliseconds(250);
 
-bool IsEmpty(const ResultEvents& events) {
-  return events.subscribed.empty() && events.rows.empty() && events.completed_sequences.empty() &&
-         events.expired_sequences.empty();
+bool HasBatchEvents(const ResultEvents& events) {
+  return !events.subscribed.empty() || !events.completed_sequences.empty() ||
+         !events.expired_sequences.empty();
 }
 
 }  // namespace
@@ -36,9 +36,9 @@ ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
   scope_.Spawn(WatchControlState());
 }
 
-Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id) {
+Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owner) {
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
-  streams_[stream_id] = std::make_shared<Stream>(table_id);
+  streams_[stream_id] = std::make_shared<Stream>(table_id, owner);
   co_return stream_id;
 }
 
@@ -51,20 +51,27 @@ Result<std::shared_ptr<ResultRouter::Stream>> ResultRouter::FindStream(uint64_t 
 }
 
 Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences) {
-  const ControlState& state = link_.state();
-  if (!sequences.empty() && std::ranges::max(sequences) > state.cluster.last_sequence()) {
+  if (!sequences.empty() && std::ranges::max(sequences) > link_.state().cluster.last_sequence()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
   }
+  BUFTREE_CO_ASSIGN(const ControlState open, co_await link_.FetchOpenBatches(sequences));
   BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
+  if (stream->events.subscribed.size() * sizeof(BatchStamps) > capacity_bytes_ / streams_.size()) {
+    co_return MakeRefusal(
+        "result stream ", stream_id, " has ", stream->events.subscribed.size(),
+        " subscriptions that its client has not read, which uses up its quota of ",
+        capacity_bytes_ / streams_.size(), " bytes");
+  }
   wire::ClientRequest request;
   wire::Subscribe& command = *request.mutable_subscribe();
   command.set_stream_id(stream_id);
   command.set_table_id(stream->table_id);
+  command.set_owner(stream->owner);
   command.mutable_sequences()->Assign(sequences.begin(), sequences.end());
-  BUFTREE_CO_RETURN_NOT_OK(CheckSubscribe(state, command));
+  BUFTREE_CO_RETURN_NOT_OK(CheckSubscribe(open, command));
   // Rows may arrive before the outcome does.
   for (const uint64_t sequence : sequences) {
-    const wire::BatchRecord& batch = *state.FindBatch(sequence);
+    const wire::BatchRecord& batch = *open.FindBatch(sequence);
     stream->events.subscribed.push_back({sequence, batch.first_stamp(), batch.operation_count()});
     stream->open_sequences.erase(sequence);
   }
@@ -90,17 +97,25 @@ void ResultRouter::CollectCompletions(uint64_t stream_id, Stream& stream) {
   });
 }
 
+size_t ResultRouter::GetStreamCapacity() const {
+  return std::min(kMaxStreamBytes, capacity_bytes_ / std::max<size_t>(streams_.size(), 1));
+}
+
+bool ResultRouter::IsHalfFull(const Stream& stream) const {
+  return stream.queued_bytes > GetStreamCapacity() / 2;
+}
+
 Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duration timeout) {
   BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
   co_await changed_.WaitUntil(
       [&] {
         CollectCompletions(stream_id, *stream);
-        return !IsEmpty(stream->events) || stream->is_closed;
+        return HasBatchEvents(stream->events) || IsHalfFull(*stream) || stream->is_closed;
       },
       timeout);
   // Nodes drop the rows of a fenced stream.
   BUFTREE_CO_RETURN_NOT_OK(FindStream(stream_id).status());
-  stream->queued_bytes = 0;
+  stream->queued_bytes = stream->urgent_bytes = 0;
   changed_.NotifyAll();
   co_return std::exchange(stream->events, {});
 }
@@ -119,10 +134,12 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
   }
   const std::shared_ptr<Stream> stream = entry->second;
   const size_t byte_count = rows.CountBytes();
-  // Each stream has its own share, so a slow one does not hold up the others.
+  // Each stream has its own share, so a slow one does not hold up the others. Urgent rows have a
+  // further one, for which the stream's other rows do not compete.
+  size_t& urgent_bytes = stream->urgent_bytes;
   const auto has_room = [&] {
-    return stream->is_closed ||
-           stream->queued_bytes <= std::min(kMaxStreamBytes, capacity_bytes_ / streams_.size());
+    return stream->is_closed || stream->queued_bytes <= GetStreamCapacity() ||
+           (rows.is_urgent && urgent_bytes <= GetStreamCapacity() / 4);
   };
   if (!has_room()) {
     const Duration timeout = waiting_bytes_ < capacity_bytes_ ? kQueueTimeout : Duration::zero();
@@ -135,9 +152,10 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
     Result<Bytes> packed = DecodePayload(std::move(payload), is_compressed);
     if (!packed.ok()) co_return wire::DeliverResults::OUTCOME_UNREACHABLE;
     stream->queued_bytes += (*packed)->size();
+    if (rows.is_urgent) urgent_bytes += (*packed)->size();
     stream->events.rows.push_back(*std::move(packed));
   }
-  changed_.NotifyAll();
+  if (IsHalfFull(*stream)) changed_.NotifyAll();
   co_return wire::DeliverResults::OUTCOME_ACCEPTED;
 }
 

@@ -23,7 +23,7 @@ class ResultRouter {
  public:
   ResultRouter(Rpc& rpc, ClusterLink& link);
 
-  Task<Result<uint64_t>> OpenStream(uint32_t table_id);
+  Task<Result<uint64_t>> OpenStream(uint32_t table_id, uint64_t owner);
   Task<Status> Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences);
   Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout);
   void CloseStream(uint64_t stream_id);
@@ -31,8 +31,11 @@ class ResultRouter {
  private:
   struct Stream {
     uint32_t table_id = 0;
+    uint64_t owner = 0;
     ResultEvents events;
     size_t queued_bytes = 0;
+    // The part of `queued_bytes` that is urgent rows.
+    size_t urgent_bytes = 0;
     // Subscribed in the control log, and not yet reported as complete or expired.
     std::set<uint64_t> open_sequences;
     // The subscription revision at which `open_sequences` was last compared with the control state.
@@ -41,6 +44,8 @@ class ResultRouter {
   };
 
   Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
+  size_t GetStreamCapacity() const;
+  bool IsHalfFull(const Stream& stream) const;
   void CollectCompletions(uint64_t stream_id, Stream& stream);
   Task<DeliveryOutcome> AcceptRows(StreamRows rows, bool is_compressed);
   Task<> WatchControlState();

@@ -53,7 +53,7 @@ Task<std::optional<NodeId>> ScanRouter::ChooseReplica(KeyRange range) {
 
 Task<> ScanRouter::CountScans(NodeId node, uint32_t& scan_count) {
   const std::vector<std::string> addresses = state_.GetAddresses({&node, 1});
-  if (addresses.empty() || rpc_.IsSuspected(addresses.front())) co_return;
+  if (addresses.empty() || rpc_.IsSuspected<wire::CountScans>(addresses.front())) co_return;
   const auto response = co_await rpc_.Call(addresses.front(), wire::CountScans(), kCallTimeout);
   if (response.ok()) scan_count = response->body.scan_count();
 }

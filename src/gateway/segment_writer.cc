@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
+#include <ranges>
 #include <tuple>
 #include <utility>
+
+#include "base/data_scale.h"
 
 namespace buftree {
 namespace {
@@ -65,8 +69,7 @@ void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
 std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
                                                   const std::vector<NodeId>& holders) {
   const ControlState& state = link_.state();
-  const size_t gateway_rank = std::ranges::count_if(
-      state.gateways, [&](const auto& entry) { return entry.first < link_.options().process.id; });
+  UpdateMembership();
   const size_t node_count = state.nodes.size();
   const Time now = rpc_.runtime().GetTime();
   const uint32_t group_size = state.cluster.group_size();
@@ -76,10 +79,8 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
   // A large batch moves on once each preferred node has one of its segments. A holder with many in
   // one round could not cache them, and would read each again for every group.
   const size_t first_position =
-      gateway_rank * node_count / state.gateways.size() +
+      gateway_rank_ * node_count / state.gateways.size() +
       size_t{write.request.index()} * copy_count / preferred_count * preferred_count;
-  // Counts the nodes from the first preferred one.
-  size_t position = node_count - first_position % std::max<size_t>(node_count, 1);
   // Holders with the same position in their groups serve the same relays, so a relay that turns to
   // the second holder needs no new connection.
   const auto is_misaligned = [&](NodeId node) {
@@ -88,12 +89,19 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
 
   std::optional<NodeId> best_node;
   std::tuple<bool, bool, bool, bool, uint64_t, uint64_t> best_cost;
-  for (const auto& [node, record] : state.nodes) {
+  for (size_t offset = 0; offset < node_count; ++offset) {
+    // The other nodes matter only if no preferred one is both responsive and active.
+    if (offset == preferred_count && best_node && !std::get<0>(best_cost) &&
+        !std::get<1>(best_cost)) {
+      break;
+    }
+    const NodeId node = node_ids_[(first_position + offset) % node_count];
+    const wire::NodeRecord& record = state.nodes.at(node);
     const NodeLoad& load = loads_[node];
-    const std::tuple cost(
-        rpc_.IsSuspected(record.process().address()) || now < load.avoidance_end_time,
-        record.mode() != wire::NODE_MODE_ACTIVE, position++ % node_count >= preferred_count,
-        is_misaligned(node), load.pending_bytes, load.written_bytes);
+    const std::tuple cost(rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
+                              now < load.avoidance_end_time,
+                          record.mode() != wire::NODE_MODE_ACTIVE, offset >= preferred_count,
+                          is_misaligned(node), load.pending_bytes, load.written_bytes);
     if ((best_node && cost >= best_cost) || record.state() == wire::NODE_STATE_DOWN ||
         !CanTakeCopy(load) || state.SharesHost(node, holders) ||
         std::ranges::contains(write.copies, node, &Copy::node)) {
@@ -105,10 +113,19 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
   return best_node;
 }
 
+void SegmentWriter::UpdateMembership() {
+  const ControlState& state = link_.state();
+  const std::pair position(state.GetPosition().term(), state.cluster.index());
+  if (std::exchange(membership_position_, position) == position) return;
+  node_ids_.assign_range(std::views::keys(state.nodes));
+  gateway_rank_ =
+      std::distance(state.gateways.begin(), state.gateways.lower_bound(link_.options().process.id));
+}
+
 bool SegmentWriter::CanTakeCopy(const NodeLoad& load) const {
   const Time now = rpc_.runtime().GetTime();
-  return now >= load.retry_time &&
-         (load.pending_bytes <= kMaxStalledBytes || now - load.progress_time <= GetHedgeTimeout());
+  return now >= load.retry_time && (load.pending_bytes <= ScaleDataBytes(kMaxStalledBytes) ||
+                                    now - load.progress_time <= GetHedgeTimeout());
 }
 
 SegmentWriter::Holders SegmentWriter::GetSyncedHolders(const Write& write) const {
@@ -151,14 +168,11 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
   if (load.pending_bytes == 0) load.progress_time = copy->start_time;
   load.pending_bytes += byte_count;
   // A node that was away does not get every segment until it has caught up with the others.
-  uint64_t max_written_bytes = 0;
-  for (const auto& [node, other] : loads_) {
-    max_written_bytes = std::max(max_written_bytes, other.written_bytes);
-  }
+  const uint64_t max_deficit_bytes = ScaleDataBytes(kMaxSegmentPackedBytes);
   load.written_bytes =
-      byte_count +
-      std::max(load.written_bytes,
-               max_written_bytes - std::min<uint64_t>(max_written_bytes, kMaxSegmentPackedBytes));
+      byte_count + std::max(load.written_bytes,
+                            max_written_bytes_ - std::min(max_written_bytes_, max_deficit_bytes));
+  max_written_bytes_ = std::max(max_written_bytes_, load.written_bytes);
   std::vector<Bytes> payloads = {write->contents};
   const auto response = co_await rpc_.Call(link_.state().nodes.at(copy->node).process().address(),
                                            request, kStoreTimeout, std::move(payloads));

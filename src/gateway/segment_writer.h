@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
@@ -55,6 +56,8 @@ class SegmentWriter {
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);
+  // Lists the nodes again if the control state has changed.
+  void UpdateMembership();
   bool CanTakeCopy(const NodeLoad& load) const;
   Holders GetSyncedHolders(const Write& write) const;
   Duration GetHedgeTimeout() const;
@@ -64,6 +67,12 @@ class SegmentWriter {
   Rpc& rpc_;
   ClusterLink& link_;
   std::map<NodeId, NodeLoad> loads_;
+  uint64_t max_written_bytes_ = 0;
+  // The node ids in order, and this gateway's index among the gateways, as of a term and an index
+  // of the control log.
+  std::vector<NodeId> node_ids_;
+  size_t gateway_rank_ = 0;
+  std::pair<uint64_t, uint64_t> membership_position_;
   // Of recent successful copies.
   Duration mean_latency_{};
   TaskScope scope_;

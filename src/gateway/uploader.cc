@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -12,14 +13,27 @@ namespace {
 constexpr size_t kDenseSamplesPerSegment = 8192;
 constexpr size_t kSamplesPerSegment = 32;
 constexpr size_t kMaxSampleBytes = 512 * kKiB;
-// A commit that waits holds several copies of its samples, so only a few uploads keep that many.
+// A commit that waits holds several copies of its samples, so further uploads keep few.
+constexpr size_t kMaxSamplingUploadCount = 3;
 constexpr size_t kReducedSampleBytes = 64 * kKiB;
-constexpr size_t kMaxSamplingUploads = 3;
+// All gateways may send first batches at once, and the coordinator combines their samples. Beyond
+// its part of this total, an upload keeps samples only in proportion to its size.
+constexpr size_t kClusterSampleBytes = 16 * kMiB;
+constexpr size_t kBatchBytesPerSampleByte = 128;
+constexpr size_t kMaxSampleBytesPerNode = 4 * kKiB;
+
+size_t GetDenseSampleBytes(const ControlState& state, uint64_t batch_bytes) {
+  const size_t gateway_bytes = kClusterSampleBytes / std::max<size_t>(state.gateways.size(), 1);
+  return std::clamp(
+      batch_bytes / std::max<size_t>(ScaleDataBytes(kBatchBytesPerSampleByte), 1),
+      std::clamp(gateway_bytes, kReducedSampleBytes, kMaxSampleBytes),
+      std::clamp(kMaxSampleBytesPerNode * state.nodes.size(), kMaxSampleBytes, kMaxFrameBytes / 4));
+}
 
 // Several decoded segments must fit in a holder's cache, or each transfer decodes its segment
 // again. A small node has less than its proportional share of memory for that.
 size_t ComputeSegmentBytes(size_t node_memory_bytes) {
-  return node_memory_bytes / (node_memory_bytes < 256 * kMiB ? 128 : 64);
+  return ScaleDataBytes(node_memory_bytes) / (node_memory_bytes < 256 * kMiB ? 128 : 64);
 }
 
 wire::BatchId ToWire(const BatchId& id) {
@@ -79,9 +93,9 @@ Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table) {
   info.sample_count = kSamplesPerSegment;
   const wire::TableRecord* record = state.FindTable(info.table.id);
   if (record != nullptr && state.IsSmall(*record)) {
-    if (sampling_ids_.size() < kMaxSamplingUploads) sampling_ids_.insert(info.id);
     uploads_[info.id].has_dense_samples = true;
     info.sample_count = kDenseSamplesPerSegment;
+    if (sampling_ids_.size() < kMaxSamplingUploadCount) sampling_ids_.insert(info.id);
   }
   wire::CommitBatch& commit = uploads_[info.id].commit;
   commit.set_table_id(info.table.id);
@@ -96,7 +110,8 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
     co_return Status::Invalid("the batch is larger than the limit of ", kMaxBatchSegments,
                               " segments; submit it as several batches");
   }
-  if (segment.has_inserts && !link_.state().HasDiskSpace(segment.packed_bytes)) {
+  if (segment.has_inserts && !link_.state().HasDiskSpace(segment.packed_bytes) &&
+      !link_.state().cluster.paces_inserts()) {
     co_return MakeRefusal(kLowDiskSpaceMessage);
   }
   wire::SegmentRecord& record = *upload.commit.add_segments();
@@ -104,11 +119,14 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   record.set_packed_bytes(segment.packed_bytes);
   record.set_end_op_index(segment.end_op_index);
   if (segment.has_inserts) upload.commit.set_has_inserts(true);
-  const bool keeps_few =
-      upload.has_dense_samples && (segment.holds_queries || !sampling_ids_.contains(upload_id));
+  if (segment.holds_queries) upload.urgency.AddSegment(segment);
+  size_t max_sample_bytes = upload.has_dense_samples ? kReducedSampleBytes : kMaxSampleBytes;
+  if (!segment.holds_queries && sampling_ids_.contains(upload_id)) {
+    max_sample_bytes =
+        GetDenseSampleBytes(link_.state(), CountUpdateBytes(upload.commit.segments()));
+  }
   (segment.holds_queries ? upload.query_samples : upload.update_samples)
-      .AddSamples(std::move(segment.key_samples),
-                  keeps_few ? kReducedSampleBytes : kMaxSampleBytes);
+      .AddSamples(std::move(segment.key_samples), max_sample_bytes);
 
   wire::StoreSegment request;
   request.set_upload_id(upload_id);
@@ -141,7 +159,9 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
   commit.set_digest(summary.digest);
   commit.set_has_queries(summary.has_queries);
   commit.set_owner(summary.owner);
+  upload.urgency.ClassifyBatch(link_.state(), summary.result_deadline, commit);
   if (summary.touches_unreachable_ranges) commit.clear_avoided_ranges();
+  window_.RecordProposal(std::move(batch_id), CountUpdateBytes(commit.segments()));
   const auto outcome = co_await link_.Execute(std::move(proposal), std::move(summary.is_cancelled));
   EndUpload(upload_id);
   co_return outcome.Map([](const wire::Outcome& value) { return value.sequence(); });

@@ -6,12 +6,15 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
 #include "gateway/cluster_link.h"
 #include "gateway/gateway.h"
 #include "gateway/segment_writer.h"
+#include "gateway/upload_window.h"
+#include "gateway/urgency.h"
 
 namespace buftree {
 
@@ -19,8 +22,10 @@ namespace buftree {
 // Gateway for the contracts.
 class Uploader {
  public:
-  Uploader(Rpc& rpc, ClusterLink& link) : link_(link), writer_(rpc, link) {}
+  Uploader(Rpc& rpc, ClusterLink& link)
+      : link_(link), writer_(rpc, link), window_(rpc.runtime(), link.state(), link.changed()) {}
 
+  Task<> WaitForTurn(BatchId batch_id) { return window_.WaitForTurn(std::move(batch_id)); }
   Task<Result<UploadInfo>> BeginUpload(TableInfo table);
   Task<Status> StoreSegment(uint64_t upload_id, Segment segment);
   Task<Result<uint64_t>> CommitBatch(uint64_t upload_id, BatchId batch_id, BatchSummary summary);
@@ -52,6 +57,7 @@ class Uploader {
     std::map<NodeId, uint64_t> holder_incarnations;
     SampleReservoir update_samples;
     SampleReservoir query_samples;
+    UrgencyClassifier urgency;
     bool has_dense_samples = false;
 
     // Returns the commit with its holders.
@@ -62,6 +68,7 @@ class Uploader {
 
   ClusterLink& link_;
   SegmentWriter writer_;
+  UploadWindow window_;
   std::map<uint64_t, Upload> uploads_;
   // The uploads that keep the most key samples, until their commits end.
   std::set<uint64_t> sampling_ids_;

@@ -1,5 +1,6 @@
 #include "io/asio_runtime.h"
 
+#include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,9 +9,9 @@
 #include <utility>
 
 #include <spdlog/spdlog.h>
-#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 
+#include "base/check.h"
 #include "io/deadline.h"
 
 namespace buftree {
@@ -21,6 +22,8 @@ constexpr Duration kMaxTimerDelay = std::chrono::hours(1);
 // Longer delays are rounded up by at most a sixteenth. Most are timeouts of calls that have long
 // ended, and this lets many of them share one wake-up.
 constexpr Duration kMinCoarseDelay = std::chrono::milliseconds(200);
+// Callbacks post further ones. Sockets and timers are polled after this many generations of them.
+constexpr int kGenerationsPerPoll = 8;
 
 std::mt19937_64 CreateSeededGenerator() {
   std::random_device device;
@@ -30,14 +33,18 @@ std::mt19937_64 CreateSeededGenerator() {
 
 }  // namespace
 
-AsioRuntime::AsioRuntime() : random_(CreateSeededGenerator()) {}
+AsioRuntime::AsioRuntime()
+    : wakeup_descriptor_(context_, eventfd(0, EFD_CLOEXEC)), random_(CreateSeededGenerator()) {
+  WaitForWakeup();
+}
 
 void AsioRuntime::Run() {
-  const auto work_guard = asio::make_work_guard(context_);
   context_.run();
   workers_.Join();
   std::exchange(timer_callbacks_, {}).clear();
-  TakePostedCallbacks();
+  std::unique_lock lock(mutex_);
+  const std::vector<Callback> callbacks = std::exchange(posted_callbacks_, {});
+  lock.unlock();
 }
 
 void AsioRuntime::Stop() {
@@ -50,9 +57,15 @@ Time AsioRuntime::GetTime() const {
 }
 
 void AsioRuntime::Post(Callback callback) {
-  const std::scoped_lock lock(mutex_);
-  if (posted_callbacks_.empty()) asio::post(context_, [this] { RunPostedCallbacks(); });
+  std::unique_lock lock(mutex_);
   posted_callbacks_.push_back(std::move(callback));
+  if (std::exchange(is_run_pending_, true)) return;
+  lock.unlock();
+  if (context_.get_executor().running_in_this_thread()) {
+    asio::post(context_, [this] { RunPostedCallbacks(); });
+  } else {
+    BUFTREE_CHECK(eventfd_write(wakeup_descriptor_.native_handle(), 1) == 0);
+  }
 }
 
 void AsioRuntime::Schedule(Duration delay, Callback callback) {
@@ -69,10 +82,11 @@ void AsioRuntime::RunBlocking(Callback work, Callback completion) {
   workers_.Submit([this, work = std::move(work), completion = std::move(completion)]() mutable {
     work();
     // The captures of `work` are destroyed on the event loop, where they were created.
-    Post([work = std::move(work), completion = std::move(completion)]() mutable {
+    Callback finish = [work = std::move(work), completion = std::move(completion)]() mutable {
       work = nullptr;
       completion();
-    });
+    };
+    return Callback([this, finish = std::move(finish)]() mutable { Post(std::move(finish)); });
   });
 }
 
@@ -82,16 +96,30 @@ void AsioRuntime::Crash(const Status& reason) {
   _exit(EXIT_FAILURE);
 }
 
-std::vector<Callback> AsioRuntime::TakePostedCallbacks() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(posted_callbacks_, {});
+void AsioRuntime::WaitForWakeup() {
+  wakeup_descriptor_.async_read_some(asio::buffer(&wakeup_count_, sizeof wakeup_count_),
+                                     [this](const asio::error_code& error, size_t) {
+                                       BUFTREE_CHECK(!error);
+                                       WaitForWakeup();
+                                       RunPostedCallbacks();
+                                     });
 }
 
 void AsioRuntime::RunPostedCallbacks() {
-  for (Callback& callback : TakePostedCallbacks()) {
-    if (is_stopped_) return;
-    std::exchange(callback, nullptr)();
+  std::vector<Callback> callbacks;
+  for (int generation = 0; generation < kGenerationsPerPoll; ++generation) {
+    std::unique_lock lock(mutex_);
+    is_run_pending_ = !posted_callbacks_.empty();
+    if (!is_run_pending_) return;
+    callbacks.swap(posted_callbacks_);
+    lock.unlock();
+    for (Callback& callback : callbacks) {
+      if (is_stopped_) return;
+      std::exchange(callback, nullptr)();
+    }
+    callbacks.clear();
   }
+  asio::post(context_, [this] { RunPostedCallbacks(); });
 }
 
 void AsioRuntime::ArmTimer() {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <map>
 #include <mutex>
 #include <random>
 #include <vector>
 
 #include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 
 #include "base/runtime.h"
@@ -38,20 +40,26 @@ class AsioRuntime final : public Runtime {
   void Crash(const Status& reason) override;
 
  private:
-  std::vector<Callback> TakePostedCallbacks();
+  void WaitForWakeup();
   void RunPostedCallbacks();
   void ArmTimer();
   void RunExpiredTimers();
 
   asio::io_context context_{1};
   asio::steady_timer timer_{context_};
+  // An eventfd for posts from other threads. Asio would wake the event loop while it holds a mutex,
+  // on which the event loop would then sleep again.
+  asio::posix::stream_descriptor wakeup_descriptor_;
+  uint64_t wakeup_count_ = 0;
   std::mt19937_64 random_;
   std::atomic<bool> is_stopped_ = false;
 
   // Callbacks are held here, not by Asio, so that Run can destroy them before their owners.
   std::multimap<Time, Callback> timer_callbacks_;
   std::mutex mutex_;
-  std::vector<Callback> posted_callbacks_;  // Guarded by `mutex_`.
+  // Guarded by `mutex_`.
+  std::vector<Callback> posted_callbacks_;
+  bool is_run_pending_ = false;  // Whether RunPostedCallbacks will see a new callback.
 
   WorkerPool workers_;
 };

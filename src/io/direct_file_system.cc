@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <list>
+#include <mutex>
 #include <string_view>
 #include <system_error>
 #include <utility>
@@ -43,9 +45,39 @@ Result<Descriptor> OpenDirect(const fs::path& path, int flags) {
   return MakeWriteError("open", path);
 }
 
+// The system calls that wait for the disk. Thread-safe.
+class RunningCalls {
+ public:
+  // Repeats `call` after EINTR. Returns its result, and keeps its errno.
+  template <typename Call>
+  auto RunCall(Call call) {
+    std::unique_lock lock(mutex_);
+    const auto entry = ids_.insert(ids_.end(), ++last_id_);
+    lock.unlock();
+    const auto result = TEMP_FAILURE_RETRY(call());
+    const int error_number = errno;
+    lock.lock();
+    ids_.erase(entry);
+    lock.unlock();
+    errno = error_number;
+    return result;
+  }
+
+  uint64_t GetOldestId() const {
+    const std::scoped_lock lock(mutex_);
+    return ids_.empty() ? 0 : ids_.front();
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::list<uint64_t> ids_;
+  uint64_t last_id_ = 0;
+};
+
 struct Schedulers {
   IoScheduler read;
   IoScheduler write;
+  RunningCalls calls;
 };
 
 class DirectFile final : public File {
@@ -53,16 +85,16 @@ class DirectFile final : public File {
   DirectFile(Descriptor descriptor, fs::path path, Schedulers& schedulers)
       : descriptor_(std::move(descriptor)), path_(std::move(path)), schedulers_(schedulers) {}
 
-  Status Read(uint64_t offset, std::span<char> output, IoPriority priority) override {
-    return Transfer(pread, "read", schedulers_.read, offset, output, priority);
+  Status Read(uint64_t offset, std::span<char> output, IoTag tag) override {
+    return Transfer(pread, "read", schedulers_.read, offset, output, tag);
   }
 
-  Status Write(uint64_t offset, std::span<const char> data, IoPriority priority) override {
-    return Transfer(pwrite, "write", schedulers_.write, offset, data, priority);
+  Status Write(uint64_t offset, std::span<const char> data, IoTag tag) override {
+    return Transfer(pwrite, "write", schedulers_.write, offset, data, tag);
   }
 
   Status Sync() override {
-    if (TEMP_FAILURE_RETRY(fdatasync(descriptor_.get())) != 0)
+    if (schedulers_.calls.RunCall([this] { return fdatasync(descriptor_.get()); }) != 0)
       return MakeSystemError("sync", path_);
     return Status::OK();
   }
@@ -86,13 +118,14 @@ class DirectFile final : public File {
  private:
   template <typename SystemCall, typename Byte>
   Status Transfer(SystemCall system_call, std::string_view operation, IoScheduler& scheduler,
-                  uint64_t offset, std::span<Byte> buffer, IoPriority priority) {
+                  uint64_t offset, std::span<Byte> buffer, IoTag tag) {
     BUFTREE_CHECK(IsIoAligned(offset, buffer));
     while (!buffer.empty()) {
       const size_t size = std::min(buffer.size(), kMaxIoRequestBytes);
-      scheduler.BeginRequest(size, priority);
-      const ssize_t result = TEMP_FAILURE_RETRY(
-          system_call(descriptor_.get(), buffer.data(), size, static_cast<off_t>(offset)));
+      scheduler.BeginRequest(size, tag);
+      const ssize_t result = schedulers_.calls.RunCall([&] {
+        return system_call(descriptor_.get(), buffer.data(), size, static_cast<off_t>(offset));
+      });
       const int error_number = errno;
       scheduler.EndRequest();
       if (result < 0) return MakeWriteError(operation, path_, error_number);
@@ -112,8 +145,10 @@ class DirectFile final : public File {
 
   Status ChangeAllocation(int mode, std::string_view operation, uint64_t offset, uint64_t size) {
     if (size == 0) return Status::OK();
-    const int result = TEMP_FAILURE_RETRY(
-        fallocate(descriptor_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size)));
+    const auto result = schedulers_.calls.RunCall([&] {
+      return fallocate(descriptor_.get(), mode, static_cast<off_t>(offset),
+                       static_cast<off_t>(size));
+    });
     return result == 0 ? Status::OK() : MakeWriteError(operation, path_);
   }
 
@@ -165,7 +200,9 @@ class DirectFileSystem final : public FileSystem {
   Status SyncDirectory() override {
     // Unlike a new descriptor, this one needs no free slot, and reports every error since it was
     // opened.
-    if (TEMP_FAILURE_RETRY(fsync(directory_.get())) != 0) return MakeSystemError("sync", path_);
+    if (schedulers_.calls.RunCall([this] { return fsync(directory_.get()); }) != 0) {
+      return MakeSystemError("sync", path_);
+    }
     return Status::OK();
   }
 
@@ -184,7 +221,10 @@ class DirectFileSystem final : public FileSystem {
             .read_count = read.request_count,
             .write_count = write.request_count,
             .read_busy_microseconds = read.busy_microseconds,
-            .write_busy_microseconds = write.busy_microseconds};
+            .write_busy_microseconds = write.busy_microseconds,
+            .oldest_call_id = schedulers_.calls.GetOldestId(),
+            .reads_by_purpose = read.volumes,
+            .writes_by_purpose = write.volumes};
   }
 
  private:

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -47,8 +49,43 @@ class AlignedBuffer {
   std::unique_ptr<char, Deleter> data_;
 };
 
-// On a capped disk, earlier classes are served first, but no class starves.
-enum class IoPriority : uint8_t { kLog, kForeground, kBackground };
+// On a capped disk, each class has a guaranteed share; see IoQueue. kRepair restores missing
+// copies.
+enum class IoPriority : uint8_t { kLog, kForeground, kBackground, kRepair };
+
+// What a request is counted as.
+enum class IoPurpose : uint8_t {
+  kMetadata,
+  kLog,
+  kFlush,
+  kMerge,
+  kSweep,
+  kQuerySpill,
+  kResultSpool,
+  kBackfill,
+  kExport,
+  kScrub,
+};
+// Indexed by IoPurpose.
+constexpr auto kIoPurposeNames =
+    std::to_array<std::string_view>({"metadata", "log", "flush", "merge", "sweep", "query_spill",
+                                     "result_spool", "backfill", "export", "scrub"});
+
+struct IoTag {
+  // NOLINTNEXTLINE(google-explicit-constructor): a priority alone describes a metadata request.
+  constexpr IoTag(IoPriority request_priority, IoPurpose request_purpose = IoPurpose::kMetadata)
+      : priority(request_priority), purpose(request_purpose) {}
+
+  IoPriority priority;
+  IoPurpose purpose;
+};
+
+struct IoVolume {
+  uint64_t byte_count = 0;
+  uint64_t request_count = 0;
+};
+// Indexed by IoPurpose.
+using IoVolumes = std::array<IoVolume, kIoPurposeNames.size()>;
 
 // An open file. Calls block, so they belong in Runtime::RunBlocking. Thread-safe.
 class File {
@@ -56,11 +93,11 @@ class File {
   virtual ~File() = default;
 
   // Fills `output`. Returns a corruption error if the file ends first.
-  virtual Status Read(uint64_t offset, std::span<char> output, IoPriority priority) = 0;
+  virtual Status Read(uint64_t offset, std::span<char> output, IoTag tag) = 0;
 
   // Extends the file if necessary. Returns a disk-full error if space runs out. Until Sync
   // succeeds, a power loss may keep any subset of the written 4 KiB pages.
-  virtual Status Write(uint64_t offset, std::span<const char> data, IoPriority priority) = 0;
+  virtual Status Write(uint64_t offset, std::span<const char> data, IoTag tag) = 0;
 
   // Makes earlier writes durable. After a failure their state is unknown and a retry proves
   // nothing: the caller must use Runtime::Crash.
@@ -83,6 +120,11 @@ struct IoCounters {
   // Time for which at least one request of that direction was waiting or running.
   uint64_t read_busy_microseconds = 0;
   uint64_t write_busy_microseconds = 0;
+  // Identifies the oldest read, write, sync or allocation that the operating system has not
+  // completed; 0 if there is none.
+  uint64_t oldest_call_id = 0;
+  IoVolumes reads_by_purpose{};
+  IoVolumes writes_by_purpose{};
 };
 
 struct DiskSpace {

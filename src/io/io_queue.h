@@ -20,7 +20,7 @@ struct IoLimits {
 // thread-safe.
 //
 // Each cap is a token bucket that holds one largest request plus kBurstTime of its rate. Backlogged
-// priorities share whichever cap is exhausted in the ratio 16:4:1, by start-time fair queuing.
+// priorities share whichever cap is exhausted by their weights, with start-time fair queuing.
 class IoQueue {
  public:
   using Nanoseconds = std::chrono::nanoseconds;
@@ -77,7 +77,8 @@ class IoQueue {
   TokenBucket byte_bucket_;
   TokenBucket request_bucket_;
   // Indexed by IoPriority.
-  std::array<PriorityClass, 3> classes_{{{.weight = 16}, {.weight = 4}, {.weight = 1}}};
+  std::array<PriorityClass, 4> classes_{
+      {{.weight = 16}, {.weight = 4}, {.weight = 1}, {.weight = 4}}};
   Nanoseconds virtual_time_{0};
   uint64_t next_id_ = 0;
 };

@@ -19,12 +19,13 @@ class IoScheduler {
     uint64_t request_count = 0;
     // Time for which at least one request was waiting or running.
     uint64_t busy_microseconds = 0;
+    IoVolumes volumes{};
   };
 
   explicit IoScheduler(const IoLimits& limits) : queue_(limits) {}
 
   // Blocks until the request may start. REQUIRES: size <= kMaxIoRequestBytes.
-  void BeginRequest(size_t size, IoPriority priority);
+  void BeginRequest(size_t size, IoTag tag);
   // Follows each BeginRequest.
   void EndRequest();
 
@@ -37,6 +38,7 @@ class IoScheduler {
   std::map<uint64_t, std::condition_variable> waiters_;
   uint64_t byte_count_ = 0;
   uint64_t request_count_ = 0;
+  IoVolumes volumes_{};
   size_t active_count_ = 0;
   IoQueue::Nanoseconds busy_start_time_{0};
   IoQueue::Nanoseconds busy_duration_{0};

@@ -1,20 +1,29 @@
 #include "io/resource_usage.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdlib>
 #include <ctime>
 #include <fstream>
 #include <string>
+#include <tuple>
 
 #include "base/bytes.h"
 
 namespace buftree {
 
-uint64_t MeasureResidentBytes() {
-  uint64_t mapped_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * getpagesize();
+uint64_t MeasureResidentFileBytes() {
+  // Opening the file takes several times as long as reading it.
+  static const int descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> text{};
+  std::ignore = pread(descriptor, text.data(), text.size() - 1, 0);
+  char* position = text.data();
+  uint64_t page_count = 0;
+  // The fields are the mapped, the resident and the file-backed pages.
+  for (int field = 0; field < 3; ++field) page_count = std::strtoull(position, &position, 10);
+  return page_count * getpagesize();
 }
 
 ResourceUsage MeasureResourceUsage() {

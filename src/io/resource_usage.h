@@ -14,7 +14,7 @@ struct ResourceUsage {
 // Resident memory includes the mapped pages of shared libraries.
 ResourceUsage MeasureResourceUsage();
 
-// Returns ResourceUsage::memory_bytes alone, at a fraction of the cost.
-uint64_t MeasureResidentBytes();
+// Returns the resident pages of mapped files, mostly code. It is cheap, and does not allocate.
+uint64_t MeasureResidentFileBytes();
 
 }  // namespace buftree

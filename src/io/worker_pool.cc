@@ -4,7 +4,7 @@
 
 namespace buftree {
 
-void WorkerPool::Submit(Callback job) {
+void WorkerPool::Submit(Job job) {
   std::unique_lock lock(mutex_);
   if (is_joining_) return;
   if (idle_workers_.empty()) {
@@ -36,11 +36,14 @@ void WorkerPool::RunJobs(Worker& worker) {
   while (true) {
     worker.job_assigned.wait(lock, [&] { return is_joining_ || worker.job != nullptr; });
     if (is_joining_) return;
-    Callback job = std::exchange(worker.job, nullptr);
+    Job job = std::exchange(worker.job, nullptr);
     lock.unlock();
-    std::exchange(job, nullptr)();
+    Callback report_end = std::exchange(job, nullptr)();
     lock.lock();
     idle_workers_.push_back(&worker);
+    lock.unlock();
+    std::exchange(report_end, nullptr)();
+    lock.lock();
   }
 }
 

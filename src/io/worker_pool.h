@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <list>
 #include <mutex>
 #include <thread>
@@ -15,10 +16,14 @@ namespace buftree {
 // Submit and Join are called from one thread at a time.
 class WorkerPool {
  public:
+  // Returns a callback that reports its end. The thread counts as idle during that, because the
+  // receiver often preempts it and submits another job, which should not start another thread.
+  using Job = std::move_only_function<Callback()>;
+
   ~WorkerPool() { Join(); }
 
   // Drops `job` after Join.
-  void Submit(Callback job);
+  void Submit(Job job);
 
   // Waits for the running jobs, and drops those that have not started.
   void Join();
@@ -27,7 +32,7 @@ class WorkerPool {
   struct Worker {
     std::thread thread;
     std::condition_variable job_assigned;
-    Callback job;  // Guarded by `mutex_`.
+    Job job;  // Guarded by `mutex_`.
   };
 
   void RunJobs(Worker& worker);

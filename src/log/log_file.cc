@@ -19,6 +19,9 @@ constexpr size_t kSaltDigitCount = 16;
 constexpr uint64_t kRecordAlignment = 8;
 // Recovery reads all unused space, so little is allocated ahead.
 constexpr uint64_t kAllocationStepBytes = kMiB;
+// Recovery skips the rest of a file after this many unreadable pages, each of which may take the
+// disk seconds.
+constexpr int kMaxUnreadablePages = 64;
 
 // Stored as it is in memory, which is little-endian and without padding.
 struct RecordHeader {
@@ -70,11 +73,11 @@ std::optional<RecordHeader> ParseHeader(std::string_view bytes, uint64_t salt, u
 }
 
 // Returns the next offset after `offset` at which a header may start.
-Result<uint64_t> FindNextHeaderOffset(ReadWindow& window, const ReadWindow::Source& source,
-                                      uint64_t offset) {
+uint64_t FindNextHeaderOffset(ReadWindow& window, const ReadWindow::Source& source,
+                              uint64_t offset) {
   static constexpr char kZeros[kIoAlignment] = {};
   const size_t size = kIoAlignment - offset % kIoAlignment;
-  ARROW_ASSIGN_OR_RAISE(const auto rest_of_page, window.Read(source, offset, size));
+  const std::string_view rest_of_page = window.Read(source, offset, size).ValueOr("");
   return offset + (rest_of_page == std::string_view(kZeros, size) ? size : kRecordAlignment);
 }
 
@@ -103,7 +106,8 @@ class GroupWriter {
   // Writes the buffered bytes, padded to a page.
   Status Flush() {
     PadTo(kIoAlignment);
-    ARROW_RETURN_NOT_OK(file_.Write(offset_, buffer_.span().first(used_bytes_), IoPriority::kLog));
+    ARROW_RETURN_NOT_OK(file_.Write(offset_, buffer_.span().first(used_bytes_),
+                                    {IoPriority::kLog, IoPurpose::kLog}));
     offset_ += std::exchange(used_bytes_, 0);
     return Status::OK();
   }
@@ -179,16 +183,23 @@ Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segmen
   return records;
 }
 
-Result<std::vector<LogFile::Record>> LogFile::ScanRecords(ReadWindow& window) const {
+LogFile::Scan LogFile::ScanRecords(ReadWindow& window) const {
   const ReadWindow::Source source{salt_, *file_, synced_bytes_};
   std::vector<Record> candidates;
   uint64_t last_group_offset = 0;
-  for (uint64_t offset = 0; offset + sizeof(RecordHeader) <= source.size;) {
-    ARROW_ASSIGN_OR_RAISE(const auto bytes, window.Read(source, offset, sizeof(RecordHeader)));
-    const std::optional<RecordHeader> header = ParseHeader(bytes, salt_, offset);
+  int unreadable_count = 0;
+  for (uint64_t offset = 0;
+       offset + sizeof(RecordHeader) <= source.size && unreadable_count < kMaxUnreadablePages;) {
+    const auto bytes = window.Read(source, offset, sizeof(RecordHeader));
+    if (!bytes.ok()) {
+      ++unreadable_count;
+      offset = RoundUpToIoAlignment(offset + 1);
+      continue;
+    }
+    const std::optional<RecordHeader> header = ParseHeader(*bytes, salt_, offset);
     // Padding, unused space and damage are all crossed by searching for the next valid header.
     if (!header || offset + CountRecordBytes(header->size) > source.size) {
-      ARROW_ASSIGN_OR_RAISE(offset, FindNextHeaderOffset(window, source, offset));
+      offset = FindNextHeaderOffset(window, source, offset);
       continue;
     }
     candidates.push_back({{header->upload_id, header->index}, offset, header->size});
@@ -196,15 +207,14 @@ Result<std::vector<LogFile::Record>> LogFile::ScanRecords(ReadWindow& window) co
     offset += CountRecordBytes(header->size);
   }
 
-  std::vector<Record> records;
+  Scan scan{.has_read_error = unreadable_count > 0};
   for (const Record& record : candidates) {
     const bool may_be_torn = record.offset >= last_group_offset;
     const Status status = may_be_torn ? ReadRecord(record, window).status() : Status::OK();
-    if (IsCorruption(status)) continue;
-    ARROW_RETURN_NOT_OK(status);
-    records.push_back(record);
+    if (status.ok()) scan.records.push_back(record);
+    scan.has_read_error |= !status.ok() && !IsCorruption(status);
   }
-  return records;
+  return scan;
 }
 
 Result<Bytes> LogFile::ReadRecord(const Record& record, ReadWindow& window) const {
@@ -235,7 +245,7 @@ Result<Bytes> LogFile::ReadRecordBytes(const Record& record, ReadWindow& window)
   }
   const size_t page_offset = record.offset % kIoAlignment;
   AlignedBuffer buffer(page_offset + size);
-  ARROW_RETURN_NOT_OK(file_->Read(record.offset - page_offset, buffer.span(), window.priority()));
+  ARROW_RETURN_NOT_OK(file_->Read(record.offset - page_offset, buffer.span(), window.tag()));
   return std::make_shared<AlignedBufferSlice>(std::move(buffer), page_offset, size);
 }
 

@@ -38,6 +38,12 @@ class LogFile {
     uint32_t size;
   };
 
+  struct Scan {
+    std::vector<Record> records;
+    // The file may hold further records, which a later process may be able to read.
+    bool has_read_error = false;
+  };
+
   // Creates a file and syncs the directory. `salt` is random. It is part of the name and seeds the
   // header checksums, so that bytes inside a segment never pass for a header.
   static Result<std::unique_ptr<LogFile>> Create(FileSystem& file_system, bool holds_queries,
@@ -52,10 +58,10 @@ class LogFile {
   // REQUIRES: the file comes from Create, and no earlier call has failed.
   Result<std::vector<Record>> AppendGroup(std::span<const Segment> segments);
 
-  // Returns the records that have a valid header and cannot be torn.
-  Result<std::vector<Record>> ScanRecords(ReadWindow& window) const;
+  // Returns the records that have a valid header and cannot be torn. Blocks.
+  Scan ScanRecords(ReadWindow& window) const;
 
-  // Returns the verified contents or a corruption error.
+  // Returns the verified contents, a corruption error, or the error of the read.
   Result<Bytes> ReadRecord(const Record& record, ReadWindow& window) const;
 
   const std::string& name() const { return name_; }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "io/file_system.h"
 #include "log/log_file.h"
@@ -16,8 +17,14 @@ struct SegmentLocation {
 
 using LogIndex = std::map<SegmentId, SegmentLocation>;
 
-// Returns the segments of all log files, makes them durable, and deletes the files that hold none.
-// Blocks.
-Result<LogIndex> RecoverLogIndex(FileSystem& file_system);
+struct RecoveredLog {
+  LogIndex index;
+  // The files with pages that could not be read, and so perhaps with segments that `index` lacks.
+  std::vector<std::shared_ptr<LogFile>> unreadable_files;
+};
+
+// Returns the segments of all log files, makes them durable, and deletes the files that certainly
+// hold none. Blocks.
+Result<RecoveredLog> RecoverLog(FileSystem& file_system);
 
 }  // namespace buftree

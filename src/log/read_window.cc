@@ -27,7 +27,13 @@ Status ReadWindow::Fill(const Source& source, uint64_t offset, size_t size) {
   const uint64_t start = offset - offset % kIoAlignment;
   const uint64_t end = std::max(offset + size, std::min(start + window_bytes, source.size));
   AlignedBuffer buffer(end - start);
-  ARROW_RETURN_NOT_OK(source.file.Read(start, buffer.span(), priority_));
+  Status status = source.file.Read(start, buffer.span(), tag_);
+  // The unreadable page may be one of those that are only read ahead.
+  if (!status.ok() && end > RoundUpToIoAlignment(offset + size)) {
+    buffer = AlignedBuffer(offset + size - start);
+    status = source.file.Read(start, buffer.span(), tag_);
+  }
+  ARROW_RETURN_NOT_OK(status);
   source_id_ = source.id;
   offset_ = start;
   buffer_ = std::move(buffer);

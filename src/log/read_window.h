@@ -23,17 +23,18 @@ class ReadWindow {
     uint64_t size;
   };
 
-  explicit ReadWindow(IoPriority priority) : priority_(priority) {}
+  explicit ReadWindow(IoPriority priority, IoPurpose purpose = IoPurpose::kLog)
+      : tag_(priority, purpose) {}
 
   // The result is valid until the next call. Blocks. REQUIRES: offset + size <= source.size.
   Result<std::string_view> Read(const Source& source, uint64_t offset, size_t size);
 
-  IoPriority priority() const { return priority_; }
+  IoTag tag() const { return tag_; }
 
  private:
   Status Fill(const Source& source, uint64_t offset, size_t size);
 
-  const IoPriority priority_;
+  const IoTag tag_;
   uint64_t source_id_ = 0;
   uint64_t offset_ = 0;
   AlignedBuffer buffer_;

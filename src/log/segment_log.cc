@@ -8,6 +8,8 @@
 #include <string>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "log/log_file.h"
 #include "log/log_index.h"
 #include "log/log_reader.h"
@@ -23,9 +25,14 @@ constexpr Duration kEmptyFileRetention = std::chrono::seconds(1);
 class GroupCommitLog final : public SegmentLog {
  public:
   // Does not call `runtime`, so Open may run on any thread.
-  GroupCommitLog(Runtime& runtime, FileSystem& file_system, LogIndex index)
-      : runtime_(runtime), file_system_(file_system), index_(std::move(index)) {
+  GroupCommitLog(Runtime& runtime, FileSystem& file_system, RecoveredLog recovered)
+      : runtime_(runtime),
+        file_system_(file_system),
+        index_(std::move(recovered.index)),
+        unreadable_files_(std::move(recovered.unreadable_files)),
+        damage_count_(unreadable_files_.size()) {
     for (const auto& [id, location] : index_) AddReference(location.file);
+    for (const FilePointer& file : unreadable_files_) AddReference(file);
     for (Stream& stream : streams_) scope_.Spawn(RunWriteLoop(stream));
     scope_.Spawn(RunDeleteLoop());
   }
@@ -49,24 +56,34 @@ class GroupCommitLog final : public SegmentLog {
   }
 
   Task<Result<Bytes>> ReadSegment(SegmentId id, IoPriority priority) override {
-    if (!index_.contains(id)) {
-      co_return Status::KeyError("segment ", id.upload_id, ".", id.index, " is not in the log");
-    }
-    const SegmentLocation location = index_.at(id);
-    Result<Bytes> contents = co_await readers_[std::to_underlying(priority)].ReadSegment(location);
-    // Meanwhile the segment may have been removed and stored again.
-    const auto current = index_.find(id);
-    if (IsCorruption(contents.status()) && current != index_.end() &&
-        current->second.file == location.file &&
-        current->second.record.offset == location.record.offset) {
-      RemoveSegment(id);
-    }
-    co_return contents;
+    BUFTREE_CO_ASSIGN(const SegmentLocation location, FindLocation(id));
+    co_return CheckRead(location,
+                        co_await readers_[std::to_underlying(priority)].ReadSegment(location));
+  }
+
+  Task<Result<Bytes>> VerifySegment(SegmentId id) override {
+    BUFTREE_CO_ASSIGN(const SegmentLocation location, FindLocation(id));
+    const auto read = [&] {
+      ReadWindow window(IoPriority::kBackground, IoPurpose::kScrub);
+      return location.file->ReadRecord(location.record, window);
+    };
+    co_return CheckRead(location, co_await Offload(runtime_, read));
   }
 
   void RemoveSegment(SegmentId id) override {
-    if (const auto entry = index_.extract(id)) ReleaseReference(entry.mapped().file);
+    EraseLocation(index_, id);
+    EraseLocation(damaged_index_, id);
   }
+
+  void ReleaseUnreadableFiles() override {
+    for (const FilePointer& file : std::exchange(unreadable_files_, {})) ReleaseReference(file);
+  }
+
+  std::vector<SegmentId> ListDamagedSegments() const override {
+    return std::ranges::to<std::vector>(std::views::keys(damaged_index_));
+  }
+
+  uint64_t GetDamageCount() const override { return damage_count_; }
 
   bool HasSegment(SegmentId id) const override { return index_.contains(id); }
 
@@ -99,13 +116,43 @@ class GroupCommitLog final : public SegmentLog {
     FilePointer active_file;
     uint64_t started_group_count = 0;
     bool is_writing = false;
+    // A segment of `active_file` is damaged.
+    bool is_damaged = false;
   };
+
+  Result<SegmentLocation> FindLocation(SegmentId id) const {
+    for (const LogIndex* index : {&index_, &damaged_index_}) {
+      if (const auto entry = index->find(id); entry != index->end()) return entry->second;
+    }
+    return Status::KeyError("segment ", id.upload_id, ".", id.index, " is not in the log");
+  }
+
+  void EraseLocation(LogIndex& index, SegmentId id) {
+    if (const auto entry = index.extract(id)) ReleaseReference(entry.mapped().file);
+  }
+
+  // Marks the segment as damaged if `contents` is an error.
+  Result<Bytes> CheckRead(const SegmentLocation& location, Result<Bytes> contents) {
+    if (contents.ok()) return contents;
+    // During the read, the segment may have been removed and stored again.
+    const auto current = index_.find(location.record.id);
+    if (current != index_.end() && current->second.file == location.file &&
+        current->second.record.offset == location.record.offset) {
+      spdlog::error("{}; the segment will be copied again", contents.status().message());
+      damaged_index_.insert(index_.extract(current));
+      ++damage_count_;
+      // The new copy should not share the fault of this file.
+      for (Stream& stream : streams_) stream.is_damaged |= stream.active_file == location.file;
+    }
+    return MakeCorruption(contents.status().message());
+  }
 
   Task<> RunWriteLoop(Stream& stream) {
     while (true) {
       co_await stream.segment_added.WaitUntil([&] { return !stream.queue.empty(); });
       ++stream.started_group_count;
       const Group group = TakeGroup(stream);
+      if (stream.is_damaged) SealActiveFile(stream);
       stream.is_writing = true;
       const Status status = co_await WriteGroup(stream, group);
       stream.is_writing = false;
@@ -143,6 +190,7 @@ class GroupCommitLog final : public SegmentLog {
     for (const LogFile::Record& record : records) {
       index_[record.id] = {stream.active_file, record};
       AddReference(stream.active_file);
+      EraseLocation(damaged_index_, record.id);
     }
     co_return Status::OK();
   }
@@ -155,6 +203,7 @@ class GroupCommitLog final : public SegmentLog {
   }
 
   void SealActiveFile(Stream& stream) {
+    stream.is_damaged = false;
     if (stream.active_file) ReleaseReference(std::exchange(stream.active_file, nullptr));
   }
 
@@ -207,7 +256,11 @@ class GroupCommitLog final : public SegmentLog {
   Runtime& runtime_;
   FileSystem& file_system_;
   LogIndex index_;
-  // One for each indexed segment in the file, and one while it is an active file.
+  // Has no id of `index_`.
+  LogIndex damaged_index_;
+  std::vector<FilePointer> unreadable_files_;
+  uint64_t damage_count_;
+  // One for each segment of either index in the file, and one while it is active or unreadable.
   std::map<FilePointer, size_t> reference_counts_;
 
   std::map<SegmentId, std::shared_ptr<PendingAppend>> pending_appends_;
@@ -215,9 +268,10 @@ class GroupCommitLog final : public SegmentLog {
   std::array<Stream, 2> streams_{{{false, Notifier(runtime_)}, {true, Notifier(runtime_)}}};
 
   // Indexed by IoPriority.
-  std::array<LogReader, 3> readers_{{{runtime_, IoPriority::kLog},
+  std::array<LogReader, 4> readers_{{{runtime_, IoPriority::kLog},
                                      {runtime_, IoPriority::kForeground},
-                                     {runtime_, IoPriority::kBackground}}};
+                                     {runtime_, IoPriority::kBackground},
+                                     {runtime_, IoPriority::kRepair}}};
 
   std::vector<FilePointer> obsolete_files_;
   uint64_t deleting_bytes_ = 0;
@@ -229,8 +283,8 @@ class GroupCommitLog final : public SegmentLog {
 }  // namespace
 
 Result<std::unique_ptr<SegmentLog>> SegmentLog::Open(Runtime& runtime, FileSystem& file_system) {
-  ARROW_ASSIGN_OR_RAISE(LogIndex index, RecoverLogIndex(file_system));
-  return std::make_unique<GroupCommitLog>(runtime, file_system, std::move(index));
+  ARROW_ASSIGN_OR_RAISE(RecoveredLog recovered, RecoverLog(file_system));
+  return std::make_unique<GroupCommitLog>(runtime, file_system, std::move(recovered));
 }
 
 }  // namespace buftree

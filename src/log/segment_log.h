@@ -27,9 +27,9 @@ struct SegmentId {
 // the event loop only.
 class SegmentLog {
  public:
-  // Recovers the log from the files whose names start with "log-". Blocks. A torn tail or a
-  // corrupt record loses only the segments in it. Contents that were synced before the last group
-  // of their file are verified when they are read, not here.
+  // Recovers the log from the files whose names start with "log-". Blocks. A torn tail, a corrupt
+  // record or an unreadable page loses only the segments in it. Contents that were synced before
+  // the last group of their file are verified when they are read, not here.
   static Result<std::unique_ptr<SegmentLog>> Open(Runtime& runtime, FileSystem& file_system);
 
   virtual ~SegmentLog() = default;
@@ -38,15 +38,27 @@ class SegmentLog {
   // disk-full error if space runs out; any other write error ends the process.
   virtual Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents) = 0;
 
-  // Reads and verifies a durable segment. Returns KeyError if it is absent. A segment that fails
-  // verification is removed, and a corruption error is returned.
+  // Reads and verifies a durable segment. Returns KeyError if it is absent, and a corruption error
+  // if the read or the verification fails. The segment is then *damaged*: it no longer counts as
+  // stored, but the error may pass and this may be the last copy, so it stays on the disk, and can
+  // be read, until it is appended again or removed.
   virtual Task<Result<Bytes>> ReadSegment(SegmentId id, IoPriority priority) = 0;
+  // The same at background priority, and never from a cache.
+  virtual Task<Result<Bytes>> VerifySegment(SegmentId id) = 0;
 
   // A file is deleted once all its segments are removed. Until then, recovery may bring a removed
   // segment back. Has no effect on a segment that is not durable yet.
   virtual void RemoveSegment(SegmentId id) = 0;
 
-  // These cover durable segments only. The list is in ascending order.
+  // Lets the files that recovery could not read in full be deleted like the others.
+  // REQUIRES: the log has every segment that is needed.
+  virtual void ReleaseUnreadableFiles() = 0;
+
+  virtual std::vector<SegmentId> ListDamagedSegments() const = 0;
+  // Counts the segments found damaged and the files found unreadable since the log was opened.
+  virtual uint64_t GetDamageCount() const = 0;
+
+  // These cover the durable segments that are not damaged. The list is in ascending order.
   virtual bool HasSegment(SegmentId id) const = 0;
   virtual std::vector<SegmentId> ListSegments() const = 0;
 

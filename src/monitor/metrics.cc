@@ -45,13 +45,29 @@ constexpr auto kClusterMetrics = std::to_array<MetricDefinition>({
     {"control_state_bytes", "control_state_bytes", "Memory for retained batches and rounds"},
     {"control_state_limit_bytes", "control_state_limit_bytes", "The size above which commits wait"},
     {"result_delay_microseconds", "result_delay_seconds",
-     "The delay of results that admission control measures", kMicrosecondsPerSecond},
+     "The longest time that a result stream has waited for the nodes", kMicrosecondsPerSecond},
+    {"result_deadline_microseconds", "result_deadline_seconds", "The value of --result-deadline",
+     kMicrosecondsPerSecond},
+    {"late_batch_count", "late_batches", "Batches whose results have waited beyond the deadline"},
+    {"operation_count", "operations_total", "Committed operations"},
+    {"available_host_count", "available_hosts", "Hosts with a node that is not down"},
     {"unconfirmed_batch_count", "unconfirmed_batches", "Batches with unconfirmed results"},
     {"shard_count", "shards", "Key ranges"},
     {"backfilling_shard_count", "backfilling_shards", "Shards that are being copied"},
     {"underreplicated_shard_count", "underreplicated_shards", "Shards that lack a copy"},
     {"unreachable_shard_count", "unreachable_shards", "Shards with no complete replica that is up"},
     {"underreplicated_segment_count", "underreplicated_segments", "Log segments that lack a copy"},
+});
+
+constexpr auto kTableMetrics = std::to_array<MetricDefinition>({
+    {"stored_bytes", "table_stored_bytes", "Compressed bytes of one copy, with its old versions"},
+    {"shard_count", "table_shards", "Key ranges"},
+    {"operation_count", "table_operations_total", "Committed operations"},
+    {"unconfirmed_batch_count", "table_unconfirmed_batches", "Batches with unconfirmed results"},
+    {"late_batch_count", "table_late_batches",
+     "Batches whose results have waited beyond the deadline"},
+    {"result_delay_microseconds", "table_result_delay_seconds",
+     "The longest time that a result stream has waited for the nodes", kMicrosecondsPerSecond},
 });
 
 constexpr auto kProcessMetrics = std::to_array<MetricDefinition>({
@@ -62,7 +78,11 @@ constexpr auto kProcessMetrics = std::to_array<MetricDefinition>({
     {"sent_bytes", "process_sent_bytes_total", "Bytes sent to other processes"},
     {"received_bytes", "process_received_bytes_total", "Bytes received from other processes"},
     {"connection_count", "process_connections", "Connections with other processes"},
+    {"certificate_lifetime_seconds", "process_certificate_lifetime_seconds",
+     "The time until the certificate or its authority expires, less up to a day"},
     {"is_etcd_voter", "coordinator_etcd_voter", "Whether the bundled etcd member votes"},
+    {"etcd_damage_count", "coordinator_etcd_damages_total",
+     "Times that the bundled etcd member's directory was found damaged"},
     {"is_etcd_leader", "coordinator_etcd_leader", "Whether the bundled etcd member leads"},
     {"applied_bytes", "node_applied_bytes_total", "Bytes of operations that the node has applied"},
     {"read_bytes", "node_read_bytes_total", "Bytes read from disk"},
@@ -82,11 +102,27 @@ constexpr auto kProcessMetrics = std::to_array<MetricDefinition>({
     {"queried_bytes", "node_queried_bytes", "Bytes of the replicas whose queries the node answers"},
     {"leaf_bytes", "node_leaf_bytes", "Bytes in the tree's leaves"},
     {"buffered_bytes", "node_buffered_bytes", "Bytes in the tree's buffers"},
+    {"retained_bytes", "node_retained_bytes", "Bytes in the tree's previous generations"},
+    {"cached_bytes", "node_cached_bytes", "Bytes of the tree that are also in memory"},
     {"tree_height", "node_tree_height", "Levels of the tree"},
     {"merge_debt_percent", "node_merge_debt_ratio", "How full the tree's buffers are", 100},
+    {"sweep_cycle_microseconds", "node_sweep_cycle_seconds",
+     "The time that the passes of the sweep's latest cycle took", kMicrosecondsPerSecond},
+    {"round_busy_microseconds", "node_round_busy_seconds_total", "Time spent applying rounds",
+     kMicrosecondsPerSecond},
+    {"tree_wait_microseconds", "node_tree_wait_seconds_total",
+     "Time in which a round waited for the tree", kMicrosecondsPerSecond},
+    {"credit_wait_microseconds", "node_credit_wait_seconds_total",
+     "Time in which the tree's limit on updates admitted none", kMicrosecondsPerSecond},
+    {"result_wait_microseconds", "node_result_wait_seconds_total",
+     "Time in which the sweep waited for the delivery of results", kMicrosecondsPerSecond},
     {"waiting_query_count", "node_waiting_queries", "Queries that wait for a sweep"},
     {"applied_round", "node_applied_round", "The latest round that the node has applied"},
     {"missing_segment_count", "node_missing_segments", "Log segments that the node has to copy"},
+    {"damage_count", "node_damage_total", "Findings of corrupt or unreadable data on the disk"},
+    {"set_aside_bytes", "node_set_aside_bytes", "Bytes of old copies that await their replacement"},
+    {"has_damaged_tree", "node_has_damaged_tree", "Whether the node keeps damaged-* files"},
+    {"is_backfill_suspended", "node_backfill_suspended", "Whether copies wait for disk space"},
     {"unrepaired_bytes", "node_unrepaired_bytes", "Bytes that a repair has to copy from the node"},
 });
 
@@ -142,7 +178,11 @@ MetricFamily MakeRoundHistogram(const json& counts) {
 
 void AddClusterFamilies(const json& status, std::vector<MetricFamily>& families) {
   families.push_back(MakeGauge("healthy", "Whether every copy and every etcd voter exists",
-                               ListProblems(status).empty() ? 1 : 0));
+                               SummarizeProblems(status).empty() ? 1 : 0));
+  families.push_back(MakeGauge("accepting_batches", "Whether enough hosts are up to save a batch",
+                               AcceptsBatches(status) ? 1 : 0));
+  AddSample(families.emplace_back(MakeFamily("health_info", "The state that `status` prints")), 1,
+            {{"state", AssessHealth(status).state}});
   for (const MetricDefinition& metric : kClusterMetrics) {
     if (!status.contains(metric.field)) continue;
     AddSample(families.emplace_back(MakeFamily(metric.name, metric.help)),
@@ -153,18 +193,32 @@ void AddClusterFamilies(const json& status, std::vector<MetricFamily>& families)
   families.push_back(MakeRoundHistogram(status.at("round_counts_by_microseconds")));
 }
 
+void AddTableFamilies(const json& tables, std::vector<MetricFamily>& families) {
+  for (const MetricDefinition& metric : kTableMetrics) {
+    MetricFamily& family = families.emplace_back(MakeFamily(metric.name, metric.help));
+    for (const json& table : tables) {
+      if (table.at(metric.field).is_null()) continue;
+      AddSample(family, ConvertToNumber(table[metric.field]) / metric.divisor,
+                {{"table", table.at("table")}});
+    }
+  }
+}
+
 void AddProcessFamilies(const json& processes, std::vector<MetricFamily>& families) {
   MetricFamily up = MakeFamily("process_up", "Whether the process runs and has caught up");
   MetricFamily active = MakeFamily("coordinator_active", "Whether the coordinator is active");
   MetricFamily draining = MakeFamily("node_draining", "Whether the node is draining or drained");
+  MetricFamily info = MakeFamily("process_info", "The version of the process's binary");
   for (const json& process : processes) {
     const Labels labels = GetProcessLabels(process);
+    AddSample(info, 1, labels);
+    info.metric.back().label.push_back({"version", process.at("version")});
     AddSample(up, IsProcessServing(process) ? 1 : 0, labels);
     if (process.contains("mode")) AddSample(draining, process["mode"] == "active" ? 0 : 1, labels);
     if (process.at("role") != "coordinator") continue;
     AddSample(active, process.at("state") == "active" ? 1 : 0, labels);
   }
-  families.append_range(std::array{up, active, draining});
+  families.append_range(std::array{up, active, draining, info});
   for (const MetricDefinition& metric : kProcessMetrics) {
     MetricFamily& family = families.emplace_back(MakeFamily(metric.name, metric.help));
     for (const json& process : processes) {
@@ -184,6 +238,7 @@ std::string FormatMetrics(const Result<json>& status) {
       MakeGauge("up", "Whether the cluster has answered the status request", status.ok() ? 1 : 0)};
   if (status.ok()) {
     AddClusterFamilies(*status, families);
+    AddTableFamilies(status->at("tables"), families);
     AddProcessFamilies(status->at("processes"), families);
   }
   return prometheus::TextSerializer().Serialize(families);

@@ -11,6 +11,7 @@
 #include "cluster/cluster_health.h"
 #include "monitor/metrics.h"
 #include "monitor/page_files.h"
+#include "monitor/status_cache.h"
 #include "net/tls_context.h"
 #include "security/token_store.h"
 
@@ -23,34 +24,6 @@ using httplib::Response;
 using nlohmann::json;
 
 constexpr char kTextType[] = "text/plain; charset=utf-8";
-
-// However many viewers there are, the coordinator builds at most one document per kLifetime.
-// Thread-safe.
-class StatusCache {
- public:
-  explicit StatusCache(Client client) : client_(std::move(client)) {}
-
-  Result<json> GetStatus() {
-    const std::scoped_lock lock(mutex_);
-    if (Clock::now() >= expiry_time_) {
-      status_ = client_.GetStatus();
-      expiry_time_ = Clock::now() + kLifetime;
-      if (status_.ok()) {
-        (*status_)["monitor_seconds"] =
-            std::chrono::duration<double>(expiry_time_.time_since_epoch()).count();
-      }
-    }
-    return status_;
-  }
-
- private:
-  static constexpr std::chrono::milliseconds kLifetime{500};
-
-  const Client client_;
-  std::mutex mutex_;
-  Result<json> status_;
-  Clock::time_point expiry_time_;
-};
 
 // Accepts any token of the cluster. Thread-safe.
 class TokenGuard {
@@ -121,8 +94,11 @@ void ServeStatus(StatusCache& cache, Response& response) {
   json document = {{"error", status.status().message()}};
   if (status.ok()) {
     document = *std::move(status);
-    document["problems"] = ListProblems(document);
-    document["warnings"] = ListWarnings(document);
+    const Health health = AssessHealth(document);
+    document["health"] = health.state;
+    document["severity"] = std::to_underlying(health.severity);
+    document["problems"] = health.problems;
+    document["warnings"] = health.warnings;
   } else {
     response.status = httplib::StatusCode::ServiceUnavailable_503;
   }

@@ -4,7 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -12,6 +15,8 @@
 #include "base/runtime.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "net/held_requests.h"
+#include "net/peer_health.h"
 #include "net/rpc.pb.h"
 #include "net/transport.h"
 
@@ -22,21 +27,38 @@ template <typename Body>
 struct Message {
   Body body;
   std::vector<Bytes> payloads;
+  // Set in a request that a handler receives.
+  Caller caller;
 };
 
 // Each request type names its response type `Response`.
 template <typename Request>
 using Reply = Result<Message<typename Request::Response>>;
 
+// A peer is silent while it answers no probe. A busy peer is slow, but not silent.
 struct CallTimeouts {
-  // The next peer is tried after this long, without abandoning earlier ones.
+  // After this much silence the next peer is tried too.
   Duration hedge;
-  // For each peer.
+  // After this much silence an attempt fails.
   Duration call;
+  // The next peer is tried when one that is not silent has held the request for this long. An
+  // attempt lasts no longer than the larger of `call` and `stall`.
+  Duration stall = call;
+};
+
+struct RpcCounters {
+  // Attempts that were started while an earlier one of the same call was pending.
+  uint64_t hedge_count = 0;
+  uint64_t probe_count = 0;
+  // Requests that their caller cancelled before the response.
+  uint64_t dropped_request_count = 0;
 };
 
 // Requests and responses over a Transport. A request may be executed any number of times, also
 // after its call has failed, so every handler is idempotent.
+//
+// A handler that cannot answer yet simply waits. Its callers probe the process, once per peer and
+// not per call, and keep waiting while it replies. See journal/exchange.md.
 class Rpc {
  public:
   template <typename Request>
@@ -44,8 +66,17 @@ class Rpc {
 
   Rpc(Runtime& runtime, Transport& transport);
 
-  // From now on, frames from other clusters are ignored.
+  // From now on, calls from other clusters are ignored.
   void SetClusterId(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  // Instead, such a call is served if `check` accepts its cluster id, and otherwise gets the error.
+  void CheckOtherClusters(std::function<Status(uint64_t)> check) {
+    check_other_cluster_ = std::move(check);
+  }
+  // This process's calls of this type name no cluster, so a process of any cluster serves them.
+  template <typename Request>
+  void AllowOtherClusters() {
+    cross_cluster_methods_.insert(GetMethod<Request>());
+  }
 
   template <typename Request>
   void Serve(Handler<Request> handler) {
@@ -55,6 +86,7 @@ class Rpc {
   }
 
   // Tries `peers` in order, suspected ones last, and returns the first success or the last error.
+  // Cancels the attempts that are still pending then.
   template <typename Request>
   Task<Reply<Request>> CallAny(std::vector<std::string> peers, Request request,
                                CallTimeouts timeouts, std::vector<Bytes> payloads = {}) {
@@ -70,33 +102,47 @@ class Rpc {
     return CallAny({std::move(peer)}, std::move(request), {timeout, timeout}, std::move(payloads));
   }
 
-  // A hint: `peer` recently missed a timeout or lost its connection, and has not answered since.
-  bool IsSuspected(const std::string& peer) const;
-  void Suspect(const std::string& peer);
+  // A hint: a recent call of this method to `peer` failed or was hedged, and none has been answered
+  // since.
+  template <typename Request>
+  bool IsSuspected(const std::string& peer) const {
+    return health_.IsSuspected(peer, GetMethod<Request>());
+  }
 
+  const RpcCounters& GetCounters() const { return counters_; }
   Runtime& runtime() const { return runtime_; }
   Transport& transport() const { return transport_; }
 
  private:
   using RawMessage = Message<std::string>;
 
-  // The state of one CallAny, shared by its calls.
+  // The state of one CallAny.
   struct CallGroup {
-    explicit CallGroup(Runtime& runtime) : changed(runtime) {}
+    CallGroup(Runtime& runtime, std::string_view method, CallTimeouts timeouts)
+        : method(method), timeouts(timeouts), changed(runtime) {}
 
+    const std::string_view method;
+    const CallTimeouts timeouts;
     Notifier changed;
-    size_t pending_count = 0;
+    // Of its pending attempts.
+    std::vector<uint64_t> call_ids;
     Result<RawMessage> result = Status::IOError("no peer is available");
+    bool has_error_response = false;
   };
 
-  struct PendingCall {
+  struct Attempt {
     std::string peer;
-    std::weak_ptr<CallGroup> group;
+    std::shared_ptr<CallGroup> group;
+    Time start_time{};
+    // Only a small request is sent again: a probe may overtake a large one.
+    std::optional<Frame> small_request;
+    // When the event loop has caught up with the frames that arrived during the peer's silence.
+    std::optional<Time> recheck_time;
   };
 
   template <typename Request>
-  static std::string GetMethod() {
-    return std::string(Request::descriptor()->name());
+  static std::string_view GetMethod() {
+    return Request::descriptor()->name();
   }
 
   template <typename Body>
@@ -106,7 +152,7 @@ class Rpc {
 
   template <typename Body>
   static Result<Message<Body>> Parse(RawMessage raw) {
-    Message<Body> message{.payloads = std::move(raw.payloads)};
+    Message<Body> message{.payloads = std::move(raw.payloads), .caller = std::move(raw.caller)};
     if (!message.body.ParseFromString(raw.body)) {
       return MakeCorruption("malformed ", GetMethod<Body>(), " message");
     }
@@ -120,23 +166,39 @@ class Rpc {
     co_return Serialize(std::move(response));
   }
 
-  Task<Result<RawMessage>> CallAnyRaw(std::vector<std::string> peers, std::string method,
+  Task<Result<RawMessage>> CallAnyRaw(std::vector<std::string> peers, std::string_view method,
                                       RawMessage request, CallTimeouts timeouts);
-  void StartCall(const std::string& peer, const std::string& method, const RawMessage& request,
-                 Duration timeout, const std::shared_ptr<CallGroup>& group);
-  void FinishCall(uint64_t call_id, Result<RawMessage> result, bool is_answered);
+  uint64_t StartAttempt(const std::string& peer, const RawMessage& request,
+                        const std::shared_ptr<CallGroup>& group);
+  // Probes the attempt's peer, or fails the attempt, if that is due. Returns the next such time.
+  Time CheckAttempt(uint64_t call_id, bool has_substitute);
+  // Returns Time::min() if the next peer should be tried, and otherwise when to check again.
+  // `loop_lag` is how late the last timer fired.
+  Time CheckHedge(Attempt& attempt, Duration loop_lag);
+  void FinishAttempt(uint64_t call_id, Result<RawMessage> result);
+  void FailAttempt(uint64_t call_id, const Status& reason);
+  void CancelAttempt(uint64_t call_id);
+  void SendProbe(const std::string& peer);
+  bool IsFromOtherCluster(const wire::RpcEnvelope& envelope) const;
   void HandleFrame(const std::string& peer, Frame frame);
+  void HandleResponse(wire::RpcEnvelope envelope, std::vector<Bytes> payloads);
+  void HandleProbe(const std::string& peer, const wire::RpcEnvelope& probe);
   void HandleDisconnect(const std::string& peer);
   Task<> HandleRequest(std::string peer, wire::RpcEnvelope envelope, std::vector<Bytes> payloads);
 
   Runtime& runtime_;
   Transport& transport_;
   uint64_t cluster_id_ = 0;
+  std::function<Status(uint64_t)> check_other_cluster_;
+  std::set<std::string_view> cross_cluster_methods_;
   // Starts at a random value, so that a response to an earlier process matches no call.
   uint64_t next_call_id_;
-  std::map<std::string, std::function<Task<Result<RawMessage>>(RawMessage)>> handlers_;
-  std::map<uint64_t, PendingCall> pending_calls_;
-  std::map<std::string, Time> suspicion_end_times_;
+  std::map<std::string_view, std::function<Task<Result<RawMessage>>(RawMessage)>> handlers_;
+  std::map<uint64_t, Attempt> attempts_;
+  std::map<std::string, std::set<uint64_t>> call_ids_by_peer_;
+  PeerHealth health_;
+  HeldRequests held_requests_;
+  RpcCounters counters_;
   TaskScope scope_;
 };
 

@@ -16,7 +16,8 @@ constexpr size_t kFrameOverheadBytes = 256;
 
 class ThreadedTransport final : public Transport {
  public:
-  explicit ThreadedTransport(Runtime& runtime) : runtime_(runtime) {}
+  ThreadedTransport(Runtime& runtime, FrameResponder responder)
+      : runtime_(runtime), responder_(std::move(responder)) {}
 
   ~ThreadedTransport() override {
     if (!thread_.joinable()) return;
@@ -50,6 +51,9 @@ class ThreadedTransport final : public Transport {
  private:
   void RunThread(const std::stop_token& stop_token) {
     const auto forward_frame = [this, stop_token](const std::string& peer, Frame frame) {
+      if (auto reply = responder_ ? responder_(frame) : std::nullopt) {
+        transport_->Send(peer, *std::move(reply));
+      }
       ForwardFrame(peer, std::move(frame), stop_token);
     };
     const auto forward_disconnect = [this](const std::string& peer) {
@@ -81,6 +85,7 @@ class ThreadedTransport final : public Transport {
   }
 
   Runtime& runtime_;
+  const FrameResponder responder_;
   Handlers handlers_;
   size_t max_waiting_bytes_ = 0;
 
@@ -99,8 +104,9 @@ class ThreadedTransport final : public Transport {
 }  // namespace
 
 Result<std::unique_ptr<Transport>> OpenThreadedTransport(Runtime& runtime,
-                                                         const TcpOptions& options) {
-  auto transport = std::make_unique<ThreadedTransport>(runtime);
+                                                         const TcpOptions& options,
+                                                         FrameResponder responder) {
+  auto transport = std::make_unique<ThreadedTransport>(runtime, std::move(responder));
   ARROW_RETURN_NOT_OK(transport->Start(options));
   return transport;
 }

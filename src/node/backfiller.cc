@@ -7,18 +7,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/horizon.h"
+
 namespace buftree {
 namespace {
 
-constexpr int kConcurrentCopyCount = 2;
+// At most kMaxMoveCount of the running jobs are not repairs.
+constexpr int kConcurrentCopyCount = 4;
+constexpr size_t kMaxMoveCount = 2;
 constexpr CallTimeouts kReadTimeouts = {std::chrono::seconds(3), std::chrono::seconds(10)};
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
-// While it yields, each copy takes this fraction of the bytes that the rounds bring, or one chunk
-// per kMaxYieldDuration if that is more. The ranges that wait for their copy grow with the same
-// rounds, so a much smaller share never finishes a repair (journal/host-loss.md).
+// A copy yields while this node trails the closed round, since results wait for that. It then takes
+// this fraction of the bytes that the rounds bring, or one chunk per kMaxYieldDuration if that is
+// more. The ranges that wait for their copy grow with the same rounds, so a much smaller share
+// never finishes a repair (journal/host-loss.md).
 constexpr uint64_t kYieldingShareDivisor = 2;
 constexpr Duration kMaxYieldDuration = std::chrono::seconds(1);
-constexpr Duration kDamageReportInterval = std::chrono::seconds(1);
+// A copy waits this long for space that a merge has taken, before it is suspended.
+constexpr Duration kSpaceTimeout = std::chrono::seconds(5);
+constexpr Duration kSuspensionInterval = std::chrono::milliseconds(500);
+// Copies resume once this fraction of the reserve is spare, so that each attempt gets somewhere.
+constexpr uint64_t kResumeReserveDivisor = 8;
 
 }  // namespace
 
@@ -31,28 +40,38 @@ Backfiller::Backfiller(Rpc& rpc, ControlClient& client, LocalReplica& local,
       applier_(applier),
       scope_(rpc.runtime()) {
   for (int index = 0; index < kConcurrentCopyCount; ++index) scope_.Spawn(RunJobs());
-  scope_.Spawn(RepairDamage());
+  scope_.Spawn(UpdateSuspensions());
 }
 
 std::optional<Backfiller::Job> Backfiller::FindJob() const {
-  if (local_.incarnation() == 0) return std::nullopt;
+  if (local_.incarnation() == 0 || state_.IsDown(local_.id()) || local_.lacks_space_for_copies()) {
+    return std::nullopt;
+  }
   const Directory& directory = *state_.directory;
   const RangeSet& replica_ranges = directory.GetRanges(Directory::Duty::kReplica, {local_.id()});
   if (replica_ranges == local_.GetCompleteRanges()) return std::nullopt;
+  const bool may_move = repair_sources_.empty() && move_sources_.size() < kMaxMoveCount;
+  std::optional<Job> move;
   for (const KeyRange& range :
        replica_ranges.Subtract(local_.GetCompleteRanges()).Subtract(running_ranges_)) {
     for (const size_t index : directory.FindShards(range)) {
+      const bool is_repair = state_.CountMissingCopies(directory.GetShard(index)) > 0;
+      if (!is_repair && (!may_move || move)) continue;
       const wire::Replica& replica = *FindReplica(directory.GetShard(index), local_.id());
       Job job{directory.GetRange(index).Intersect(range), replica.backfill_round(),
               replica.backfill_stamp(), local_.reset_count()};
       if (job.round > local_.applied().round()) continue;
       const std::vector<std::string> sources = GetSources(job);
-      if (sources.empty() || busy_sources_.contains(sources.front())) continue;
+      if (sources.empty() ||
+          (is_repair ? repair_sources_ : move_sources_).contains(sources.front()))
+        continue;
       job.source = sources.front();
-      return job;
+      job.is_repair = is_repair;
+      if (is_repair) return job;
+      move = std::move(job);
     }
   }
-  return std::nullopt;
+  return move;
 }
 
 bool Backfiller::IsCurrent(const Job& job) const {
@@ -74,22 +93,24 @@ Task<> Backfiller::RunJobs() {
     co_await local_.changed().WaitUntil([&] { return (found = FindJob()).has_value(); });
     const Job job = std::move(found).value();
     running_ranges_.Add(job.range);
-    busy_sources_.insert(job.source);
-    const bool is_copied = co_await CopyRange(job);
-    busy_sources_.erase(job.source);
+    std::set<std::string>& busy_sources = job.is_repair ? repair_sources_ : move_sources_;
+    busy_sources.insert(job.source);
+    KeyRange copied_range = co_await CopyRange(job);
+    busy_sources.erase(job.source);
     // The next copy does not wait for this one's checkpoint.
-    scope_.Spawn(FinishJob(job, is_copied));
+    scope_.Spawn(FinishJob(job, std::move(copied_range)));
     local_.changed().NotifyAll();
   }
 }
 
-Task<> Backfiller::FinishJob(Job job, bool is_copied) {
-  if (is_copied) co_await ReportCompletion(job);
-  running_ranges_ = running_ranges_.Subtract(RangeSet(job.range));
+Task<> Backfiller::FinishJob(Job job, KeyRange copied_range) {
+  const RangeSet job_ranges(std::exchange(job.range, std::move(copied_range)));
+  if (!job.range.IsEmpty()) co_await ReportCompletion(job);
+  running_ranges_ = running_ranges_.Subtract(job_ranges);
   local_.changed().NotifyAll();
 }
 
-Task<bool> Backfiller::CopyRange(const Job& job) {
+Task<KeyRange> Backfiller::CopyRange(const Job& job) {
   wire::ReadRange request;
   *request.mutable_range() = ToWire(job.range);
   request.set_end_stamp(job.end_stamp);
@@ -105,27 +126,54 @@ Task<bool> Backfiller::CopyRange(const Job& job) {
       if (state_.directory->FindShards(job.range).size() > 1 || GetSources(job).empty()) break;
       continue;
     }
+    if (!co_await WaitForSpace(response->payloads.front()->size())) {
+      // The key at `position` may have further versions.
+      co_return KeyRange{job.range.lower, position.key};
+    }
     co_await AddVersions(job, ViewBytes(response->payloads.front()), position);
     backfilled_bytes_ += response->payloads.front()->size();
-    if (!response->body.has_next_request()) co_return true;
+    if (!response->body.has_next_request()) co_return job.range;
     request = response->body.next_request();
+  }
+  co_return KeyRange{job.range.lower, job.range.lower};
+}
+
+Task<bool> Backfiller::WaitForSpace(uint64_t byte_count) {
+  const Time deadline = rpc_.runtime().GetTime() + kSpaceTimeout;
+  while (!local_.lacks_space_for_copies()) {
+    const uint64_t added_bytes = backfilled_bytes_;
+    const uint64_t unflushed_bytes =
+        std::min<uint64_t>(added_bytes - flushed_bytes_, local_.memory().tree_bytes);
+    if (local_.GetSpareBytesForCopies() >= unflushed_bytes + byte_count) co_return true;
+    if (unflushed_bytes > 0) {
+      co_await local_.WriteCheckpoint();
+      flushed_bytes_ = std::max(flushed_bytes_, added_bytes);
+    } else if (rpc_.runtime().GetTime() < deadline) {
+      co_await Sleep(rpc_.runtime(), kRetryDelay);
+    } else {
+      spdlog::warn("backfills are suspended until the disk has space above its reserve of {} bytes",
+                   local_.GetReservedDiskBytes());
+      local_.set_lacks_space_for_copies(true);
+    }
   }
   co_return false;
 }
 
-bool Backfiller::ShouldYield() const {
-  // Every result in the cluster waits for this node to apply its rounds.
-  return local_.applied().round() < state_.cluster.closed_round();
+Task<> Backfiller::YieldToRounds(const Job& job, size_t byte_count) {
+  // While the tree has room, a repair is not what delays the rounds.
+  if (job.is_repair && local_.tree().CanAddCopies()) co_return;
+  const uint64_t turn_bytes = applier_.applied_bytes() + kYieldingShareDivisor * byte_count;
+  co_await local_.changed().WaitUntil(
+      [&] {
+        return local_.applied().round() >= state_.cluster.closed_round() ||
+               applier_.applied_bytes() >= turn_bytes;
+      },
+      kMaxYieldDuration);
 }
 
 Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosition& position) {
   while (!packed.empty()) {
-    const uint64_t turn_bytes =
-        applier_.applied_bytes() +
-        kYieldingShareDivisor * std::min(packed.size(), local_.memory().credit_bytes);
-    co_await local_.changed().WaitUntil(
-        [&] { return !ShouldYield() || applier_.applied_bytes() >= turn_bytes; },
-        kMaxYieldDuration);
+    co_await YieldToRounds(job, std::min(packed.size(), local_.memory().credit_bytes));
     co_await local_.changed().WaitUntil(
         [&] { return local_.tree().CanAddCopies() || !IsCurrent(job); });
     if (!IsCurrent(job)) co_return;
@@ -139,7 +187,8 @@ Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosi
       }
       // A version behind one that the horizon has passed is invisible. The tree may already have
       // purged the newer one, if it was a tombstone, so adding the older one would revive it.
-      if (entry.key != previous.key || previous.stamp >= state_.cluster.horizon()) {
+      if (entry.key != previous.key ||
+          previous.stamp >= GetTableHorizon(state_, GetTableId(entry.key))) {
         AppendEntry(entry, versions);
       }
       previous = entry;
@@ -150,16 +199,9 @@ Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosi
   }
 }
 
-Task<wire::CheckpointVersion> Backfiller::WriteCheckpoint() {
-  const wire::CheckpointVersion version = local_.StartCheckpoint();
-  co_await local_.changed().WaitUntil(
-      [&] { return local_.IsDurable(version) || version.incarnation() != local_.incarnation(); });
-  co_return version;
-}
-
 Task<> Backfiller::ReportCompletion(const Job& job) {
   while (IsCurrent(job)) {
-    const wire::CheckpointVersion version = co_await WriteCheckpoint();
+    const wire::CheckpointVersion version = co_await local_.WriteCheckpoint();
     wire::Command command;
     wire::CompleteBackfill* completion = command.mutable_complete_backfill();
     completion->set_node(local_.id());
@@ -173,37 +215,48 @@ Task<> Backfiller::ReportCompletion(const Job& job) {
   }
 }
 
-Task<> Backfiller::RepairDamage() {
+Task<> Backfiller::UpdateSuspensions() {
   while (true) {
-    co_await local_.changed().WaitUntil([this] {
-      return local_.incarnation() != 0 && !local_.tree().GetDamagedRanges().IsEmpty();
-    });
-    // Damage may block the rounds, so a range is dropped as soon as the directory gives up this
-    // copy of it, without waiting for the round that says so.
-    RangeSet kept_ranges;
-    for (const size_t index : state_.directory->FindShards()) {
-      const wire::Replica* replica = FindReplica(state_.directory->GetShard(index), local_.id());
-      if (replica != nullptr && replica->backfill_round() <= applier_.started_round()) {
-        kept_ranges.Add(state_.directory->GetRange(index));
+    co_await Sleep(rpc_.runtime(), kSuspensionInterval);
+    if (local_.incarnation() == 0) continue;
+    if (local_.lacks_space_for_copies() &&
+        local_.GetSpareBytesForCopies() >=
+            2 * local_.memory().credit_bytes +
+                local_.GetReservedDiskBytes() / kResumeReserveDivisor) {
+      local_.set_lacks_space_for_copies(false);
+      local_.changed().NotifyAll();
+    }
+    for (const bool suspends : {true, false}) co_await ChangeSuspensions(suspends);
+  }
+}
+
+bool Backfiller::MustSuspend(const wire::Shard& shard) const {
+  return local_.lacks_space_for_copies() ||
+         (HasDamagedReplica(shard) && state_.GetAddresses(GetCopySources(shard)).empty());
+}
+
+Task<> Backfiller::ChangeSuspensions(bool suspends) {
+  const Directory& directory = *state_.directory;
+  RangeSet ranges;
+  for (const KeyRange& range : directory.GetRanges(Directory::Duty::kReplica, {local_.id()})
+                                   .Subtract(local_.GetCompleteRanges())
+                                   .Subtract(running_ranges_)) {
+    for (const size_t index : directory.FindShards(range)) {
+      const wire::Shard& shard = directory.GetShard(index);
+      if (MustSuspend(shard) == suspends &&
+          IsSuspended(*FindReplica(shard, local_.id())) != suspends) {
+        ranges.Add(directory.GetRange(index).Intersect(range));
       }
     }
-    for (const KeyRange& range : local_.tree().GetDamagedRanges().Subtract(kept_ranges)) {
-      local_.tree().DropRange(range);
-    }
-    if (local_.tree().GetDamagedRanges().IsEmpty()) continue;
-
-    wire::Command command;
-    wire::ReportDamage* damage = command.mutable_report_damage();
-    damage->set_node(local_.id());
-    damage->set_incarnation(local_.incarnation());
-    *damage->mutable_ranges() = ToWire(local_.tree().GetDamagedRanges());
-    // Pages that a failing sync has lost also read as damage. That ends the process here, and
-    // recovery keeps the copy.
-    co_await WriteCheckpoint();
-    spdlog::error("stored blocks failed verification; asking for a new copy from another replica");
-    std::ignore = co_await client_.Propose(std::move(command));
-    co_await Sleep(rpc_.runtime(), kDamageReportInterval);
   }
+  if (ranges.IsEmpty()) co_return;
+  wire::Command command;
+  wire::SetBackfillSuspension* suspension = command.mutable_set_backfill_suspension();
+  suspension->set_node(local_.id());
+  suspension->set_incarnation(local_.incarnation());
+  *suspension->mutable_ranges() = ToWire(ranges);
+  suspension->set_is_suspended(suspends);
+  std::ignore = co_await client_.Propose(std::move(command));
 }
 
 }  // namespace buftree

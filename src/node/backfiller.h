@@ -15,8 +15,13 @@
 
 namespace buftree {
 
-// Completes this node's replicas by copying their older versions from other replicas, and has
-// damaged ranges copied again.
+// Completes this node's replicas by copying their older versions from other replicas.
+//
+// A repair, which copies a shard that lacks a copy, starts before any other job and waits for none.
+//
+// Copies leave the disk reserve alone. When space runs out, what has been copied is completed and
+// the rest is suspended, so that the horizon moves on and deletes can free space. So are the keys
+// whose only source is damaged.
 class Backfiller {
  public:
   Backfiller(Rpc& rpc, ControlClient& client, LocalReplica& local, const RoundApplier& applier);
@@ -32,6 +37,7 @@ class Backfiller {
     uint64_t reset_count = 0;
     // The address of the preferred source when the job began.
     std::string source;
+    bool is_repair = false;
   };
 
   // The last version that a job has received.
@@ -45,15 +51,17 @@ class Backfiller {
   bool IsCurrent(const Job& job) const;
   std::vector<std::string> GetSources(const Job& job) const;
   Task<> RunJobs();
-  // Returns whether the whole range has been added to the tree.
-  Task<bool> CopyRange(const Job& job);
-  Task<> FinishJob(Job job, bool is_copied);
-  bool ShouldYield() const;
+  // Returns the start of the job's range that has been added to the tree, which may be empty.
+  Task<KeyRange> CopyRange(const Job& job);
+  Task<> FinishJob(Job job, KeyRange copied_range);
+  // Returns false if the disk has no space for `byte_count` more.
+  Task<bool> WaitForSpace(uint64_t byte_count);
+  Task<> YieldToRounds(const Job& job, size_t byte_count);
   Task<> AddVersions(const Job& job, std::string_view packed, CopyPosition& position);
-  // Returns once the checkpoint is durable, or the node has registered again.
-  Task<wire::CheckpointVersion> WriteCheckpoint();
   Task<> ReportCompletion(const Job& job);
-  Task<> RepairDamage();
+  Task<> UpdateSuspensions();
+  bool MustSuspend(const wire::Shard& shard) const;
+  Task<> ChangeSuspensions(bool suspends);
 
   Rpc& rpc_;
   ControlClient& client_;
@@ -62,8 +70,11 @@ class Backfiller {
   const RoundApplier& applier_;
   RangeSet running_ranges_;
   // A second scan would halve the read-ahead of a source, and so the size of its disk requests.
-  std::set<std::string> busy_sources_;
+  std::set<std::string> repair_sources_;
+  std::set<std::string> move_sources_;
   uint64_t backfilled_bytes_ = 0;
+  // The part of `backfilled_bytes_` that is known to have left the tree's memory.
+  uint64_t flushed_bytes_ = 0;
   TaskScope scope_;
 };
 

@@ -1,11 +1,12 @@
 #include "node/local_replica.h"
 
 #include <algorithm>
-#include <string_view>
 #include <utility>
-#include <vector>
 
 #include <spdlog/spdlog.h>
+
+#include "control/horizon.h"
+#include "node/damaged_tree.h"
 
 namespace buftree {
 namespace {
@@ -14,24 +15,8 @@ constexpr uint32_t kCheckpointFormatVersion = 1;
 // The disk reserve is a tenth of the capacity, or this many memory budgets if that is less.
 constexpr uint64_t kReservedMemoryBudgets = 4;
 
-constexpr std::string_view kDamagedPrefix = "damaged-";
-
-// The files may hold the last copy of some keys, so they stay until the cluster accepts the reset.
-Status SetTreeAside(FileSystem& file_system) {
-  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
-  for (const std::string& name : names) {
-    if (!name.starts_with("tree-")) continue;
-    ARROW_RETURN_NOT_OK(file_system.RenameFile(name, std::string(kDamagedPrefix) + name));
-  }
-  return file_system.SyncDirectory();
-}
-
-Status RemoveDamagedFiles(FileSystem& file_system) {
-  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
-  for (const std::string& name : names) {
-    if (name.starts_with(kDamagedPrefix)) ARROW_RETURN_NOT_OK(file_system.RemoveFile(name));
-  }
-  return Status::OK();
+uint64_t ComputeReservedBytes(const DiskSpace& space, size_t memory_bytes) {
+  return std::min(space.capacity_bytes / 10, kReservedMemoryBudgets * memory_bytes);
 }
 
 }  // namespace
@@ -54,10 +39,12 @@ Result<std::unique_ptr<LocalReplica>> LocalReplica::Open(Runtime& runtime, FileS
   std::unique_ptr<LocalReplica> self(new LocalReplica(runtime, file_system, control, options));
   TreeOptions tree_options = options.tree;
   tree_options.memory_bytes = self->memory_.tree_bytes;
+  tree_options.commit_barrier = [replica = self.get()] { return replica->WaitForBackup(); };
   const auto open_tree = [&] {
     return BufferTree::Open(runtime, file_system, tree_options,
                             [replica = self.get()] { replica->HandleChange(); });
   };
+  ARROW_RETURN_NOT_OK(RestoreDamagedTree(file_system));
   auto tree = open_tree();
   if (IsCorruption(tree.status())) {
     spdlog::error("{}; setting the tree aside and joining without it", tree.status().message());
@@ -65,6 +52,7 @@ Result<std::unique_ptr<LocalReplica>> LocalReplica::Open(Runtime& runtime, FileS
     tree = open_tree();
   }
   ARROW_ASSIGN_OR_RAISE(self->tree_, std::move(tree));
+  ARROW_ASSIGN_OR_RAISE(self->has_damaged_tree_, HasDamagedTree(file_system));
   ARROW_RETURN_NOT_OK(self->ReadDurableState());
   self->applied_ = self->durable_;
   self->scope_.Spawn(self->WatchControlState());
@@ -106,13 +94,18 @@ const RangeSet& LocalReplica::GetCompleteRanges() const {
   return state().directory->GetRanges(Directory::Duty::kCompleteReplica, {id_});
 }
 
-uint32_t LocalReplica::CountMissingCopies(const wire::Shard& shard) const {
-  const uint32_t copy_count =
-      std::ranges::count_if(shard.replicas(), [&](const wire::Replica& replica) {
-        return IsComplete(replica) && !state().IsDown(replica.node());
-      });
-  const uint32_t required_count = state().cluster.replication_factor();
-  return required_count - std::min(required_count, copy_count);
+RangeSet LocalReplica::FindUnreplacedRanges(const RangeSet& ranges) const {
+  const Directory& directory = *state().directory;
+  RangeSet unreplaced_ranges;
+  for (const KeyRange& range : ranges.Subtract(GetCompleteRanges())) {
+    for (const size_t index : directory.FindShards(range)) {
+      const wire::Shard& shard = directory.GetShard(index);
+      if (!shard.replicas().empty() && state().CountMissingCopies(shard) != 0) {
+        unreplaced_ranges.Add(directory.GetRange(index).Intersect(range));
+      }
+    }
+  }
+  return unreplaced_ranges;
 }
 
 uint64_t LocalReplica::EstimateUnrepairedBytes() const {
@@ -123,16 +116,33 @@ uint64_t LocalReplica::EstimateUnrepairedBytes() const {
     for (const size_t index : directory.FindShards(range)) {
       const wire::Shard& shard = directory.GetShard(index);
       if (std::ranges::none_of(shard.replicas(), is_down)) continue;
-      byte_count += CountMissingCopies(shard) * tree_->EstimateBytes(directory.GetRange(index));
+      byte_count +=
+          state().CountMissingCopies(shard) * tree_->EstimateBytes(directory.GetRange(index));
     }
   }
   return byte_count;
 }
 
+uint64_t LocalReplica::GetReservedDiskBytes() const {
+  return ComputeReservedBytes(file_system_.GetDiskSpace().ValueOr(DiskSpace()), memory_bytes_);
+}
+
 uint64_t LocalReplica::GetSpareDiskBytes() const {
   const DiskSpace space = file_system_.GetDiskSpace().ValueOr(DiskSpace());
-  const uint64_t reserved_bytes =
-      std::min(space.capacity_bytes / 10, kReservedMemoryBudgets * memory_bytes_);
+  return space.available_bytes -
+         std::min(space.available_bytes, ComputeReservedBytes(space, memory_bytes_));
+}
+
+uint64_t LocalReplica::GetSpareBytesForCopies() const {
+  const DiskSpace space = file_system_.GetDiskSpace().ValueOr(DiskSpace());
+  uint64_t reserved_bytes = ComputeReservedBytes(space, memory_bytes_);
+  if (tree_->HasSetAsideVersions()) {
+    uint64_t replaced_bytes = 0;
+    for (const KeyRange& range : state().directory->GetRanges(Directory::Duty::kReplica, {id_})) {
+      replaced_bytes += tree_->EstimateSetAsideBytes(range);
+    }
+    reserved_bytes -= std::min(reserved_bytes / 2, replaced_bytes);
+  }
   return space.available_bytes - std::min(space.available_bytes, reserved_bytes);
 }
 
@@ -141,8 +151,9 @@ uint64_t LocalReplica::ComputeInsertLimit() const {
   // byte is stored in replication_factor logs and as many trees. Counting uncompressed bytes
   // leaves a margin for skew.
   const uint64_t copy_count = 2 * uint64_t{state().cluster.replication_factor()};
+  const uint64_t spare_bytes = lacks_space_for_copies_ ? 0 : GetSpareDiskBytes();
   return state().GetPlannedBytes(GetDurableRound()) +
-         GetSpareDiskBytes() * state().nodes.size() / copy_count;
+         spare_bytes * state().nodes.size() / copy_count;
 }
 
 void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
@@ -150,26 +161,31 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   applied_.set_format_version(kCheckpointFormatVersion);
   applied_.set_cluster_id(state().cluster.cluster_id());
   applied_.set_node(id_);
+  applied_.set_directory_id(record.directory_id());
   applied_.mutable_version()->set_incarnation(record.incarnation());
   applied_.mutable_version()->set_counter(0);
   tree_->DiscardQueries();
   if (record.was_reset()) {
     ++reset_count_;
+    for (const KeyRange& range : state().directory->FindReplicaRanges(id_)) {
+      tree_->SetRangeAside(range);
+    }
     tree_->DropRange({});
+    applied_.clear_salvages();
     applied_.set_round(record.registered_round());
     applied_.set_end_stamp(record.registered_stamp());
     StartCheckpoint();
   }
-  runtime_.RunBlocking(
-      [this] {
-        if (const Status status = RemoveDamagedFiles(file_system_); !status.ok()) {
-          spdlog::warn("cannot remove a damaged tree: {}", status.message());
-        }
-      },
-      [] {});
   spdlog::info("registered as incarnation {} at round {}{}", record.incarnation(), applied_.round(),
                record.was_reset() ? ", with an empty tree" : "");
   changed_.NotifyAll();
+}
+
+Task<> LocalReplica::WaitForBackup() {
+  const uint64_t index = awaited_backup_index_ = state().cluster.index();
+  changed_.NotifyAll();
+  co_await control_.changed().WaitUntil(
+      [&] { return state().cluster.backup().position().index() >= index; });
 }
 
 void LocalReplica::FinishRound(const wire::RoundPlan& plan) {
@@ -184,6 +200,21 @@ wire::CheckpointVersion LocalReplica::StartCheckpoint() {
   SaveAppliedState();
   tree_->RequestCheckpoint();
   return applied_.version();
+}
+
+Task<wire::CheckpointVersion> LocalReplica::WriteCheckpoint() {
+  const wire::CheckpointVersion version = StartCheckpoint();
+  co_await changed_.WaitUntil(
+      [&] { return IsDurable(version) || version.incarnation() != incarnation(); });
+  co_return version;
+}
+
+Task<> LocalReplica::RemoveDamagedTree() {
+  co_await WaitForBackup();
+  const Status status =
+      co_await Offload(runtime_, [this] { return RemoveDamagedTrees(file_system_); });
+  if (!status.ok()) spdlog::warn("cannot remove a damaged tree: {}", status.message());
+  has_damaged_tree_ = !status.ok();
 }
 
 bool LocalReplica::IsDurable(const wire::CheckpointVersion& version) const {
@@ -201,20 +232,41 @@ void LocalReplica::HandleChange() {
   changed_.NotifyAll();
 }
 
-Stamp LocalReplica::ComputeHorizon() const {
+Horizon LocalReplica::ComputeHorizon() const {
   // Recovery replays the rounds after the durable one, which must not fall below the horizon.
-  Stamp horizon = std::min(state().cluster.horizon(), durable_.end_stamp());
+  Stamp horizon = std::min(GetCommonHorizon(state()), durable_.end_stamp());
   // A copy that is still to be applied would revive a record whose tombstone has been purged.
   for (const wire::LayoutChange& change : state().layout_changes) {
     if (durable_.round() < change.last_round()) horizon = std::min(horizon, change.first_stamp());
   }
-  return horizon;
+  std::vector<RangeHorizon> exceptions;
+  for (const wire::TableHorizon& table : state().cluster.table_horizons()) {
+    const Stamp stamp = std::min(horizon, table.stamp());
+    exceptions.push_back({GetTableRange(table.table_id()), stamp});
+    exceptions.push_back({GetStripeArea(table.table_id(), 0, UINT32_MAX), stamp});
+  }
+  return Horizon(horizon, std::move(exceptions));
+}
+
+Stamp LocalReplica::ComputeCompleteStamp() const {
+  // The copies of a layout change have stamp 0, and follow the updates that hide them.
+  Stamp stamp = durable_.end_stamp();
+  for (const wire::LayoutChange& change : state().layout_changes) {
+    stamp = std::min(stamp, change.first_stamp());
+  }
+  return stamp;
 }
 
 Task<> LocalReplica::WatchControlState() {
   while (true) {
     co_await control_.changed().Wait();
-    if (HasCheckpoint()) tree_->AdvanceHorizon(ComputeHorizon());
+    if (HasCheckpoint()) {
+      tree_->AdvanceHorizon(ComputeHorizon());
+      tree_->SetCompleteStamp(ComputeCompleteStamp(),
+                              state()
+                                  .directory->GetRanges(Directory::Duty::kReplica, {id_})
+                                  .Subtract(GetCompleteRanges()));
+    }
     changed_.NotifyAll();
   }
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "base/task.h"
 #include "control/control_replica.h"
@@ -13,6 +14,8 @@
 #include "tree/buffer_tree.h"
 
 namespace buftree {
+
+using Salvages = google::protobuf::RepeatedPtrField<wire::Salvage>;
 
 // A node's tree, and its coverage: which rounds it holds in memory and on disk, and under which
 // registration. The node's duties share it.
@@ -49,31 +52,55 @@ class LocalReplica {
 
   // Returns the keys for which the current directory counts on this node's copy.
   const RangeSet& GetCompleteRanges() const;
-  // Counts replicas that are incomplete or down as missing.
-  uint32_t CountMissingCopies(const wire::Shard& shard) const;
+  // Returns the keys among `ranges` that lack a copy, and of which this node has no complete one.
+  // What the node has stored of them may be needed.
+  RangeSet FindUnreplacedRanges(const RangeSet& ranges) const;
   // Returns the stored bytes of the copies that this node's queried shards lack because a replica
   // is down.
   uint64_t EstimateUnrepairedBytes() const;
-  // Returns the free space above a reserve for merges and deletes.
+  // Returns the free space that is kept for merges and deletes.
+  uint64_t GetReservedDiskBytes() const;
+  // Returns the free space above that reserve.
   uint64_t GetSpareDiskBytes() const;
-  bool IsDiskSpaceLow() const { return GetSpareDiskBytes() == 0; }
+  // Also counts up to half of the reserve, as far as the copies replace versions that are set
+  // aside.
+  uint64_t GetSpareBytesForCopies() const;
+  bool IsDiskSpaceLow() const { return lacks_space_for_copies_ || GetSpareDiskBytes() == 0; }
+  // While backfills wait for space, the node takes no inserts and no new replicas.
+  bool lacks_space_for_copies() const { return lacks_space_for_copies_; }
+  void set_lacks_space_for_copies(bool lacks_space) { lacks_space_for_copies_ = lacks_space; }
   // Returns the cluster's committed bytes up to which this node has space for its share.
   uint64_t ComputeInsertLimit() const;
 
   void AcceptRegistration(const wire::NodeRecord& record);
+  // Returns once the control backup includes the current control state. Whatever that state has
+  // caused becomes durable, or is deleted, only after this; see journal/control-recovery.md.
+  Task<> WaitForBackup();
+  uint64_t awaited_backup_index() const { return awaited_backup_index_; }
+
   void FinishRound(const wire::RoundPlan& plan);
-  // Starts a checkpoint of everything added so far, and returns its version.
-  wire::CheckpointVersion StartCheckpoint();
-  bool IsDurable(const wire::CheckpointVersion& version) const;
+  // Makes everything added so far durable, and returns the checkpoint's version. Returns early if
+  // the node registers again.
+  Task<wire::CheckpointVersion> WriteCheckpoint();
+
+  // They become durable with the next checkpoint.
+  void SetSalvages(Salvages salvages) { *applied_.mutable_salvages() = std::move(salvages); }
+
+  // See node/damaged_tree.h.
+  bool has_damaged_tree() const { return has_damaged_tree_; }
+  Task<> RemoveDamagedTree();
 
  private:
   LocalReplica(Runtime& runtime, FileSystem& file_system, ControlReplica& control,
                const NodeOptions& options);
 
+  wire::CheckpointVersion StartCheckpoint();
+  bool IsDurable(const wire::CheckpointVersion& version) const;
   Status ReadDurableState();
   void SaveAppliedState();
   void HandleChange();
-  Stamp ComputeHorizon() const;
+  Horizon ComputeHorizon() const;
+  Stamp ComputeCompleteStamp() const;
   Task<> WatchControlState();
 
   Runtime& runtime_;
@@ -88,6 +115,9 @@ class LocalReplica {
 
   wire::NodeRecord registration_;
   uint64_t reset_count_ = 0;
+  uint64_t awaited_backup_index_ = 0;
+  bool has_damaged_tree_ = false;
+  bool lacks_space_for_copies_ = false;
   wire::NodeCheckpoint applied_;
   wire::NodeCheckpoint durable_;
   TaskScope scope_;

@@ -1,6 +1,10 @@
 #include "node/node.h"
 
+#include <algorithm>
 #include <chrono>
+#include <format>
+#include <ranges>
+#include <string_view>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -9,12 +13,18 @@
 #include "control/control_replica.h"
 #include "control/process_report.h"
 #include "node/backfiller.h"
+#include "node/backup_holder.h"
+#include "node/copy_verifier.h"
+#include "node/damage_repairer.h"
+#include "node/disk_monitor.h"
 #include "node/disk_speed_meter.h"
 #include "node/local_replica.h"
 #include "node/range_server.h"
 #include "node/result_outbox.h"
 #include "node/round_applier.h"
 #include "node/segment_holder.h"
+#include "node/set_aside_copies.h"
+#include "node/table_usage.h"
 #include "node/uplink.h"
 #include "round/slice_server.h"
 
@@ -23,11 +33,32 @@ namespace {
 
 constexpr Duration kRejectionDelay = std::chrono::seconds(2);
 
+// Omits the purposes without requests, because `status` has every counter of every node.
+void AddIoVolumes(wire::ProcessReport& report, const IoVolumes& volumes,
+                  std::string_view bytes_name, std::string_view count_name) {
+  for (const auto& [purpose, volume] : std::views::zip(kIoPurposeNames, volumes)) {
+    if (volume.request_count == 0) continue;
+    AddCounter(report, std::format("{}_{}", purpose, bytes_name), volume.byte_count);
+    AddCounter(report, std::format("{}_{}", purpose, count_name), volume.request_count);
+  }
+}
+
+void AddPacingCounters(wire::ProcessReport& report, const PacingStatistics& pacing) {
+  if (pacing.update_rate) {
+    AddCounter(report, pacing.is_limited_by_merges ? "merge_update_limit" : "sweep_update_limit",
+               static_cast<uint64_t>(*pacing.update_rate));
+  }
+  AddCounter(report, "sweep_cycle_microseconds", pacing.cycle_duration.count());
+  AddCounter(report, "swept_bytes", pacing.swept_bytes);
+  AddCounter(report, "credit_wait_microseconds", pacing.credit_wait.count());
+  AddCounter(report, "result_wait_microseconds", pacing.result_wait.count());
+}
+
 // The parts of a node that exist before its data directory is recovered.
 struct Links {
   Links(Runtime& runtime, Transport& transport, const ProcessOptions& options)
       : rpc(runtime, transport),
-        control(rpc),
+        control(rpc, wire::ROLE_NODE, options.id),
         client(rpc, control, options.coordinator_addresses) {}
 
   Rpc rpc;
@@ -39,7 +70,7 @@ class NodeProcess final : public Node {
  public:
   NodeProcess(std::unique_ptr<Links> links, FileSystem& file_system, NodeOptions options,
               std::unique_ptr<LocalReplica> local, std::unique_ptr<SegmentLog> log,
-              ResultSpool spool)
+              ResultSpool spool, BackupFiles backup_files)
       : links_(std::move(links)),
         rpc_(links_->rpc),
         state_(links_->control.state()),
@@ -52,17 +83,28 @@ class NodeProcess final : public Node {
         holder_(rpc_, *local_, std::move(log)),
         slice_server_(rpc_, links_->control,
                       [this](SegmentId id) { return holder_.ReadSegment(id); },
-                      {local_->memory().holder_pool_bytes, local_->memory().relay_pool_bytes,
-                       local_->memory().credit_bytes}),
-        applier_(rpc_, *local_),
+                      {options_.id, local_->memory().holder_pool_bytes,
+                       local_->memory().relay_pool_bytes, local_->memory().credit_bytes}),
+        spool_(std::move(spool)),
+        throttle_(rpc_.runtime(), *local_, spool_),
+        applier_(rpc_, *local_, throttle_),
         range_server_(rpc_, *local_),
         backfiller_(rpc_, links_->client, *local_, applier_),
-        outbox_(rpc_, *local_, std::move(spool)),
+        verifier_(rpc_, *local_),
+        damage_repairer_(rpc_.runtime(), links_->client, *local_, applier_, verifier_),
+        set_aside_copies_(rpc_.runtime(), links_->client, *local_,
+                          options.salvages_set_aside_copies),
+        disk_monitor_(
+            rpc_.runtime(), file_system, [this] { return CountDamage(); }, local_->changed()),
+        outbox_(rpc_, *local_, spool_, throttle_),
+        backup_holder_(rpc_, links_->client, *local_, file_system, std::move(backup_files),
+                       DescribeProcess(options_, rpc_.transport())),
         uplink_(rpc_, links_->control, links_->client, *local_,
                 [this](wire::ProcessReport& report, bool includes_counters) {
                   BuildReport(report, includes_counters);
                 }),
         scope_(rpc_.runtime()) {
+    if (options.device_id) usage_.set_device_id(*options.device_id);
     scope_.Spawn(WatchRegistration());
     scope_.Spawn(Register());
     scope_.Spawn(applier_.Run());
@@ -86,13 +128,15 @@ class NodeProcess final : public Node {
     }
   }
 
-  // Registers at the start, and again whenever the coordinator has taken this node to be down.
+  // Registers at the start, and again whenever the coordinator has taken this node to be down and
+  // its disk works.
   Task<> Register() {
-    while (true) {
+    for (bool has_other_copies = false;;) {
       co_await local_->changed().WaitUntil([this] {
         CheckRegistration();
         return state_.cluster.index() != 0 &&
-               (local_->incarnation() == 0 || state_.IsDown(options_.id));
+               (local_->incarnation() == 0 ||
+                (state_.IsDown(options_.id) && disk_monitor_.fault() == wire::DISK_FAULT_NONE));
       });
       wire::Command command;
       wire::RegisterNode* registration = command.mutable_register_node();
@@ -100,17 +144,40 @@ class NodeProcess final : public Node {
       const wire::NodeRecord* record = state_.FindNode(options_.id);
       registration->set_previous_incarnation(record != nullptr ? record->incarnation() : 0);
       registration->set_nonce(nonce_);
-      if (const wire::NodeCheckpoint& checkpoint = local_->durable(); checkpoint.has_version()) {
+      // After a reset, the checkpoint from before it no longer describes the tree. One of another
+      // cluster is from the cluster without tables that a recovery has replaced.
+      if (const wire::NodeCheckpoint& checkpoint = local_->durable();
+          checkpoint.cluster_id() == state_.cluster.cluster_id() &&
+          (local_->incarnation() == 0 || local_->HasCheckpoint())) {
+        registration->set_directory_id(checkpoint.directory_id());
         *registration->mutable_checkpoint() = checkpoint.version();
         registration->set_durable_round(checkpoint.round());
         *command.mutable_seen_position() = checkpoint.position();
       }
+      const bool has_data = registration->has_checkpoint() || local_->has_damaged_tree();
+      registration->set_forbids_reset(has_data && !std::exchange(has_other_copies, false));
       const auto outcome = co_await links_->client.Propose(std::move(command));
-      if (outcome.ok() && outcome->error_code() != 0) {
-        spdlog::error("registration failed: {}", outcome->error_message());
-        co_await Sleep(rpc_.runtime(), kRejectionDelay);
+      if (!outcome.ok() || outcome->error_code() == 0) continue;
+      const bool needs_reset = IsRefusal(GetStatus(*outcome));
+      if (needs_reset) {
+        has_other_copies = (co_await verifier_.FindUnconfirmedRanges(GetStoredRanges())).IsEmpty();
+        if (has_other_copies) continue;
       }
+      spdlog::error("registration failed: {}{}", outcome->error_message(),
+                    needs_reset ? "; it is kept until another copy of its keys answers" : "");
+      co_await Sleep(rpc_.runtime(), kRejectionDelay);
     }
+  }
+
+  // Returns the shards of which the data directory may hold records.
+  RangeSet GetStoredRanges() const {
+    RangeSet ranges;
+    if (local_->has_damaged_tree()) ranges = state_.directory->FindReplicaRanges(options_.id);
+    for (const size_t index : state_.directory->FindShards()) {
+      const KeyRange range = state_.directory->GetRange(index);
+      if (local_->tree().EstimateBytes(range) > 0) ranges.Add(range);
+    }
+    return ranges;
   }
 
   uint64_t EstimateBytes(Directory::Duty duty) const {
@@ -119,6 +186,24 @@ class NodeProcess final : public Node {
       byte_count += local_->tree().EstimateBytes(range);
     }
     return byte_count;
+  }
+
+  uint64_t CountDamage() const {
+    return holder_.log().GetDamageCount() + damage_repairer_.damage_count();
+  }
+
+  void MeasureUsage() {
+    usage_.set_control_index(state_.cluster.index());
+    usage_.set_applied_round(local_->applied().round());
+    usage_.set_stored_bytes(EstimateBytes(Directory::Duty::kLastingReplica));
+    usage_.set_queried_bytes(EstimateBytes(Directory::Duty::kQueryNode));
+    const BufferTree& tree = local_->tree();
+    const uint64_t total_bytes = tree.EstimateBytes({});
+    usage_.set_buffered_bytes(total_bytes - std::min(total_bytes, tree.GetStatistics().leaf_bytes));
+    usage_.set_unrepaired_bytes(local_->EstimateUnrepairedBytes());
+    usage_.set_backfilled_bytes(backfiller_.backfilled_bytes());
+    usage_.set_cpu_microseconds(options_.measure_usage().cpu_microseconds);
+    usage_.set_applied_bytes(applier_.applied_bytes());
   }
 
   void MeasureDiskSpeed() {
@@ -133,10 +218,11 @@ class NodeProcess final : public Node {
       is_disk_space_low_ = local_->IsDiskSpaceLow();
       insert_limit_bytes_ = local_->ComputeInsertLimit();
       applied_part_count_ = applier_.applied_part_count();
-      stored_bytes_ = EstimateBytes(Directory::Duty::kLastingReplica);
-      queried_bytes_ = EstimateBytes(Directory::Duty::kQueryNode);
+      MeasureUsage();
       MeasureDiskSpeed();
       AddCounters(report);
+      AddTableUsages(local_->tree(), state_.directory->GetRanges(Duty::kQueryNode, {options_.id}),
+                     report);
     }
     report.set_role(wire::ROLE_NODE);
     report.set_id(options_.id);
@@ -144,17 +230,18 @@ class NodeProcess final : public Node {
     report.set_applied_round(local_->applied().round());
     report.set_durable_round(local_->GetDurableRound());
     report.set_answered_round(local_->GetAnsweredRound());
+    report.set_awaited_backup_index(local_->awaited_backup_index());
     report.set_has_checkpoint(local_->HasCheckpoint());
     report.set_applied_part_count(applied_part_count_);
     report.set_segments_complete_index(holder_.complete_index());
-    report.set_stored_bytes(stored_bytes_);
-    report.set_queried_bytes(queried_bytes_);
+    *report.mutable_usage() = usage_;
+    report.set_disk_fault(disk_monitor_.fault());
     report.set_is_disk_space_low(is_disk_space_low_);
     report.set_insert_limit_bytes(insert_limit_bytes_);
     report.set_result_deadline(local_->result_deadline().count());
     *report.mutable_read_speed() = read_meter_.speed();
     *report.mutable_write_speed() = write_meter_.speed();
-    outbox_.AddStreamFloors(report);
+    outbox_.AddProgress(report);
   }
 
   void AddCounters(wire::ProcessReport& report) const {
@@ -166,24 +253,47 @@ class NodeProcess final : public Node {
     AddCounter(report, "write_count", io.write_count);
     AddCounter(report, "read_busy_microseconds", io.read_busy_microseconds);
     AddCounter(report, "write_busy_microseconds", io.write_busy_microseconds);
+    AddIoVolumes(report, io.reads_by_purpose, "read_bytes", "read_count");
+    AddIoVolumes(report, io.writes_by_purpose, "written_bytes", "write_count");
     AddCounter(report, "available_disk_bytes",
                file_system_.GetDiskSpace().ValueOr(DiskSpace()).available_bytes);
     const TreeStatistics tree = local_->tree().GetStatistics();
     AddCounter(report, "tree_disk_bytes", tree.disk_bytes);
     AddCounter(report, "leaf_bytes", tree.leaf_bytes);
     AddCounter(report, "buffered_bytes", tree.buffered_bytes);
+    AddCounter(report, "retained_bytes", tree.retained_bytes);
+    AddCounter(report, "cached_bytes", tree.cached_bytes);
+    AddCounter(report, "created_generation_count", tree.generation_counts.created_count);
+    AddCounter(report, "generation_read_count", tree.generation_counts.read_count);
+    AddCounter(report, "restored_generation_count", tree.generation_counts.restored_count);
     AddCounter(report, "tree_height", tree.height);
     AddCounter(report, "merge_debt_percent", static_cast<uint64_t>(100 * tree.merge_debt));
+    AddPacingCounters(report, tree.pacing);
+    const Time now = rpc_.runtime().GetTime();
+    AddCounter(report, "round_busy_microseconds", applier_.round_timer().GetTotal(now).count());
+    AddCounter(report, "tree_wait_microseconds", applier_.tree_wait_timer().GetTotal(now).count());
     AddCounter(report, "waiting_query_count", tree.waiting_query_count);
-    AddCounter(report, "stored_bytes", stored_bytes_);
-    AddCounter(report, "queried_bytes", queried_bytes_);
+    AddCounter(report, "answered_urgent_count", tree.answered_urgent_count);
+    AddCounter(report, "stored_bytes", usage_.stored_bytes());
+    AddCounter(report, "queried_bytes", usage_.queried_bytes());
+    if (usage_.has_device_id()) AddCounter(report, "device_id", usage_.device_id());
     AddCounter(report, "log_disk_bytes", holder_.log().GetDiskBytes());
     AddCounter(report, "missing_segment_count", holder_.missing_count());
-    AddCounter(report, "spooled_bytes", outbox_.GetSpooledBytes());
-    AddCounter(report, "unrepaired_bytes", local_->EstimateUnrepairedBytes());
-    AddCounter(report, "backfilled_bytes", backfiller_.backfilled_bytes());
+    AddCounter(report, "set_aside_bytes", local_->tree().EstimateSetAsideBytes({}));
+    AddCounter(report, "has_damaged_tree", local_->has_damaged_tree() ? 1 : 0);
+    AddCounter(report, "damage_count", CountDamage());
+    AddCounter(report, "is_backfill_suspended", local_->lacks_space_for_copies() ? 1 : 0);
+    AddCounter(report, "spooled_bytes", spool_.byte_count());
+    AddCounter(report, "stream_suspension_count", throttle_.suspension_count());
+    AddCounter(report, "unrepaired_bytes", usage_.unrepaired_bytes());
+    AddCounter(report, "backfilled_bytes", usage_.backfilled_bytes());
     AddCounter(report, "applied_bytes", applier_.applied_bytes());
+    AddCounter(report, "decoded_bytes", slice_server_.loader().decoded_bytes());
+    AddCounter(report, "relayed_bytes", slice_server_.loader().relayed_bytes());
+    AddCounter(report, "hedge_count", rpc_.GetCounters().hedge_count);
+    AddCounter(report, "known_batch_count", state_.batches.size());
     AddCounter(report, "applied_round", local_->applied().round());
+    AddCounter(report, "answered_round", local_->GetAnsweredRound());
   }
 
   const std::unique_ptr<Links> links_;
@@ -195,8 +305,7 @@ class NodeProcess final : public Node {
   DiskSpeedMeter write_meter_;
   const uint64_t nonce_;
   // Measured with the counters.
-  uint64_t stored_bytes_ = 0;
-  uint64_t queried_bytes_ = 0;
+  wire::NodeUsage usage_;
   uint64_t insert_limit_bytes_ = 0;
   uint64_t applied_part_count_ = 0;
   bool is_disk_space_low_ = false;
@@ -204,10 +313,17 @@ class NodeProcess final : public Node {
   const std::unique_ptr<LocalReplica> local_;
   SegmentHolder holder_;
   SliceServer slice_server_;
+  ResultSpool spool_;
+  StreamThrottle throttle_;
   RoundApplier applier_;
   RangeServer range_server_;
   Backfiller backfiller_;
+  CopyVerifier verifier_;
+  DamageRepairer damage_repairer_;
+  SetAsideCopies set_aside_copies_;
+  DiskMonitor disk_monitor_;
   ResultOutbox outbox_;
+  BackupHolder backup_holder_;
   Uplink uplink_;
   TaskScope scope_;
 };
@@ -219,11 +335,14 @@ Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, Transport& transport
   auto links = std::make_unique<Links>(runtime, transport, options.process);
   ARROW_ASSIGN_OR_RAISE(auto local,
                         LocalReplica::Open(runtime, file_system, links->control, options));
-  links->rpc.SetClusterId(local->durable().cluster_id());
+  ARROW_ASSIGN_OR_RAISE(BackupFiles backup_files, BackupFiles::Open(file_system));
+  links->rpc.SetClusterId(local->durable().has_version() ? local->durable().cluster_id()
+                                                         : backup_files.stored().cluster_id);
   ARROW_ASSIGN_OR_RAISE(auto log, SegmentLog::Open(runtime, file_system));
   ARROW_ASSIGN_OR_RAISE(ResultSpool spool, ResultSpool::Open(runtime, file_system));
   return std::make_unique<NodeProcess>(std::move(links), file_system, std::move(options),
-                                       std::move(local), std::move(log), std::move(spool));
+                                       std::move(local), std::move(log), std::move(spool),
+                                       std::move(backup_files));
 }
 
 }  // namespace buftree

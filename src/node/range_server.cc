@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -23,8 +24,11 @@ constexpr Duration kMinContendedCursorLifetime = std::chrono::milliseconds(200);
 constexpr Duration kMaxContendedCursorLifetime = std::chrono::seconds(3);
 // The cursors' memory holds at least this many chunks of `credit_bytes`.
 constexpr size_t kMinCursorCount = 8;
+constexpr size_t kRepairCursorCount = 4;
 // A chunk is at least `credit_bytes` divided by this.
 constexpr size_t kMaxChunkDivisor = 4;
+// Each search for a split key runs on the event loop.
+constexpr size_t kMaxCutRanges = 8;
 
 std::string GetPosition(wire::ReadRange request) {
   request.clear_credit_bytes();
@@ -69,15 +73,14 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
   std::shared_ptr<Cursor> cursor;
   if (const auto existing = cursors_.find(key); existing != cursors_.end()) {
     cursor = existing->second;
-  } else if (!MakeRoomForCursor(ChooseChunkBytes(request))) {
+  } else if (!MakeRoomForCursor(ChooseChunkBytes(request), IsRepair(request))) {
     co_return MakeRefusal("node ", local_.id(), " has too many open scans");
   } else {
     ScanRequest scan{range, request.end_stamp(), request.includes_history()};
     if (request.has_resume_stamp()) scan.resume_stamp = request.resume_stamp();
-    // The log and the old versions grow until a repair ends, which slows the sweep more.
-    scan.is_urgent = request.includes_history() && IsUnderreplicated(range);
-    cursor =
-        StartCursor(request, std::make_unique<Reader>(local_.tree().OpenScan(std::move(scan))));
+    scan.is_repair = IsRepair(request);
+    cursor = StartCursor(request,
+                         std::make_unique<Reader>(local_.tree().OpenScan(scan), scan.is_repair));
   }
   co_await chunk_read_.WaitUntil([&] { return cursor->status.has_value(); }, kChunkTimeout);
   // Of several equal requests, the first takes the reader, and the others start again.
@@ -120,9 +123,10 @@ Message<wire::ReadRange::Response> RangeServer::TakeEntries(const wire::ReadRang
   return response;
 }
 
-bool RangeServer::IsUnderreplicated(const KeyRange& range) const {
+bool RangeServer::IsRepair(const wire::ReadRange& request) const {
   const Directory& directory = *local_.state().directory;
-  return local_.CountMissingCopies(directory.GetShard(directory.FindShard(range.lower))) > 0;
+  const wire::Shard& shard = directory.GetShard(directory.FindShard(request.range().lower()));
+  return request.includes_history() && local_.state().CountMissingCopies(shard) > 0;
 }
 
 size_t RangeServer::ChooseChunkBytes(const wire::ReadRange& request) const {
@@ -130,14 +134,19 @@ size_t RangeServer::ChooseChunkBytes(const wire::ReadRange& request) const {
   return std::clamp<size_t>(request.credit_bytes(), max_bytes / kMaxChunkDivisor, max_bytes);
 }
 
-bool RangeServer::MakeRoomForCursor(size_t chunk_bytes) {
+bool RangeServer::MakeRoomForCursor(size_t chunk_bytes, bool is_repair) {
+  const MemoryPlan& memory = local_.memory();
   const size_t max_bytes =
-      std::max(kMinCursorCount * local_.memory().credit_bytes, local_.memory().read_ahead_bytes);
+      is_repair ? kRepairCursorCount * memory.credit_bytes
+                : std::max(kMinCursorCount * memory.credit_bytes, memory.read_ahead_bytes);
   size_t byte_count = chunk_bytes;
-  for (const auto& [position, cursor] : cursors_) byte_count += cursor->chunk_bytes;
+  for (const auto& [position, cursor] : cursors_) {
+    if (cursor->is_repair == is_repair) byte_count += cursor->chunk_bytes;
+  }
   std::erase_if(cursors_, [&](const auto& entry) {
     const Cursor& cursor = *entry.second;
-    const bool is_evicted = byte_count > max_bytes && cursor.status &&
+    const bool is_evicted = byte_count > max_bytes && cursor.is_repair == is_repair &&
+                            cursor.status &&
                             runtime_.GetTime() - cursor.use_time > cursor.contended_lifetime;
     if (is_evicted) byte_count -= cursor.chunk_bytes;
     return is_evicted;
@@ -147,8 +156,9 @@ bool RangeServer::MakeRoomForCursor(size_t chunk_bytes) {
 
 std::shared_ptr<RangeServer::Cursor> RangeServer::StartCursor(const wire::ReadRange& request,
                                                               std::unique_ptr<Reader> reader) {
+  const bool is_repair = reader->is_repair;
   auto cursor = std::make_shared<Cursor>(std::move(reader), std::nullopt, runtime_.GetTime(),
-                                         ChooseChunkBytes(request));
+                                         ChooseChunkBytes(request), is_repair);
   cursors_[GetPosition(request)] = cursor;
   scope_.Spawn(ReadChunk(cursor));
   return cursor;
@@ -187,6 +197,20 @@ Task<Reply<wire::CountScans>> RangeServer::ServeCount() const {
   co_return response;
 }
 
+std::optional<KeyRange> RangeServer::CutRange(std::span<const KeyRange> ranges,
+                                              uint64_t byte_count) const {
+  std::optional<KeyRange> best_part;
+  for (const KeyRange& range : ranges | std::views::take(kMaxCutRanges)) {
+    std::optional<std::string> key = local_.tree().FindSplitKey(range, byte_count);
+    // A long key lies inside a prefix, such as one merchant, whose new records all follow the cut.
+    // The part before it would shrink while the other grows.
+    if (key && (!best_part || key->size() < best_part->upper.size())) {
+      best_part = KeyRange{range.lower, *std::move(key)};
+    }
+  }
+  return best_part;
+}
+
 Task<Reply<wire::SelectRanges>> RangeServer::ServeSelect(wire::SelectRanges request) {
   std::vector<std::pair<uint64_t, KeyRange>> candidates;
   for (const wire::KeyRange& range : request.candidates()) {
@@ -196,16 +220,22 @@ Task<Reply<wire::SelectRanges>> RangeServer::ServeSelect(wire::SelectRanges requ
 
   Message<wire::SelectRanges::Response> response;
   uint64_t remaining_bytes = request.byte_count();
+  std::vector<KeyRange> large_ranges;
+  // Whole candidates come first, because every cut adds a shard.
   for (auto& [byte_count, range] : candidates) {
-    if (remaining_bytes < request.byte_count() / 4) break;
     if (byte_count == 0 && !request.selects_any_size()) break;
-    if (byte_count > remaining_bytes + remaining_bytes / 4) {
-      const auto split_key = local_.tree().FindSplitKey(range, remaining_bytes);
-      if (!split_key && !request.selects_any_size()) continue;
-      range.upper = split_key.value_or(range.upper);
+    if (byte_count <= remaining_bytes + remaining_bytes / 4) {
+      *response.body.add_ranges() = ToWire(range);
+      remaining_bytes -= std::min(remaining_bytes, byte_count);
+    } else {
+      large_ranges.push_back(std::move(range));
     }
-    *response.body.add_ranges() = ToWire(range);
-    remaining_bytes -= std::min(remaining_bytes, byte_count);
+  }
+  if (large_ranges.empty() || remaining_bytes < request.byte_count() / 4) co_return response;
+  if (const std::optional<KeyRange> part = CutRange(large_ranges, remaining_bytes)) {
+    *response.body.add_ranges() = ToWire(*part);
+  } else if (request.selects_any_size()) {
+    *response.body.add_ranges() = ToWire(large_ranges.back());
   }
   co_return response;
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/task.h"
@@ -25,6 +26,7 @@ class RangeServer {
   // Keeps a whole chunk, so that a reader with little credit causes no small disk reads.
   struct Reader {
     std::unique_ptr<TreeScan> scan;
+    bool is_repair = false;
     ScanChunk chunk;
     size_t offset = 0;
   };
@@ -36,6 +38,7 @@ class RangeServer {
     // When the read started, or ended.
     Time use_time{};
     size_t chunk_bytes = 0;
+    bool is_repair = false;
     // After this long without a request, the cursor gives way to a new one.
     Duration contended_lifetime{};
   };
@@ -43,9 +46,12 @@ class RangeServer {
   Task<Reply<wire::ReadRange>> ServeRead(wire::ReadRange request);
   Task<Reply<wire::CountScans>> ServeCount() const;
   Task<Reply<wire::SelectRanges>> ServeSelect(wire::SelectRanges request);
-  bool IsUnderreplicated(const KeyRange& range) const;
+  // Returns the start of one of `ranges` that has about `byte_count` bytes.
+  std::optional<KeyRange> CutRange(std::span<const KeyRange> ranges, uint64_t byte_count) const;
+  bool IsRepair(const wire::ReadRange& request) const;
   size_t ChooseChunkBytes(const wire::ReadRange& request) const;
-  bool MakeRoomForCursor(size_t chunk_bytes);
+  // The cursors of repairs have memory of their own.
+  bool MakeRoomForCursor(size_t chunk_bytes, bool is_repair);
   std::shared_ptr<Cursor> StartCursor(const wire::ReadRange& request,
                                       std::unique_ptr<Reader> reader);
   Task<> ReadChunk(std::shared_ptr<Cursor> cursor);

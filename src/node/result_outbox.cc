@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "round/entry_transfer.h"
 #include "round/stored_entries.h"
 
@@ -14,27 +16,60 @@ using std::chrono::milliseconds;
 
 constexpr Duration kRetryDelay = milliseconds(25);
 constexpr Duration kMaxRetryDelay = milliseconds(400);
-// When memory is full, a stream that takes longer than this for a quarter of it is spooled. A
-// faster one sets the sweep's pace instead, because spooling it would take the disk from the sweep.
+// When memory is full, a stream that takes longer than this for its share of a quarter of it is
+// spooled. A faster one sets the sweep's pace instead, because spooling it would take the disk from
+// the sweep.
 constexpr Duration kSlowStreamTimeout = milliseconds(1000);
 constexpr size_t kDeliveryBytes = 512 * kKiB;
+// In a large cluster, a step of the sweep has only a few rows for each stream.
+constexpr size_t kSealedChunkBytes = 32 * kKiB;
 constexpr size_t kMaxChunksPerDelivery = 256;
+// The spool may take this many times the outbox's memory from the disk reserve.
+constexpr size_t kReserveOutboxCount = 4;
+// An aggregator passes on only a node's latest report, so each report repeats the recent answers.
+// The lifetime also covers a takeover.
+constexpr size_t kMaxAnsweredItems = 64;
+constexpr Duration kAnsweredItemLifetime = milliseconds(10'000);
 
 }  // namespace
 
-ResultOutbox::ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool spool)
+ResultOutbox::ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool& spool,
+                           StreamThrottle& throttle)
     : rpc_(rpc),
       local_(local),
       state_(local.state()),
-      spool_(std::move(spool)),
+      spool_(spool),
+      throttle_(throttle),
       relay_(rpc, local),
       scope_(rpc.runtime()) {
   scope_.Spawn(CollectResults());
+  scope_.Spawn(CollectUrgentResults());
+}
+
+void ResultOutbox::AddProgress(wire::ProcessReport& report) const {
+  AddStreamFloors(report);
+  throttle_.AddStreamFloors(report);
+  for (const BlockedStamps& stamps : local_.tree().ListBlockedQueries()) {
+    if (state_.IsFenced(stamps.stream_id)) continue;
+    wire::BlockedQueries* queries = report.add_blocked_queries();
+    queries->set_stream_id(stamps.stream_id);
+    queries->set_first_stamp(stamps.first_stamp);
+    queries->set_last_stamp(stamps.last_stamp);
+    queries->set_floor_round(stamps.min_round - 1);
+  }
+  const bool has_exceptions = !report.stream_floors().empty() || !report.blocked_queries().empty();
+  const Time now = rpc_.runtime().GetTime();
+  for (const AnsweredItem& item : answered_items_) {
+    if (now - item.time < kAnsweredItemLifetime &&
+        (has_exceptions || GetItemRound(item.id) > report.answered_round())) {
+      report.add_answered_items(item.id);
+    }
+  }
 }
 
 void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
   const Time late_time = rpc_.runtime().GetTime() - relay_.EstimateDeliveryTime();
-  for (const auto& [stream_id, stream] : streams_) {
+  for (const auto& [id, stream] : streams_) {
     if (stream.queue.empty()) continue;
     const Chunk& oldest = *stream.queue.front();
     if (oldest.floor_round >= report.answered_round()) continue;
@@ -42,18 +77,20 @@ void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
       report.set_answered_round(oldest.floor_round);
     } else {
       wire::StreamFloor* floor = report.add_stream_floors();
-      floor->set_stream_id(stream_id);
+      floor->set_stream_id(id.stream_id);
       floor->set_round(oldest.floor_round);
     }
   }
 }
 
 Task<> ResultOutbox::CollectResults() {
-  while (true) {
+  for (uint64_t stream_id = 0;;) {
     if (memory_bytes_ >= local_.memory().outbox_bytes) {
       const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
+      const Time start_time = rpc_.runtime().GetTime();
       if (!co_await SpoolChunk())
         co_await local_.changed().WaitUntil(has_room, kSlowStreamTimeout / 4);
+      if (stream_id != 0) throttle_.RecordWait(stream_id, rpc_.runtime().GetTime() - start_time);
       continue;
     }
     const uint64_t floor_round = local_.GetAnsweredRound();
@@ -62,42 +99,122 @@ Task<> ResultOutbox::CollectResults() {
       co_await local_.changed().Wait();
       continue;
     }
-    Bytes payload =
-        EncodePayload(ConvertToTableKeys(std::move(results->packed)), CompressesEntries(state_));
-    memory_bytes_ += payload->size();
-    if (IsUrgent()) relay_.FlushRows();
-    const Time now = rpc_.runtime().GetTime();
-    const auto [stream, is_new] =
-        streams_.try_emplace(results->stream_id, Stream{.progress_time = now});
-    stream->second.queue.push_back(std::make_shared<Chunk>(floor_round, now, std::move(payload)));
-    if (is_new) scope_.Spawn(DeliverStream(results->stream_id));
+    if (results->holds_queries) {
+      co_await throttle_.KeepQueries(results->stream_id, floor_round, std::move(results->packed));
+      continue;
+    }
+    stream_id = results->stream_id;
+    throttle_.RecordRows(stream_id, results->packed.size());
+    AddRows({stream_id}, floor_round, ConvertToTableKeys(std::move(results->packed)));
+    if (const auto round = throttle_.GetFloorRound(stream_id)) LowerFloors(stream_id, *round);
   }
+}
+
+Task<> ResultOutbox::CollectUrgentResults() {
+  while (true) {
+    // The sweep's rows stop at outbox_bytes, plus one chunk.
+    const bool has_room = memory_bytes_ < local_.memory().outbox_bytes * 3 / 2;
+    const uint64_t floor_round = local_.GetAnsweredRound();
+    std::optional<UrgentResults> results =
+        has_room ? local_.tree().TakeUrgentResults() : std::nullopt;
+    if (!results) {
+      co_await local_.changed().Wait();
+      continue;
+    }
+    const QueueId id{results->rows.stream_id, true};
+    if (!results->rows.packed.empty()) {
+      AddRows(id, floor_round, ConvertToTableKeys(std::move(results->rows.packed)));
+    }
+    if (!results->answered_id) continue;
+    if (const auto stream = streams_.find(id); stream != streams_.end()) {
+      stream->second.queue.back()->answered_item_ids.push_back(*results->answered_id);
+    } else {
+      RecordAnsweredItem(*results->answered_id);
+    }
+  }
+}
+
+void ResultOutbox::RecordAnsweredItem(uint64_t item_id) {
+  answered_items_.push_back({item_id, rpc_.runtime().GetTime()});
+  if (answered_items_.size() > kMaxAnsweredItems) answered_items_.pop_front();
+  local_.changed().NotifyAll();
+}
+
+void ResultOutbox::AddRows(QueueId id, uint64_t floor_round, std::string rows) {
+  const Time now = rpc_.runtime().GetTime();
+  const auto [stream, is_new] = streams_.try_emplace(id, Stream{.progress_time = now});
+  auto& queue = stream->second.queue;
+  // The first chunk's floor is reported for the whole queue, and `floor_round` decreases when a
+  // pass takes queries that damage had blocked.
+  for (const std::shared_ptr<Chunk>& chunk : queue | std::views::reverse) {
+    if (chunk->floor_round <= floor_round) break;
+    chunk->floor_round = floor_round;
+  }
+  const size_t sealed_bytes = ScaleDataBytes(kSealedChunkBytes);
+  memory_bytes_ += rows.size();
+  if (!queue.empty() && !queue.back()->open_rows.empty() && rows.size() < sealed_bytes) {
+    queue.back()->open_rows += rows;
+  } else {
+    if (!queue.empty()) SealChunk(*queue.back());
+    queue.push_back(std::make_shared<Chunk>(floor_round, now, std::move(rows)));
+  }
+  if (queue.back()->open_rows.size() >= sealed_bytes) SealChunk(*queue.back());
+  if (IsFilling()) relay_.FlushRows();
+  if (is_new) scope_.Spawn(DeliverStream(id));
+}
+
+void ResultOutbox::LowerFloors(uint64_t stream_id, uint64_t floor_round) {
+  const auto stream = streams_.find({stream_id});
+  if (stream == streams_.end()) return;
+  for (const std::shared_ptr<Chunk>& chunk : stream->second.queue | std::views::reverse) {
+    if (chunk->floor_round <= floor_round && chunk->creation_time == Time::min()) break;
+    chunk->floor_round = std::min(chunk->floor_round, floor_round);
+    chunk->creation_time = Time::min();
+  }
+}
+
+void ResultOutbox::SealChunk(Chunk& chunk) {
+  if (chunk.packed != nullptr || chunk.handle) return;
+  memory_bytes_ -= chunk.open_rows.size();
+  chunk.packed = EncodePayload(std::exchange(chunk.open_rows, {}),
+                               CompressesEntries(state_, rpc_.transport().GetAddress()));
+  memory_bytes_ += chunk.packed->size();
 }
 
 Task<bool> ResultOutbox::SpoolChunk() {
   std::shared_ptr<Chunk> chunk;
-  for (const auto& [stream_id, stream] : streams_) {
+  uint64_t stream_id = 0;
+  for (const auto& [id, stream] : streams_) {
     if (rpc_.runtime().GetTime() - stream.progress_time < kSlowStreamTimeout) continue;
     const auto& queue = stream.queue;
     const auto newest = std::find_if(queue.rbegin(), queue.rend(), [](const auto& candidate) {
-      return candidate->packed != nullptr && !candidate->is_busy;
+      return !candidate->handle && !candidate->is_busy;
     });
-    if (newest != queue.rend()) chunk = *newest;
+    if (newest == queue.rend()) continue;
+    chunk = *newest;
+    stream_id = id.stream_id;
   }
-  if (chunk == nullptr || local_.IsDiskSpaceLow()) co_return false;
+  // A stream has no quota on a full disk, but the rows that it has taken must still leave memory.
+  if (chunk == nullptr ||
+      (local_.GetSpareDiskBytes() == 0 &&
+       spool_.byte_count() >= kReserveOutboxCount * local_.memory().outbox_bytes)) {
+    co_return false;
+  }
+  SealChunk(*chunk);
   chunk->is_busy = true;
   const auto handle = co_await spool_.WriteChunk(chunk->packed);
   chunk->is_busy = false;
   if (handle.ok()) {
     chunk->handle = *handle;
+    throttle_.AddSpooledBytes(stream_id, static_cast<int64_t>(handle->size));
     memory_bytes_ -= std::exchange(chunk->packed, nullptr)->size();
   }
   local_.changed().NotifyAll();
   co_return handle.ok();
 }
 
-Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
-  Stream& stream = streams_.at(stream_id);
+Task<> ResultOutbox::DeliverStream(QueueId id) {
+  Stream& stream = streams_.at(id);
   auto& queue = stream.queue;
   while (!queue.empty()) {
     co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
@@ -105,6 +222,7 @@ Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
     for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
                                 byte_count < kDeliveryBytes && !queue[payloads.size()]->is_busy;) {
       Chunk& chunk = *queue[payloads.size()];
+      SealChunk(chunk);
       chunk.is_busy = true;
       Result<Bytes> packed = chunk.packed;
       if (chunk.handle) packed = co_await spool_.ReadChunk(*chunk.handle);
@@ -113,20 +231,23 @@ Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
         rpc_.runtime().Crash(packed.status());
         co_return;
       }
-      byte_count += GetPackedBytes(*packed, CompressesEntries(state_));
+      byte_count +=
+          GetPackedBytes(*packed, CompressesEntries(state_, rpc_.transport().GetAddress()));
       stream.delivered_bytes += (*packed)->size();
       payloads.push_back(*std::move(packed));
     }
     const size_t chunk_count = payloads.size();
-    co_await DeliverChunks(stream_id, std::move(payloads));
-    if (stream.delivered_bytes >= local_.memory().outbox_bytes / 4) {
+    co_await DeliverChunks(id, std::move(payloads));
+    if (stream.delivered_bytes >= local_.memory().outbox_bytes / 4 / streams_.size()) {
       stream.progress_time = rpc_.runtime().GetTime();
       stream.delivered_bytes = 0;
     }
     for (size_t index = 0; index < chunk_count; ++index) {
       const std::shared_ptr<Chunk> chunk = std::move(queue.front());
       queue.pop_front();
+      for (const uint64_t item_id : chunk->answered_item_ids) RecordAnsweredItem(item_id);
       if (chunk->handle) {
+        throttle_.AddSpooledBytes(id.stream_id, -static_cast<int64_t>(chunk->handle->size));
         scope_.Spawn(spool_.FreeChunk(*chunk->handle));
       } else {
         memory_bytes_ -= chunk->packed->size();
@@ -134,17 +255,17 @@ Task<> ResultOutbox::DeliverStream(uint64_t stream_id) {
     }
     local_.changed().NotifyAll();
   }
-  streams_.erase(stream_id);
+  streams_.erase(id);
 }
 
-Task<> ResultOutbox::DeliverChunks(uint64_t stream_id, std::vector<Bytes> payloads) {
+Task<> ResultOutbox::DeliverChunks(QueueId id, std::vector<Bytes> payloads) {
   bool is_probe = false;
   size_t failure_count = 0;
-  for (Duration delay = kRetryDelay; !state_.IsFenced(stream_id);) {
-    StreamRows rows{.stream_id = stream_id};
+  for (Duration delay = kRetryDelay; !state_.IsFenced(id.stream_id);) {
+    StreamRows rows{.stream_id = id.stream_id, .is_urgent = id.is_urgent};
     if (!is_probe) rows.payloads = payloads;
     const DeliveryOutcome outcome =
-        co_await relay_.DeliverRows(std::move(rows), failure_count, IsUrgent());
+        co_await relay_.DeliverRows(std::move(rows), failure_count, IsFilling());
     const bool is_accepted = outcome == wire::DeliverResults::OUTCOME_ACCEPTED;
     if (is_accepted && !is_probe) break;
     if (outcome == wire::DeliverResults::OUTCOME_UNREACHABLE) ++failure_count;

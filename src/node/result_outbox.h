@@ -1,11 +1,13 @@
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/task.h"
@@ -14,54 +16,81 @@
 #include "node/local_replica.h"
 #include "node/result_relay.h"
 #include "node/result_spool.h"
+#include "node/stream_throttle.h"
 
 namespace buftree {
 
 // Takes result rows from the tree, and keeps them until their gateway has them or their stream
-// ends. Those of a slow stream move to disk, so that the sweep does not wait for it.
+// ends. Those of a slow stream move to disk, so that the sweep does not wait for it. A stream's
+// urgent rows have a queue of their own.
 class ResultOutbox {
  public:
-  ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool spool);
+  ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool& spool, StreamThrottle& throttle);
 
   // Accounts for the undelivered rows of the report's answered rounds. A late stream gets a floor,
   // so that it delays no other. The rest lower the answered round, which keeps the report small.
-  void AddStreamFloors(wire::ProcessReport& report) const;
-
-  uint64_t GetSpooledBytes() const { return spool_.byte_count(); }
+  // Also lists the blocked queries, and the urgent items that the answered round does not cover.
+  void AddProgress(wire::ProcessReport& report) const;
 
  private:
   struct Chunk {
     // The rows answer queries of later rounds than this.
     uint64_t floor_round = 0;
     Time creation_time{};
-    // Null once the chunk is spooled.
+    // Small results are collected here until the chunk is sealed, which encodes them as `packed`.
+    std::string open_rows;
+    // Null until the chunk is sealed, and once it is spooled.
     Bytes packed;
     std::optional<ResultSpool::Handle> handle;
     // A delivery or a spool write is using the chunk.
     bool is_busy = false;
+    // The urgent items whose last rows are in this chunk or an earlier one.
+    std::vector<uint64_t> answered_item_ids;
+  };
+
+  struct QueueId {
+    uint64_t stream_id = 0;
+    bool is_urgent = false;
+
+    auto operator<=>(const QueueId&) const = default;
+  };
+
+  struct AnsweredItem {
+    uint64_t id = 0;
+    Time time{};
   };
 
   struct Stream {
     std::deque<std::shared_ptr<Chunk>> queue;
-    // When the stream last completed a quarter of the outbox's capacity, and its bytes since.
+    // When the stream last completed its share of a quarter of the outbox, and its bytes since.
     Time progress_time{};
     size_t delivered_bytes = 0;
   };
 
+  void AddStreamFloors(wire::ProcessReport& report) const;
   Task<> CollectResults();
+  Task<> CollectUrgentResults();
+  void RecordAnsweredItem(uint64_t item_id);
+  void AddRows(QueueId id, uint64_t floor_round, std::string rows);
+  // Makes the stream's undelivered rows late ones with at most `floor_round`.
+  void LowerFloors(uint64_t stream_id, uint64_t floor_round);
+  void SealChunk(Chunk& chunk);
   // Returns whether it has freed memory.
   Task<bool> SpoolChunk();
   // Returns whether rows should be sent without waiting for more.
-  bool IsUrgent() const { return memory_bytes_ >= local_.memory().outbox_bytes / 4; }
-  Task<> DeliverStream(uint64_t stream_id);
-  Task<> DeliverChunks(uint64_t stream_id, std::vector<Bytes> payloads);
+  bool IsFilling() const { return memory_bytes_ >= local_.memory().outbox_bytes / 4; }
+  Task<> DeliverStream(QueueId id);
+  Task<> DeliverChunks(QueueId id, std::vector<Bytes> payloads);
 
   Rpc& rpc_;
   LocalReplica& local_;
   const ControlState& state_;
-  ResultSpool spool_;
+  ResultSpool& spool_;
+  StreamThrottle& throttle_;
   // A stream is present for as long as its DeliverStream task runs.
-  std::map<uint64_t, Stream> streams_;
+  std::map<QueueId, Stream> streams_;
+  // The latest ones, in the order of their deliveries.
+  std::deque<AnsweredItem> answered_items_;
   size_t memory_bytes_ = 0;
   ResultRelay relay_;
   TaskScope scope_;

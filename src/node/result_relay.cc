@@ -9,12 +9,20 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr CallTimeouts kGatewayTimeouts = {milliseconds(600), milliseconds(2000)};
+constexpr CallTimeouts kGatewayTimeouts = {milliseconds(2000), milliseconds(2000),
+                                           milliseconds(10000)};
 // A relay answers only after its own call, which must not count against it.
-constexpr CallTimeouts kRelayTimeouts = {milliseconds(3000), milliseconds(4000)};
+constexpr CallTimeouts kRelayTimeouts = {milliseconds(1000), milliseconds(2000),
+                                         milliseconds(12000)};
+// Rows count as late after this many mean latencies of a call, and no earlier than this.
+constexpr int kLateLatencyFactor = 4;
+constexpr Duration kMinLateLatency = milliseconds(600);
 // In a large cluster, a step of the sweep has only a few rows for each gateway.
 constexpr Duration kCollectionTimePerNode = milliseconds(1);
+constexpr Duration kMinCollectionTime = milliseconds(30);
 constexpr Duration kMaxCollectionTime = milliseconds(1000);
+// Meanwhile the rows fill their senders' outboxes, which bounds the rate of a sweep's results.
+constexpr Duration kMaxForwardingTime = milliseconds(250);
 // The last of this many attempts bypasses the relays.
 constexpr size_t kRouteCount = 4;
 
@@ -33,14 +41,16 @@ ResultRelay::ResultRelay(Rpc& rpc, LocalReplica& local)
 }
 
 Duration ResultRelay::GetCollectionTime() const {
-  if (state_.cluster.group_size() == 0) return {};
-  return std::min(kCollectionTimePerNode * std::ssize(state_.nodes), kMaxCollectionTime);
+  if (state_.cluster.group_size() == 0) return kMinCollectionTime;
+  return std::clamp<Duration>(kCollectionTimePerNode * std::ssize(state_.nodes), kMinCollectionTime,
+                              kMaxCollectionTime);
 }
 
 Duration ResultRelay::EstimateDeliveryTime() const {
   if (state_.cluster.group_size() == 0) return {};
   // Rows wait for their stream's previous call, and then for their own.
-  return 3 * GetCollectionTime() + gateway_sender_.GetTimeouts().hedge;
+  return 3 * GetCollectionTime() +
+         std::max(kMinLateLatency, kLateLatencyFactor * gateway_sender_.mean_latency());
 }
 
 std::vector<std::string> ResultRelay::ChooseRelays(const wire::GatewayRecord& gateway,
@@ -49,7 +59,7 @@ std::vector<std::string> ResultRelay::ChooseRelays(const wire::GatewayRecord& ga
   std::vector<NodeId> relays;
   if (state_.cluster.group_size() != 0) {
     relays = state_.GetGroupMembers(local_.id());
-  } else if (rpc_.IsSuspected(gateway.process().address())) {
+  } else if (rpc_.IsSuspected<wire::DeliverResults>(gateway.process().address())) {
     relays = state_.ChooseNodes({}, rpc_.runtime().GenerateRandom());
   }
   if (relays.empty()) return {};
@@ -62,10 +72,10 @@ std::vector<std::string> ResultRelay::ChooseRelays(const wire::GatewayRecord& ga
 }
 
 Task<DeliveryOutcome> ResultRelay::DeliverRows(StreamRows rows, size_t failure_count,
-                                               bool is_urgent) {
+                                               bool is_filling) {
   const wire::GatewayRecord& gateway = *state_.FindGateway(rows.stream_id);
-  // Even an urgent call takes the rows of the streams that resume at the same time.
-  const Duration max_wait = GetCollectionTime() / (is_urgent ? 100 : 1);
+  // Even the call of a filling outbox takes the rows of the streams that resume at the same time.
+  const Duration max_wait = GetCollectionTime() / (is_filling ? 100 : 1);
   std::vector<std::string> relays = ChooseRelays(gateway, failure_count);
   if (relays.empty()) {
     return gateway_sender_.SendRows({gateway.process().address()}, std::move(rows), max_wait / 2);
@@ -76,13 +86,14 @@ Task<DeliveryOutcome> ResultRelay::DeliverRows(StreamRows rows, size_t failure_c
 Task<DeliveryOutcome> ResultRelay::ForwardRows(StreamRows rows) {
   const wire::GatewayRecord* gateway = state_.FindGateway(rows.stream_id);
   if (gateway == nullptr) co_return wire::DeliverResults::OUTCOME_UNREACHABLE;
-  const size_t capacity_bytes = local_.memory().relay_pool_bytes;
+  const size_t capacity_bytes = local_.memory().forwarded_result_bytes;
   if (forwarded_bytes_ > capacity_bytes) co_return wire::DeliverResults::OUTCOME_FULL;
   if (forwarded_bytes_ > capacity_bytes / 2) gateway_sender_.FlushRows();
   const size_t byte_count = rows.CountBytes();
   forwarded_bytes_ += byte_count;
-  const DeliveryOutcome outcome = co_await gateway_sender_.SendRows(
-      {gateway->process().address()}, std::move(rows), GetCollectionTime() / 2);
+  const DeliveryOutcome outcome =
+      co_await gateway_sender_.SendRows({gateway->process().address()}, std::move(rows),
+                                        std::min(GetCollectionTime() / 2, kMaxForwardingTime));
   forwarded_bytes_ -= byte_count;
   co_return outcome;
 }

@@ -21,7 +21,7 @@ class ResultRelay {
   // Makes one attempt to deliver this node's `rows`. The route depends on `failure_count`, the
   // number of earlier attempts that did not reach the gateway.
   // REQUIRES: the stream is not fenced.
-  Task<DeliveryOutcome> DeliverRows(StreamRows rows, size_t failure_count, bool is_urgent);
+  Task<DeliveryOutcome> DeliverRows(StreamRows rows, size_t failure_count, bool is_filling);
 
   // Sends this node's rows that are waiting for others to share their call.
   void FlushRows() { relay_sender_.FlushRows(); }

@@ -8,6 +8,11 @@
 #include <xxhash.h>
 
 namespace buftree {
+namespace {
+
+constexpr IoTag kSpoolTag(IoPriority::kForeground, IoPurpose::kResultSpool);
+
+}  // namespace
 
 Result<ResultSpool> ResultSpool::Open(Runtime& runtime, FileSystem& file_system) {
   ARROW_ASSIGN_OR_RAISE(auto file, file_system.CreateFile("result-spool"));
@@ -23,7 +28,7 @@ Task<Result<ResultSpool::Handle>> ResultSpool::WriteChunk(Bytes chunk) {
     const AlignedBuffer buffer(handle.size);
     std::memcpy(buffer.data(), chunk->data(), handle.size);
     std::memset(buffer.data() + handle.size, 0, buffer.size() - handle.size);
-    return file_->Write(handle.offset, buffer.span(), IoPriority::kForeground);
+    return file_->Write(handle.offset, buffer.span(), kSpoolTag);
   });
   if (status.ok()) co_return handle;
   co_await FreeChunk(handle);
@@ -31,9 +36,9 @@ Task<Result<ResultSpool::Handle>> ResultSpool::WriteChunk(Bytes chunk) {
 }
 
 Task<Result<Bytes>> ResultSpool::ReadChunk(Handle handle) {
-  return Offload(runtime_, [this, handle]() -> Result<Bytes> {
+  return reads_.RunJob([this, handle]() -> Result<Bytes> {
     const AlignedBuffer buffer(handle.size);
-    ARROW_RETURN_NOT_OK(file_->Read(handle.offset, buffer.span(), IoPriority::kForeground));
+    ARROW_RETURN_NOT_OK(file_->Read(handle.offset, buffer.span(), kSpoolTag));
     if (XXH3_64bits(buffer.data(), handle.size) != handle.checksum) {
       return MakeCorruption("spooled results at offset ", handle.offset, " failed verification");
     }
@@ -43,8 +48,8 @@ Task<Result<Bytes>> ResultSpool::ReadChunk(Handle handle) {
 
 Task<> ResultSpool::FreeChunk(Handle handle) {
   // If this fails, the space returns when the file is next reused or emptied.
-  std::ignore = co_await Offload(
-      runtime_, [&] { return file_->PunchHole(handle.offset, RoundUpToIoAlignment(handle.size)); });
+  std::ignore = co_await hole_punches_.RunJob(
+      [&] { return file_->PunchHole(handle.offset, RoundUpToIoAlignment(handle.size)); });
   byte_count_ -= handle.size;
   if (byte_count_ == 0) end_offset_ = 0;
 }

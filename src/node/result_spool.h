@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/offload_queue.h"
 #include "base/task.h"
 #include "io/file_system.h"
 
@@ -35,6 +36,8 @@ class ResultSpool {
 
   Runtime& runtime_;
   std::shared_ptr<File> file_;
+  OffloadQueue reads_{runtime_, /*max_running_count=*/4};
+  OffloadQueue hole_punches_{runtime_, /*max_running_count=*/1};
   uint64_t end_offset_ = 0;
   uint64_t byte_count_ = 0;
 };

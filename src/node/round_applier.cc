@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/work_counters.h"
 #include "round/entry_transfer.h"
 #include "round/stored_entries.h"
 
@@ -17,7 +18,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 // Failed fetches between two log messages.
 constexpr int kWarningInterval = 100;
 constexpr Duration kTreeWarningInterval = std::chrono::seconds(5);
-constexpr size_t kRelayCandidateCount = 3;
+constexpr size_t kRelayCandidateCount = 2;
 constexpr size_t kMaxCreditDivisor = 4;
 
 // Cuts queries down to a set of keys, in portions. A range query becomes one query per piece.
@@ -31,6 +32,7 @@ class QueryClipper {
   // Returns at most `byte_limit` bytes, or one entry.
   std::string ClipQueries(const RangeSet& ranges, size_t byte_limit) {
     std::string output;
+    output.reserve(std::min(remaining_.size(), byte_limit));
     const auto append_entry = [&](const Entry& entry) {
       if (!output.empty() && output.size() + GetPackedSize(entry) > byte_limit) return false;
       AppendEntry(entry, output);
@@ -38,7 +40,7 @@ class QueryClipper {
     };
     while (!remaining_.empty()) {
       const Entry query = ReadEntry(remaining_.data());
-      if (query.kind == EntryKind::kRange) {
+      if (query.kind == EntryKind::kRange && !IsUncut(query, ranges)) {
         const RangeValue value = DecodeRangeValue(query.value);
         const KeyRange range{std::string(query.key), std::string(value.upper)};
         for (const KeyRange& piece : ResolveRangeQuery(range, layout_, ranges)) {
@@ -59,11 +61,41 @@ class QueryClipper {
   }
 
  private:
+  // Returns whether a range query is its own only piece, as most are.
+  bool IsUncut(const Entry& query, const RangeSet& ranges) const {
+    const std::string_view upper = DecodeRangeValue(query.value).upper;
+    const auto range = std::ranges::partition_point(
+        ranges, [&](const KeyRange& other) { return other.upper <= query.key; });
+    return layout_.stripings().empty() && next_lower_.empty() && query.key < upper &&
+           range != ranges.end() && range->lower <= query.key && upper <= range->upper;
+  }
+
   std::string_view remaining_;
   const Layout& layout_;
   // The pieces of the first remaining query that lie below this key have been returned.
   std::string next_lower_;
 };
+
+const wire::RoundItem& GetItem(const Round& round, uint32_t item_index) {
+  return round.plan.items(static_cast<int>(item_index));
+}
+
+// Returns the index in `members` of the relay for `segment`. It has the position in its group that
+// the first holder has in its own, so a relay fetches from one node per group.
+// REQUIRES: `members` are those of one group that are not down, and not empty.
+size_t FindRelayIndex(const ControlState& state, const std::vector<NodeId>& members,
+                      const wire::SegmentRecord& segment) {
+  const NodeSpan group = state.GetGroup(members.front());
+  const NodeId relay = group.first + segment.holders(0) % group.count;
+  const auto member = std::ranges::lower_bound(members, relay);
+  return member != members.end() && *member == relay ? static_cast<size_t>(member - members.begin())
+                                                     : relay % members.size();
+}
+
+// Returns none without the routing level.
+std::vector<NodeId> ListRelays(const ControlState& state, NodeId node) {
+  return state.cluster.group_size() != 0 ? state.GetGroupMembers(node) : std::vector<NodeId>();
+}
 
 }  // namespace
 
@@ -72,36 +104,63 @@ Task<> RoundApplier::Run() {
     std::shared_ptr<const Round> round;
     co_await local_.changed().WaitUntil([&] {
       round = state_.FindRound(local_.applied().round() + 1);
-      return local_.incarnation() != 0 && round != nullptr;
+      return local_.incarnation() != 0 && !state_.IsDown(local_.id()) && round != nullptr;
     });
     reset_count_ = local_.reset_count();
-    AdoptDirectory(*round);
-    co_await ApplyItems(*round, false);
-    co_await ApplyItems(*round, true);
+    co_await AdoptDirectory(*round);
+    round_timer_.BeginInterval(rpc_.runtime().GetTime());
+    co_await ApplyRound(*round);
+    round_timer_.EndInterval(rpc_.runtime().GetTime());
     if (!IsCancelled()) local_.FinishRound(round->plan);
   }
 }
 
-void RoundApplier::AdoptDirectory(const Round& round) {
-  started_round_ = round.plan.number();
-  if (round.directory == directory_) return;
+Task<> RoundApplier::AdoptDirectory(const Round& round) {
+  if (round.directory == directory_) {
+    started_round_ = round.plan.number();
+    co_return;
+  }
   const auto get_ranges = [this](const Directory& directory) -> const RangeSet& {
     return directory.GetRanges(Directory::Duty::kReplica, {local_.id()});
   };
   RangeSet dropped_ranges = (directory_ != nullptr ? get_ranges(*directory_) : RangeSet(KeyRange{}))
                                 .Subtract(get_ranges(*round.directory));
-  directory_ = round.directory;
-  for (const size_t index : directory_->FindShards()) {
-    const wire::Replica* replica = FindReplica(directory_->GetShard(index), local_.id());
+  for (const size_t index : round.directory->FindReplicaShards(local_.id())) {
+    const wire::Replica* replica = FindReplica(round.directory->GetShard(index), local_.id());
     if (replica != nullptr && replica->backfill_round() == round.plan.number()) {
-      dropped_ranges.Add(directory_->GetRange(index));
+      // A former data directory that has returned replays the backfills of its replacement, but
+      // has the complete copy.
+      dropped_ranges.Add(
+          RangeSet(round.directory->GetRange(index)).Subtract(local_.GetCompleteRanges()));
     }
   }
+  co_await SetUnreplacedCopiesAside(dropped_ranges);
+  if (IsCancelled()) co_return;
+  started_round_ = round.plan.number();
+  directory_ = round.directory;
   for (const KeyRange& range : dropped_ranges) local_.tree().DropRange(range);
 }
 
+Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges) {
+  // The rest are partial copies of backfills that start again or are given up.
+  if (directory_ != nullptr) {
+    ranges =
+        ranges.Intersect(directory_->GetRanges(Directory::Duty::kCompleteReplica, {local_.id()}));
+  }
+  RangeSet stored_ranges;
+  for (const KeyRange& range : ranges) {
+    if (local_.tree().EstimateBytes(range) > 0) stored_ranges.Add(range);
+  }
+  ranges = local_.FindUnreplacedRanges(stored_ranges);
+  if (ranges.IsEmpty()) co_return;
+  // Only versions on disk can be set aside.
+  co_await local_.WriteCheckpoint();
+  if (IsCancelled()) co_return;
+  for (const KeyRange& range : ranges) local_.tree().SetRangeAside(range);
+}
+
 bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
-  if (item.stream_id() == 0) {
+  if (!HoldsQueries(item)) {
     const wire::BatchRecord* batch = state_.FindBatch(item.sequence());
     return batch == nullptr || state_.FindTable(batch->table_id()) != nullptr;
   }
@@ -112,122 +171,216 @@ bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) con
          !subscription->is_complete() && state_.CanReadQueries(*state_.FindBatch(item.sequence()));
 }
 
-std::vector<NodeId> RoundApplier::GetSources(const wire::RoundItem& item) const {
-  const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
-  // The round was truncated while this node was down, so its next registration resets it.
-  if (segment == nullptr) return {};
-  const uint32_t group_size = state_.cluster.group_size();
-  if (group_size == 0) return {segment->holders().begin(), segment->holders().end()};
-
-  // The relay has the position in this group that the first holder has in its own, so a relay
-  // fetches from one node per group.
-  std::vector<NodeId> relays = state_.GetGroupMembers(local_.id());
-  const NodeId first_choice = state_.GetGroup(local_.id()).first + segment->holders(0) % group_size;
-  auto first = std::ranges::find(relays, first_choice);
-  if (first == relays.end() && !relays.empty()) {
-    first = relays.begin() + static_cast<ptrdiff_t>(first_choice % relays.size());
+Task<> RoundApplier::ApplyRound(const Round& round) {
+  Progress progress{.round = round, .ranges = SliceRanges(round, {local_.id()})};
+  CreateFetchers(progress);
+  co_await RunWorkers(progress);
+  progress.has_all_updates = true;
+  for (; !progress.early_queries.empty(); progress.early_queries.pop_front()) {
+    co_await AddQueries(progress, std::move(progress.early_queries.front()));
   }
-  std::ranges::rotate(relays, first);
-  relays.resize(std::min(relays.size(), kRelayCandidateCount - 1));
-  if (!std::ranges::contains(relays, local_.id())) relays.push_back(local_.id());
-  return relays;
+  progress.early_bytes = 0;
+  co_await RunWorkers(progress);
 }
 
-Task<> RoundApplier::ApplyItems(const Round& round, bool are_queries) {
-  const auto duty = are_queries ? Directory::Duty::kQueryNode : Directory::Duty::kReplica;
-  if (round.directory->GetRanges(duty, {local_.id()}).IsEmpty()) co_return;
-  std::map<std::vector<NodeId>, ItemGroup> groups_by_sources;
+void RoundApplier::CreateFetchers(Progress& progress) {
+  const Round& round = progress.round;
+  const std::vector<NodeId> relays = ListRelays(state_, local_.id());
+  std::map<NodeId, std::vector<uint32_t>> items_by_source;
+  const bool takes_updates = !progress.ranges.GetAssignedRanges(false).IsEmpty();
+  // A plan lists its updates before its queries.
   for (int index = 0; index < round.plan.items_size(); ++index) {
     const wire::RoundItem& item = round.plan.items(index);
-    if ((item.stream_id() != 0) == are_queries && IsNeeded(round, item) &&
-        (!are_queries || !GetSliceRanges(round, item, {local_.id()}).IsEmpty())) {
-      groups_by_sources[GetSources(item)].push_back(index);
+    const bool has_slice =
+        HoldsQueries(item) ? !progress.ranges.GetRanges(item).IsEmpty() : takes_updates;
+    if (!has_slice || !IsNeeded(round, item)) continue;
+    NodeId source = local_.id();
+    if (const wire::SegmentRecord* segment = FindLiveSegment(state_, item)) {
+      source = relays.empty() ? GetFirstHolder(state_, *segment)
+                              : relays[FindRelayIndex(state_, relays, *segment)];
     }
+    items_by_source[source].push_back(index);
   }
-  std::deque<ItemGroup> groups;
-  for (auto& [sources, group] : groups_by_sources) groups.push_back(std::move(group));
-
-  // Each source of a large cluster has little for this node, so more are asked at once.
-  const MemoryPlan& memory = local_.memory();
-  const size_t credit_bytes =
-      std::clamp(memory.fetch_bytes / std::max<size_t>(groups.size(), 1),
-                 memory.credit_bytes / kMaxCreditDivisor, memory.credit_bytes);
-  const size_t lane_count = memory.fetch_bytes / credit_bytes;
-  std::vector<Task<>> lanes;
-  while (lanes.size() < std::min(lane_count, groups.size())) {
-    lanes.push_back(ApplyGroups(round, groups, credit_bytes));
+  for (auto& [source, item_indexes] : items_by_source) {
+    progress.fetchers.emplace_back(rpc_, std::move(item_indexes));
   }
-  if (!lanes.empty()) co_await AwaitAll(rpc_.runtime(), std::move(lanes));
 }
 
-Task<> RoundApplier::ApplyGroups(const Round& round, std::deque<ItemGroup>& groups,
-                                 size_t credit_bytes) {
-  const Duration hedge_timeout = kHolderHedgeTimeout * (state_.cluster.group_size() == 0 ? 1 : 2);
-  while (!groups.empty()) {
-    wire::FetchSlices request;
-    request.set_round(round.plan.number());
-    request.mutable_item_indexes()->Assign(groups.front().begin(), groups.front().end());
-    request.set_destination(local_.id());
-    request.set_is_compressed(CompressesEntries(state_));
-    request.set_credit_bytes(credit_bytes);
-    groups.pop_front();
+Task<> RoundApplier::RunWorkers(Progress& progress) {
+  const auto fetcher_count = static_cast<size_t>(std::ranges::count_if(
+      progress.fetchers, [](const auto& fetcher) { return !fetcher.item_indexes().empty(); }));
+  if (fetcher_count == 0) co_return;
+  // Each source of a large cluster has little for this node, so more are asked at once.
+  const MemoryPlan& memory = local_.memory();
+  progress.credit_bytes = std::clamp(memory.fetch_bytes / fetcher_count,
+                                     memory.credit_bytes / kMaxCreditDivisor, memory.credit_bytes);
+  progress.next_fetcher_index = 0;
+  progress.worker_count = std::min(memory.fetch_bytes / progress.credit_bytes, fetcher_count);
+  std::vector<Task<>> workers;
+  while (workers.size() < progress.worker_count) workers.push_back(RunWorker(progress));
+  co_await AwaitAll(rpc_.runtime(), std::move(workers));
+}
 
-    SliceFetcher fetcher(rpc_, fetch_timeouts_, std::move(request));
-    for (int failure_count = 0; !fetcher.IsFinished() && !IsCancelled();) {
-      const wire::RoundItem& item = round.plan.items(static_cast<int>(fetcher.GetNextItemIndex()));
-      if (!IsNeeded(round, item)) {
-        fetcher.SkipNextItem();
-        continue;
+Task<> RoundApplier::RunWorker(Progress& progress) {
+  while (progress.next_fetcher_index < progress.fetchers.size()) {
+    co_await RunFetcher(progress, progress.fetchers[progress.next_fetcher_index++]);
+    // Early queries take the memory of credits.
+    if (progress.worker_count > 1 &&
+        progress.early_bytes + progress.worker_count * progress.credit_bytes >
+            local_.memory().fetch_bytes + progress.credit_bytes) {
+      break;
+    }
+  }
+  --progress.worker_count;
+}
+
+Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
+  const Round& round = progress.round;
+  const auto is_update = [&](uint32_t index) { return !HoldsQueries(GetItem(round, index)); };
+  const auto is_skipped = [&](uint32_t index) { return !IsNeeded(round, GetItem(round, index)); };
+  for (int call_count = 0, failure_count = 0; !IsCancelled(); ++call_count) {
+    const std::vector<uint32_t>& items = fetcher.item_indexes();
+    if (call_count > 0 && !items.empty() && (failure_count > 0 || is_skipped(items.front()))) {
+      fetcher.SkipItems(is_skipped);
+    }
+    const auto update_count =
+        static_cast<size_t>(std::ranges::partition_point(items, is_update) - items.begin());
+    // Until the last update is in the tree, queries only share the calls for updates, or have one.
+    const bool takes_queries =
+        progress.has_all_updates || ((update_count > 0 || call_count == 0) &&
+                                     progress.early_bytes < local_.memory().fetch_bytes / 4);
+    const size_t item_count = takes_queries ? items.size() : update_count;
+    if (item_count == 0) co_return;
+
+    auto parts = co_await FetchParts(progress, fetcher, item_count);
+    if (!parts.ok()) {
+      if (++failure_count % kWarningInterval == 0) {
+        spdlog::warn("round {} is waiting for a segment of sequence {}: {}", round.plan.number(),
+                     GetItem(round, items.front()).sequence(), parts.status().message());
       }
-      auto parts =
-          co_await fetcher.FetchParts(state_.GetAddresses(GetSources(item)), hedge_timeout);
-      if (!parts.ok()) {
-        if (++failure_count % kWarningInterval == 0) {
-          spdlog::warn("round {} is waiting for a segment of sequence {}: {}", round.plan.number(),
-                       item.sequence(), parts.status().message());
+      co_await Sleep(rpc_.runtime(), kRetryDelay);
+      continue;
+    }
+    for (SlicePart& part : *parts) {
+      // An urgent item is reported as answered even if this node has none of its queries.
+      const bool is_urgent = GetItem(round, part.item_index).is_urgent();
+      if (is_urgent && !part.is_last) progress.divided_item_indexes.insert(part.item_index);
+      if (part.packed->size() == 0 && !is_urgent) continue;
+      ++applied_part_count_;
+      applied_bytes_ += part.packed->size();
+      CountWork(Work::kAppliedParts);
+      CountWork(is_update(part.item_index) ? Work::kAppliedUpdateBytes : Work::kAppliedQueryBytes,
+                part.packed->size());
+      if (is_update(part.item_index)) {
+        if (!local_.tree().CanAddUpdates()) {
+          co_await WaitForTree(&BufferTree::CanAddUpdates, "merges");
         }
-        co_await Sleep(rpc_.runtime(), kRetryDelay);
-        continue;
-      }
-      for (SlicePart& part : *parts) {
-        ++applied_part_count_;
-        applied_bytes_ += part.packed->size();
-        if (item.stream_id() != 0) {
-          co_await AddQueries(round, std::move(part));
-          continue;
-        }
-        co_await WaitForTree(&BufferTree::CanAddUpdates, "merges");
         if (!IsCancelled()) local_.tree().AddUpdates(ViewBytes(part.packed));
+      } else if (progress.has_all_updates) {
+        co_await AddQueries(progress, std::move(part));
+      } else {
+        // The copy releases the response, which is mostly updates.
+        part.packed = MakeBytes(part.packed->ToString());
+        progress.early_bytes += part.packed->size();
+        auto& queries = progress.early_queries;
+        queries.insert(is_urgent ? queries.begin() : queries.end(), std::move(part));
       }
     }
   }
+}
+
+Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& progress,
+                                                              SliceFetcher& fetcher,
+                                                              size_t item_count) {
+  wire::FetchSlices request;
+  request.set_round(progress.round.plan.number());
+  request.set_destination(local_.id());
+  request.set_credit_bytes(progress.credit_bytes);
+  std::vector<NodeId> sources;
+  // Without a segment the round was truncated while this node was down, and its next registration
+  // resets it.
+  if (const wire::SegmentRecord* segment =
+          FindLiveSegment(state_, GetItem(progress.round, fetcher.item_indexes().front()))) {
+    sources = ListRelays(state_, local_.id());
+    if (!sources.empty()) {
+      const auto relay_index = static_cast<ptrdiff_t>(FindRelayIndex(state_, sources, *segment));
+      std::ranges::rotate(sources, sources.begin() + relay_index);
+      sources.resize(std::min(sources.size(), kRelayCandidateCount));
+      request.set_first_relay(sources.front());
+      request.set_is_compressed(sources.front() != local_.id());
+    }
+    for (const NodeId holder : segment->holders()) {
+      if (!std::ranges::contains(sources, holder)) sources.push_back(holder);
+    }
+  }
+  const CallTimeouts timeouts = request.has_first_relay() ? kRelayTimeouts : kHolderTimeouts;
+  std::vector<std::string> addresses = state_.GetAddresses(sources);
+  if (!addresses.empty() && !IsSameMachine(addresses.front(), rpc_.transport().GetAddress())) {
+    request.set_is_compressed(true);
+  }
+  return fetcher.FetchParts(std::move(request), item_count, std::move(addresses), timeouts);
 }
 
 Task<> RoundApplier::WaitForTree(bool (BufferTree::*has_room)() const, const char* bottleneck) {
   const auto is_ready = [&] { return (local_.tree().*has_room)() || IsCancelled(); };
+  tree_wait_timer_.BeginInterval(rpc_.runtime().GetTime());
   while (!co_await local_.changed().WaitUntil(is_ready, kTreeWarningInterval)) {
     spdlog::warn("round {} is waiting for {}; {} bytes of the disk are spare", started_round_,
                  bottleneck, local_.GetSpareDiskBytes());
   }
+  tree_wait_timer_.EndInterval(rpc_.runtime().GetTime());
 }
 
-Task<> RoundApplier::AddQueries(const Round& round, SlicePart part) {
-  const wire::RoundItem& item = round.plan.items(static_cast<int>(part.item_index));
-  const RangeSet assigned_ranges = GetSliceRanges(round, item, {local_.id()});
+const RangeSet& RoundApplier::GetAnswerableRanges(Progress& progress,
+                                                  const wire::RoundItem& item) const {
+  if (std::exchange(progress.answerable_index, state_.cluster.index()) != state_.cluster.index()) {
+    progress.answerable_ranges.clear();
+  }
+  const auto [ranges, is_new] = progress.answerable_ranges.try_emplace(item.range_set());
+  // A copy that was discarded after this round was planned may already be gone from the tree.
+  if (is_new)
+    ranges->second = progress.ranges.GetRanges(item).Intersect(local_.GetCompleteRanges());
+  return ranges->second;
+}
+
+Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
+  const Round& round = progress.round;
+  const wire::RoundItem& item = GetItem(round, part.item_index);
   if (!IsNeeded(round, item)) co_return;
   const wire::BatchRecord& batch = *state_.FindBatch(item.sequence());
   const auto layout = state_.GetLayout(batch.layout_id());
   // Queries that are repeated, or have waited for a copy, are due sooner.
-  const Duration age =
-      std::min(Duration(state_.cluster.time() - batch.commit_time()), local_.result_deadline());
+  const Duration sweep_deadline = local_.result_deadline();
+  const Duration own_deadline(batch.urgency().result_deadline());
+  const bool has_deadline = own_deadline != Duration::zero();
+  const Duration timeout =
+      std::max((has_deadline ? std::min(own_deadline, sweep_deadline) : sweep_deadline) -
+                   Duration(state_.cluster.time() - batch.commit_time()),
+               Duration::zero());
+  if (item.is_urgent() && own_deadline < sweep_deadline && !IsCancelled() &&
+      !progress.divided_item_indexes.contains(part.item_index) &&
+      !throttle_.ExceedsQuota(item.stream_id())) {
+    QueryClipper clipper(ViewBytes(part.packed), *layout);
+    const std::string queries =
+        clipper.ClipQueries(GetAnswerableRanges(progress, item), local_.memory().credit_bytes);
+    const UrgentRequest request{.id = GetItemId(round.plan.number(), part.item_index),
+                                .round = round.plan.number(),
+                                .stream_id = item.stream_id(),
+                                .timeout = has_deadline ? std::optional(timeout) : std::nullopt};
+    if (clipper.IsFinished() && local_.tree().AddUrgentQueries(request, queries)) co_return;
+  }
   for (QueryClipper clipper(ViewBytes(part.packed), *layout); !clipper.IsFinished();) {
-    co_await WaitForTree(&BufferTree::CanAddQueries, "the sweep");
-    if (IsCancelled() || !IsNeeded(round, item)) co_return;
-    // A copy that was discarded after this round was planned may already be gone from the tree.
-    const std::string queries = clipper.ClipQueries(
-        assigned_ranges.Intersect(local_.GetCompleteRanges()), local_.memory().credit_bytes);
+    if (!local_.tree().CanAddQueries()) {
+      co_await WaitForTree(&BufferTree::CanAddQueries, "the sweep");
+      if (!IsNeeded(round, item)) co_return;
+    }
+    if (IsCancelled()) co_return;
+    const std::string queries =
+        clipper.ClipQueries(GetAnswerableRanges(progress, item), local_.memory().credit_bytes);
     if (queries.empty()) continue;
-    local_.tree().AddQueries(round.plan.number(), item.stream_id(), queries, age);
+    throttle_.RecordQueries(item.stream_id(), queries);
+    local_.tree().AddQueries(round.plan.number(), item.stream_id(), queries,
+                             sweep_deadline - timeout);
   }
 }
 

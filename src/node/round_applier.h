@@ -3,21 +3,28 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
+#include <set>
+#include <string>
 #include <vector>
 
+#include "base/busy_timer.h"
 #include "base/task.h"
 #include "net/rpc.h"
 #include "node/local_replica.h"
+#include "node/stream_throttle.h"
 #include "round/slice_fetcher.h"
+#include "round/slice_ranges.h"
 
 namespace buftree {
 
 // The receiving side of the exchange: pulls this node's slices of each round, in round order, and
-// adds them to the tree, updates before queries.
+// adds them to the tree, updates before queries. Each source is asked for both in one call.
 class RoundApplier {
  public:
-  RoundApplier(Rpc& rpc, LocalReplica& local) : rpc_(rpc), local_(local), state_(local.state()) {}
+  RoundApplier(Rpc& rpc, LocalReplica& local, StreamThrottle& throttle)
+      : rpc_(rpc), local_(local), throttle_(throttle), state_(local.state()) {}
 
   // Never returns.
   Task<> Run();
@@ -26,29 +33,58 @@ class RoundApplier {
   uint64_t started_round() const { return std::max(started_round_, local_.applied().round()); }
   uint64_t applied_part_count() const { return applied_part_count_; }
   uint64_t applied_bytes() const { return applied_bytes_; }
+  // The time in which a round was being applied, and the part of it in which the tree took no more.
+  const BusyTimer& round_timer() const { return round_timer_; }
+  const BusyTimer& tree_wait_timer() const { return tree_wait_timer_; }
 
  private:
-  // The indexes of items that have the same sources.
-  using ItemGroup = std::vector<uint32_t>;
+  // The round that is being applied.
+  struct Progress {
+    const Round& round;
+    SliceRanges ranges;
+    // One per first source, with its updates before its queries.
+    std::deque<SliceFetcher> fetchers;
+    size_t next_fetcher_index = 0;
+    size_t credit_bytes = 0;
+    size_t worker_count = 0;
+    bool has_all_updates = false;
+    // Queries that have arrived before the last update.
+    std::deque<SlicePart> early_queries;
+    size_t early_bytes = 0;
+    // The urgent items that have arrived in several parts, which only the sweep answers.
+    std::set<uint32_t> divided_item_indexes;
+    // By range set: the keys that this node can answer for, as of `answerable_index` of the log.
+    std::map<uint64_t, RangeSet> answerable_ranges;
+    uint64_t answerable_index = 0;
+  };
 
   bool IsCancelled() const { return reset_count_ != local_.reset_count(); }
-  void AdoptDirectory(const Round& round);
-  Task<> ApplyItems(const Round& round, bool are_queries);
-  Task<> ApplyGroups(const Round& round, std::deque<ItemGroup>& groups, size_t credit_bytes);
+  Task<> AdoptDirectory(const Round& round);
+  // Keeps what may be the last copy of some keys in `ranges`, which are about to be dropped.
+  Task<> SetUnreplacedCopiesAside(RangeSet ranges);
+  Task<> ApplyRound(const Round& round);
+  void CreateFetchers(Progress& progress);
+  // Fetches from all sources, as many at once as the memory allows.
+  Task<> RunWorkers(Progress& progress);
+  Task<> RunWorker(Progress& progress);
+  Task<> RunFetcher(Progress& progress, SliceFetcher& fetcher);
+  Task<Result<std::vector<SlicePart>>> FetchParts(const Progress& progress, SliceFetcher& fetcher,
+                                                  size_t item_count);
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;
-  // REQUIRES: IsNeeded(item).
-  std::vector<NodeId> GetSources(const wire::RoundItem& item) const;
   Task<> WaitForTree(bool (BufferTree::*has_room)() const, const char* bottleneck);
-  Task<> AddQueries(const Round& round, SlicePart part);
+  const RangeSet& GetAnswerableRanges(Progress& progress, const wire::RoundItem& item) const;
+  Task<> AddQueries(Progress& progress, SlicePart part);
 
   Rpc& rpc_;
   LocalReplica& local_;
+  StreamThrottle& throttle_;
   const ControlState& state_;
-  AdaptiveTimeouts fetch_timeouts_;
   uint64_t reset_count_ = 0;
   uint64_t started_round_ = 0;
   uint64_t applied_part_count_ = 0;
   uint64_t applied_bytes_ = 0;
+  BusyTimer round_timer_;
+  BusyTimer tree_wait_timer_;
   std::shared_ptr<const Directory> directory_;
 };
 

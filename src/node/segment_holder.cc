@@ -6,12 +6,14 @@
 #include <utility>
 #include <vector>
 
+#include "base/work_counters.h"
+
 namespace buftree {
 namespace {
 
 constexpr Duration kScanInterval = std::chrono::milliseconds(500);
-// Between the verifications of two segments.
-constexpr Duration kScrubInterval = std::chrono::seconds(10);
+// The scrub reads at most one segment per kScanInterval, and this many bytes per second.
+constexpr int64_t kScrubBytesPerSecond = 300 * kKiB;
 constexpr CallTimeouts kCopyTimeouts = {std::chrono::seconds(2), std::chrono::seconds(10)};
 
 }  // namespace
@@ -65,7 +67,7 @@ Task<Reply<wire::CopySegment>> SegmentHolder::ServeCopy(wire::CopySegment reques
   const SegmentId id{request.upload_id(), request.index()};
   Bytes contents = cache_.FindSegment(id);
   if (contents == nullptr) {
-    BUFTREE_CO_ASSIGN(contents, co_await log_->ReadSegment(id, IoPriority::kBackground));
+    BUFTREE_CO_ASSIGN(contents, co_await log_->ReadSegment(id, IoPriority::kRepair));
   }
   co_return Message<wire::CopySegment::Response>{.payloads = {std::move(contents)}};
 }
@@ -90,43 +92,83 @@ bool SegmentHolder::IsPending(SegmentId id) const {
   const wire::BatchRecord& batch = *state_.FindBatch(state_.sequences_by_upload.at(id.upload_id));
   return batch.sequence() > state_.cluster.planned_sequence() ||
          std::ranges::any_of(batch.subscriptions(), [&](const wire::Subscription& subscription) {
-           return NeedsPass(subscription) || subscription.last_round() > closed_round;
+           return !subscription.is_complete() &&
+                  (subscription.last_round() == 0 || subscription.last_round() > closed_round);
          });
+}
+
+bool SegmentHolder::IsDead(SegmentId id) const {
+  // An upload that is neither committed nor fenced may still commit.
+  return FindAssignedSegment(id) == nullptr &&
+         (state_.sequences_by_upload.contains(id.upload_id) || state_.IsFenced(id.upload_id));
 }
 
 Task<> SegmentHolder::RemoveDeadSegments() {
   while (true) {
     co_await Sleep(rpc_.runtime(), kScanInterval);
     if (local_.incarnation() == 0 || state_.cluster.is_halted()) continue;
-    for (const SegmentId id : log_->ListSegments()) {
-      // An upload that is neither committed nor fenced may still commit.
-      if (FindAssignedSegment(id) == nullptr &&
-          (state_.sequences_by_upload.contains(id.upload_id) || state_.IsFenced(id.upload_id))) {
-        log_->RemoveSegment(id);
-        cache_.EraseSegment(id);
+    std::vector<SegmentId> ids = log_->ListSegments();
+    ids.append_range(log_->ListDamagedSegments());
+    std::erase_if(ids, [this](SegmentId id) { return !IsDead(id); });
+    if (ids.empty()) continue;
+    co_await local_.WaitForBackup();
+    for (const SegmentId id : ids) {
+      // This node may have become a holder meanwhile.
+      if (!IsDead(id)) continue;
+      log_->RemoveSegment(id);
+      cache_.EraseSegment(id);
+    }
+  }
+}
+
+void SegmentHolder::UpdateMissingSegments() {
+  const wire::NodeRecord* record = state_.FindNode(local_.id());
+  const uint64_t change_index = record != nullptr ? record->holder_change_index() : 0;
+  if (std::exchange(searched_holder_change_index_, change_index) != change_index) {
+    searched_sequence_ = searched_copy_number_ = 0;
+  }
+  const uint64_t last_sequence = state_.cluster.last_sequence();
+  const uint64_t last_copy_number = state_.cluster.last_copy_number();
+  AddMissingSegments(std::exchange(searched_sequence_, last_sequence), last_sequence);
+  AddMissingSegments(kCopySequenceBase + std::exchange(searched_copy_number_, last_copy_number),
+                     kCopySequenceBase + last_copy_number);
+  // Only damage takes a segment from the log while it is assigned.
+  missing_ids_.insert_range(log_->ListDamagedSegments());
+  std::erase_if(missing_ids_, [this](SegmentId id) {
+    return log_->HasSegment(id) || FindAssignedSegment(id) == nullptr;
+  });
+}
+
+void SegmentHolder::AddMissingSegments(uint64_t after_sequence, uint64_t last_sequence) {
+  for (auto entry = state_.batches.upper_bound(after_sequence);
+       entry != state_.batches.end() && entry->first <= last_sequence; ++entry) {
+    const wire::BatchRecord& batch = entry->second;
+    CountWork(Work::kScannedSegments, batch.segments_size());
+    for (int index = 0; index < batch.segments_size(); ++index) {
+      const SegmentId id = GetSegmentId(batch, index);
+      if (std::ranges::contains(batch.segments(index).holders(), local_.id()) &&
+          !log_->HasSegment(id)) {
+        missing_ids_.insert(id);
       }
     }
   }
 }
 
 Task<> SegmentHolder::CopyMissingSegments() {
-  while (true) {
+  for (bool may_have_unreadable_files = log_->GetDamageCount() > 0;;) {
     co_await Sleep(rpc_.runtime(), kScanInterval);
-    if (!local_.HasCheckpoint()) continue;
-    std::vector<SegmentId> missing_ids;
-    for (const auto& [sequence, batch] : state_.batches) {
-      for (int index = 0; index < batch.segments_size(); ++index) {
-        const SegmentId id = GetSegmentId(batch, index);
-        if (std::ranges::contains(batch.segments(index).holders(), local_.id()) &&
-            !log_->HasSegment(id) && FindAssignedSegment(id) != nullptr) {
-          missing_ids.push_back(id);
-        }
-      }
+    if (!local_.HasCheckpoint() || state_.IsDown(local_.id())) continue;
+    UpdateMissingSegments();
+    complete_index_ = missing_ids_.empty() ? state_.cluster.index() : 0;
+    if (missing_ids_.empty() && may_have_unreadable_files && !state_.cluster.is_halted()) {
+      co_await local_.WaitForBackup();
+      log_->ReleaseUnreadableFiles();
+      may_have_unreadable_files = false;
     }
-    missing_count_ = missing_ids.size();
-    complete_index_ = missing_ids.empty() ? state_.cluster.index() : 0;
-    for (const SegmentId id : missing_ids) {
-      if ((co_await CopySegment(id)).ok()) --missing_count_;
+    for (const SegmentId id : std::set(missing_ids_)) {
+      // The reserve is for deletes.
+      if (local_.GetSpareDiskBytes() == 0) break;
+      if ((co_await CopySegment(id)).ok()) missing_ids_.erase(id);
     }
   }
 }
@@ -146,14 +188,23 @@ Task<Status> SegmentHolder::CopySegment(SegmentId id) {
 }
 
 Task<> SegmentHolder::ScrubSegments() {
-  // A segment that fails verification leaves the log, and is then copied like any missing one.
+  // A damaged segment is copied like any missing one.
+  uint64_t damage_count = 0;
   for (SegmentId last_id;;) {
-    co_await Sleep(rpc_.runtime(), kScrubInterval);
+    co_await Sleep(rpc_.runtime(), kScanInterval);
     const std::vector<SegmentId> ids = log_->ListSegments();
-    if (ids.empty()) continue;
-    const auto next = std::ranges::upper_bound(ids, last_id);
-    last_id = next != ids.end() ? *next : ids.front();
-    std::ignore = co_await log_->ReadSegment(last_id, IoPriority::kBackground);
+    if (damage_count != log_->GetDamageCount()) {
+      // One fault often strikes many segments, so all are verified without a pause.
+      for (const SegmentId id : ids) std::ignore = co_await log_->VerifySegment(id);
+      damage_count = log_->GetDamageCount();
+    } else if (!ids.empty()) {
+      const auto next = std::ranges::upper_bound(ids, last_id);
+      last_id = next != ids.end() ? *next : ids.front();
+      const int64_t byte_count =
+          (co_await log_->VerifySegment(last_id)).ValueOr(MakeBytes(""))->size();
+      co_await Sleep(rpc_.runtime(),
+                     Duration(std::chrono::seconds(byte_count)) / kScrubBytesPerSecond);
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <set>
 
 #include "base/task.h"
 #include "control/calls.pb.h"
@@ -23,7 +24,7 @@ class SegmentHolder {
   Task<Result<Bytes>> ReadSegment(SegmentId id);
 
   const SegmentLog& log() const { return *log_; }
-  size_t missing_count() const { return missing_count_; }
+  size_t missing_count() const { return missing_ids_.size(); }
   // The control log index as of which no segment was missing; 0 while any is.
   uint64_t complete_index() const { return complete_index_; }
 
@@ -35,7 +36,12 @@ class SegmentHolder {
   const wire::SegmentRecord* FindAssignedSegment(SegmentId id) const;
   // Returns whether a round that has not closed, or a future one, is known to need the segment.
   bool IsPending(SegmentId id) const;
+  bool IsDead(SegmentId id) const;
   Task<> RemoveDeadSegments();
+  // Brings `missing_ids_` up to date. Searches each batch once, unless the holders have changed.
+  void UpdateMissingSegments();
+  // Searches the batches whose keys are in (`after_sequence`, `last_sequence`].
+  void AddMissingSegments(uint64_t after_sequence, uint64_t last_sequence);
   Task<> CopyMissingSegments();
   Task<Status> CopySegment(SegmentId id);
   Task<> ScrubSegments();
@@ -45,7 +51,11 @@ class SegmentHolder {
   const ControlState& state_;
   const std::unique_ptr<SegmentLog> log_;
   SegmentCache cache_;
-  size_t missing_count_ = 0;
+  std::set<SegmentId> missing_ids_;
+  // How far the batches have been searched, and the node's holder_change_index at that time.
+  uint64_t searched_sequence_ = 0;
+  uint64_t searched_copy_number_ = 0;
+  uint64_t searched_holder_change_index_ = 0;
   uint64_t complete_index_ = 0;
   TaskScope scope_;
 };

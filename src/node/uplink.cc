@@ -1,17 +1,11 @@
 #include "node/uplink.h"
 
 #include <algorithm>
-#include <chrono>
 #include <utility>
 
-#include "control/process_report.h"
+#include "control/control_timeouts.h"
 
 namespace buftree {
-namespace {
-
-constexpr Duration kDirectContactLifetime = std::chrono::milliseconds(700);
-
-}  // namespace
 
 Uplink::Uplink(Rpc& rpc, ControlReplica& control, ControlClient& client, LocalReplica& local,
                ReportBuilder build_report)
@@ -20,6 +14,7 @@ Uplink::Uplink(Rpc& rpc, ControlReplica& control, ControlClient& client, LocalRe
       client_(client),
       local_(local),
       build_report_(std::move(build_report)),
+      report_route_(rpc.runtime()),
       scope_(rpc.runtime()) {
   rpc.Serve<wire::FollowLog>(
       [this](Message<wire::FollowLog> request) { return ServeFollowLog(std::move(request.body)); });
@@ -35,26 +30,13 @@ std::vector<std::string> Uplink::GetAggregators() const {
   return control_.state().GetAddresses(nodes);
 }
 
-std::vector<std::string> Uplink::AppendCoordinators(std::vector<std::string> aggregators) const {
-  aggregators.append_range(client_.GetCoordinators());
-  return aggregators;
-}
-
-Status Uplink::CheckDirectContact(const std::optional<Time>& contact_time) const {
-  if (contact_time && rpc_.runtime().GetTime() - *contact_time <
-                          kDirectContactLifetime * GetTimeoutFactor(control_.state())) {
-    return Status::OK();
-  }
+Status Uplink::CheckDirectContact(const ControlRoute& route) const {
+  if (route.HasDirectContact()) return Status::OK();
   return Status::IOError("node ", local_.id(), " is not in direct contact with a coordinator");
 }
 
 Task<> Uplink::FollowLog() {
-  while (true) {
-    const std::vector<std::string> aggregators = GetAggregators();
-    if (co_await client_.FollowLog(aggregators) && aggregators.empty()) {
-      direct_follow_time_ = rpc_.runtime().GetTime();
-    }
-  }
+  while (true) co_await client_.FollowLog(GetAggregators());
 }
 
 Task<> Uplink::SendReports() {
@@ -67,29 +49,22 @@ Task<> Uplink::SendReports() {
     build_report_(report, false);
     return report.SerializeAsString();
   };
-  Time heartbeat_time = runtime.GetTime();
+  Time counter_time = runtime.GetTime();
   for (uint64_t report_number = 1;; ++report_number) {
     const Time start_time = runtime.GetTime();
-    const bool is_heartbeat = start_time >= heartbeat_time;
-    if (is_heartbeat) heartbeat_time = start_time + client_.GetHeartbeatInterval();
+    const bool includes_counters = start_time >= counter_time;
+    if (includes_counters) counter_time = start_time + GetCounterInterval(control_.state());
+    const Time heartbeat_time = std::min(counter_time, start_time + kHeartbeatInterval);
     sent_progress = get_progress();
 
-    wire::SendReports request;
-    wire::ProcessReport& report = *request.add_reports();
-    build_report_(report, is_heartbeat);
+    wire::ProcessReport report;
+    build_report_(report, includes_counters);
     report.set_report_number(report_number);
     *report.mutable_position() = control_.state().GetPosition();
-    for (auto& [id, member_report] : std::exchange(member_reports_, {})) {
-      *request.add_reports() = std::move(member_report);
-    }
-    const std::vector<std::string> aggregators = GetAggregators();
-    const auto response = co_await rpc_.CallAny(AppendCoordinators(aggregators), std::move(request),
-                                                client_.GetTimeouts());
-    if (!response.ok()) {
-      co_await Sleep(runtime, client_.GetRetryDelay());
+    if (!(co_await SendReport(std::move(report))).ok()) {
+      co_await Sleep(runtime, report_route_.ChooseRetryDelay());
       continue;
     }
-    if (aggregators.empty()) direct_report_time_ = runtime.GetTime();
 
     const Time next_time = start_time + GetControlInterval(control_.state());
     if (next_time > runtime.GetTime()) co_await Sleep(runtime, next_time - runtime.GetTime());
@@ -99,19 +74,39 @@ Task<> Uplink::SendReports() {
   }
 }
 
+Task<Status> Uplink::SendReport(wire::ProcessReport report) {
+  auto forwarded_reports = std::exchange(member_reports_, {});
+  wire::SendReports request;
+  *request.add_reports() = std::move(report);
+  for (const auto& [id, forwarded] : forwarded_reports) *request.add_reports() = forwarded;
+  const auto response = co_await client_.Call(report_route_, GetAggregators(), std::move(request));
+  if (!response.ok()) {
+    auto newer_reports = std::exchange(member_reports_, std::move(forwarded_reports));
+    for (auto& [id, newer] : newer_reports) StoreMemberReport(std::move(newer));
+  }
+  co_return response.status();
+}
+
+void Uplink::StoreMemberReport(wire::ProcessReport report) {
+  wire::ProcessReport& stored = member_reports_[report.id()];
+  if (stored.incarnation() == report.incarnation()) {
+    if (stored.report_number() >= report.report_number()) return;
+    if (report.counters().empty()) report.mutable_counters()->Swap(stored.mutable_counters());
+  }
+  stored = std::move(report);
+}
+
 Task<Reply<wire::FollowLog>> Uplink::ServeFollowLog(wire::FollowLog request) {
-  BUFTREE_CO_RETURN_NOT_OK(CheckDirectContact(direct_follow_time_));
+  BUFTREE_CO_RETURN_NOT_OK(CheckDirectContact(client_.follow_route()));
   co_return co_await control_.ServeFollowLog(std::move(request));
 }
 
 Task<Reply<wire::SendReports>> Uplink::ServeReports(wire::SendReports request) {
-  BUFTREE_CO_RETURN_NOT_OK(CheckDirectContact(direct_report_time_));
+  BUFTREE_CO_RETURN_NOT_OK(CheckDirectContact(report_route_));
+  if (member_reports_.empty()) local_.changed().NotifyAll();
   for (wire::ProcessReport& report : *request.mutable_reports()) {
-    wire::ProcessReport& stored = member_reports_[report.id()];
-    if (report.counters().empty()) report.mutable_counters()->Swap(stored.mutable_counters());
-    stored = std::move(report);
+    StoreMemberReport(std::move(report));
   }
-  local_.changed().NotifyAll();
   co_return Message<wire::SendReports::Response>();
 }
 

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,7 +17,7 @@ namespace buftree {
 
 // A node's link to the active coordinator: the control log comes down and reports go up. With the
 // routing level both pass through one of the group's two aggregators, so the coordinator talks to
-// O(sqrt(P)) nodes. A node that gets no answer from either talks to the coordinator itself.
+// O(sqrt(P)) nodes. A node talks to the coordinator itself only if both are silent or refuse it.
 class Uplink {
  public:
   // Fills in the fields that describe the node, and its counters if asked to.
@@ -30,9 +29,11 @@ class Uplink {
  private:
   // Returns the aggregators' addresses; none if this node talks to the coordinator directly.
   std::vector<std::string> GetAggregators() const;
-  std::vector<std::string> AppendCoordinators(std::vector<std::string> aggregators) const;
-  // Returns an error unless a direct call to the coordinator succeeded recently.
-  Status CheckDirectContact(const std::optional<Time>& contact_time) const;
+  // Returns an error unless this node is an aggregator, and `route` reaches the coordinator.
+  Status CheckDirectContact(const ControlRoute& route) const;
+  void StoreMemberReport(wire::ProcessReport report);
+  // Sends `report` with the members' reports, which are kept if the call fails.
+  Task<Status> SendReport(wire::ProcessReport report);
   Task<> FollowLog();
   Task<> SendReports();
   Task<Reply<wire::FollowLog>> ServeFollowLog(wire::FollowLog request);
@@ -43,9 +44,8 @@ class Uplink {
   ControlClient& client_;
   LocalReplica& local_;
   const ReportBuilder build_report_;
-  std::optional<Time> direct_follow_time_;
-  std::optional<Time> direct_report_time_;
-  // The latest report of each member, until it is passed on.
+  ControlRoute report_route_;
+  // The latest report of each member, until the coordinator has it.
   std::map<uint32_t, wire::ProcessReport> member_reports_;
   TaskScope scope_;
 };

@@ -3,22 +3,20 @@
 // Inlining compiles the hash for this build's vector width.
 #define XXH_INLINE_ALL
 #include <xxhash.h>
-#include <zstd.h>
 
 #include <algorithm>
 #include <cstring>
-#include <memory>
-#include <ranges>
 #include <span>
-#include <utility>
 
 #include "base/check.h"
-#include "record/block_planes.h"
+#include "record/block_version1.h"
+#include "record/header_codec.h"
+#include "record/workspace.h"
 
 namespace buftree {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // Followed by the header, key and value sections, and by the checksum of all that.
 struct BlockHeader {
@@ -29,51 +27,49 @@ struct BlockHeader {
 };
 
 using Checksum = uint64_t;
-static_assert(sizeof(Checksum) >= kPlanePaddingBytes);
+static_assert(sizeof(Checksum) >= kInputPaddingBytes);
 
-// A section holds the non-empty strings of one field: their first `plane_width` bytes as byte
-// planes, then their concatenated suffixes.
-struct [[gnu::packed]] SectionHeader {
-  uint16_t plane_width;
-  // The suffixes are a Zstandard frame if this is less than their total size.
-  uint32_t stored_suffix_bytes;
-};
+constexpr size_t kMaxValueBytes = kMaxEncodedValueBytes + sizeof(uint64_t);
 
-constexpr size_t kMinPlaneRowCount = 8;
-constexpr size_t kMinCompressedSuffixBytes = 128;
-constexpr int kZstdLevel = 1;
-constexpr size_t kMaxComparisonInterval = 31;
+// Collects the non-empty keys or values of a block.
+class FieldCollector {
+ public:
+  struct Storage {
+    std::vector<const char*> pointers;
+    std::vector<uint32_t> sizes;
+  };
 
-// Summarizes the sizes of the non-empty strings of one field.
-struct SizeSummary {
-  void AddSize(uint32_t size) {
-    count += size != 0 ? 1 : 0;
-    total_size += size;
-    min_size_less_one = std::min(min_size_less_one, size - 1);  // Size 0 wraps around.
+  FieldCollector(Storage& storage, size_t max_count)
+      : pointers_(TakeScratch(storage.pointers, max_count)),
+        sizes_(TakeScratch(storage.sizes, max_count)) {}
+
+  void AddField(std::string_view field) {
+    pointers_[count_] = field.data();
+    sizes_[count_] = static_cast<uint32_t>(field.size());
+    count_ += field.empty() ? 0 : 1;
   }
 
-  size_t GetMaxPlaneWidth() const { return min_size_less_one + 1; }
+  FieldList GetList() const {
+    uint32_t total_size = 0;
+    uint32_t min_size = UINT32_MAX;
+    uint32_t max_size = 0;
+    for (const uint32_t size : sizes_.first(count_)) {
+      total_size += size;
+      min_size = std::min(min_size, size);
+      max_size = std::max(max_size, size);
+    }
+    return {pointers_.first(count_), sizes_.first(count_), total_size, min_size, max_size};
+  }
 
-  uint32_t count = 0;
-  uint32_t total_size = 0;
-  uint32_t min_size_less_one = kMaxPlaneWidth - 1;
+ private:
+  std::span<const char*> pointers_;
+  std::span<uint32_t> sizes_;
+  size_t count_ = 0;
 };
-
-// Returns `count` elements of per-thread memory, which are valid until the next call.
-template <typename T>
-std::span<T> GetScratchArray(size_t count) {
-  thread_local std::vector<T> storage;
-  if (storage.size() < count) storage.resize(count);
-  return std::span(storage).first(count);
-}
-
-void ResizeUninitialized(std::string& buffer, size_t size) {
-  buffer.resize_and_overwrite(size, [size](char*, size_t) { return size; });
-}
 
 // Discards the contents. A merge holds hundreds of decoders, so their capacity must not double.
 void ResizeTightly(std::string& buffer, size_t size) {
-  size += kTileWidth;  // For DecodePlanes.
+  size += FieldDecoder::kOutputPaddingBytes;
   if (size > buffer.capacity()) {
     std::string().swap(buffer);
     buffer.reserve(size + (size / 16));
@@ -81,99 +77,14 @@ void ResizeTightly(std::string& buffer, size_t size) {
   ResizeUninitialized(buffer, size);
 }
 
-// Replaces the bytes from `offset` on with a Zstandard frame, if that is smaller.
-void CompressTail(size_t offset, std::string& output) {
-  const size_t size = output.size() - offset;
-  if (size < kMinCompressedSuffixBytes) return;
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  std::string frame;
-  ResizeUninitialized(frame, ZSTD_compressBound(size));
-  const size_t frame_size = ZSTD_compressCCtx(context.get(), frame.data(), frame.size(),
-                                              &output[offset], size, kZstdLevel);
-  BUFTREE_CHECK(ZSTD_isError(frame_size) == 0);
-  if (frame_size < size) output.replace(offset, size, frame, 0, frame_size);
-}
-
-// Compresses the suffixes of the last section, which starts at `offset`.
-void CompressSuffixes(size_t offset, std::string& output) {
-  SectionHeader header;
-  std::memcpy(&header, &output[offset], sizeof header);
-  const size_t suffix_offset = output.size() - header.stored_suffix_bytes;
-  CompressTail(suffix_offset, output);
-  header.stored_suffix_bytes = static_cast<uint32_t>(output.size() - suffix_offset);
-  std::memcpy(&output[offset], &header, sizeof header);
-}
-
-// Fills the bytes of each string from `plane_width` on.
-template <typename Offsets>
-Status DecodeSuffixes(std::string_view stored, size_t size, size_t plane_width, char* data,
-                      const Offsets& offsets) {
-  if (stored.size() > size) return MakeCorruption("block has excess suffix bytes");
-  if (size == 0) return Status::OK();
-  std::string suffixes;
-  if (stored.size() < size) {
-    thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
-        ZSTD_createDCtx(), ZSTD_freeDCtx);
-    if (plane_width != 0) ResizeUninitialized(suffixes, size);
-    char* output = plane_width != 0 ? suffixes.data() : data;
-    if (ZSTD_decompressDCtx(context.get(), output, size, stored.data(), stored.size()) != size) {
-      return MakeCorruption("block has an invalid Zstandard frame");
-    }
-    if (plane_width == 0) return Status::OK();
-    stored = suffixes;
-  }
-  const char* input = stored.data();
-  for (size_t index = 0; index + 1 < offsets.size(); ++index) {
-    const size_t begin = offsets[index] + plane_width;
-    if (begin >= offsets[index + 1]) continue;
-    CopyBytes({input, offsets[index + 1] - begin}, data + begin);
-    input += offsets[index + 1] - begin;
-  }
-  return Status::OK();
-}
-
-// Removes a section from the front of `input`, and decodes its string i to `data` + `offsets[i]`.
-// The last offset is the end of the strings.
-template <typename Offsets>
-Status DecodeSection(std::string_view& input, char* data, const Offsets& offsets) {
-  SectionHeader header;
-  if (input.size() < sizeof header) return MakeCorruption("block lacks a section");
-  input.remove_prefix(input.copy(reinterpret_cast<char*>(&header), sizeof header));
-  const size_t string_count = offsets.size() - 1;
-  SizeSummary sizes;
-  for (size_t index = 0; index < string_count; ++index) {
-    sizes.AddSize(offsets[index + 1] - offsets[index]);
-  }
-  const size_t width = header.plane_width;
-  const size_t suffix_bytes = sizes.total_size - (sizes.count * width);
-  if (width != 0) {
-    if (sizes.count == 0 || width > sizes.GetMaxPlaneWidth()) {
-      return MakeCorruption("block has an invalid plane width");
-    }
-    const std::span<char*> rows = GetScratchArray<char*>(sizes.count + 1);
-    if (suffix_bytes == 0) {
-      for (size_t row = 0; row < sizes.count; ++row) rows[row] = data + (row * width);
-    } else {
-      for (size_t index = 0, row = 0; index < string_count; ++index) {
-        rows[row] = data + offsets[index];
-        row += offsets[index + 1] != offsets[index] ? 1 : 0;
-      }
-    }
-    ARROW_RETURN_NOT_OK(DecodePlanes(input, rows.first(sizes.count), width));
-  }
-  if (header.stored_suffix_bytes > input.size()) return MakeCorruption("block is truncated");
-  const std::string_view stored = input.substr(0, header.stored_suffix_bytes);
-  input.remove_prefix(stored.size());
-  return DecodeSuffixes(stored, suffix_bytes, width, data, offsets);
+bool HasLimit(EntryKind kind) {
+  return kind == EntryKind::kRange || kind == EntryKind::kLimitedResult;
 }
 
 bool IsValidHeader(const EntryHeader& header) {
-  const bool has_limit =
-      header.kind == EntryKind::kRange || header.kind == EntryKind::kLimitedResult;
   return header.kind <= EntryKind::kLimitedResult && header.key_size <= kMaxEncodedKeyBytes &&
-         header.value_size <= kMaxEncodedValueBytes + sizeof(uint64_t) &&
-         (!has_limit || header.value_size >= sizeof(uint64_t));
+         header.value_size <= kMaxValueBytes &&
+         (!HasLimit(header.kind) || header.value_size >= sizeof(uint64_t));
 }
 
 BlockHeader ReadBlockHeader(std::string_view block) {
@@ -184,113 +95,28 @@ BlockHeader ReadBlockHeader(std::string_view block) {
 
 }  // namespace
 
-// The non-empty strings of one field, in per-thread memory.
-struct BlockEncoder::StringList {
-  template <typename GetField>
-  StringList(std::span<const char* const> entries, GetField get_field)
-      : pointers(GetScratchArray<const char*>(entries.size())),
-        sizes(GetScratchArray<uint32_t>(entries.size())) {
-    SizeSummary local_summary;
-    for (const char* entry : entries) {
-      const std::string_view field = get_field(entry);
-      pointers[local_summary.count] = field.data();
-      sizes[local_summary.count] = static_cast<uint32_t>(field.size());
-      local_summary.AddSize(static_cast<uint32_t>(field.size()));
-    }
-    summary = local_summary;
-    pointers = pointers.first(summary.count);
-  }
-
-  std::span<const char*> pointers;
-  std::span<uint32_t> sizes;
-  SizeSummary summary;
-};
-
-void BlockEncoder::SectionEncoder::AppendSection(const StringList& strings, Method method,
-                                                 std::string& output) {
-  const SizeSummary& summary = strings.summary;
-  const bool has_planes = method.uses_planes && summary.count >= kMinPlaneRowCount;
-  const size_t width = has_planes ? summary.GetMaxPlaneWidth() : 0;
-  const SectionHeader header{static_cast<uint16_t>(width),
-                             static_cast<uint32_t>(summary.total_size - (summary.count * width))};
-  const size_t offset = output.size();
-  output.append(reinterpret_cast<const char*>(&header), sizeof header);
-  if (has_planes) EncodePlanes(strings.pointers, width, output);
-  if (header.stored_suffix_bytes == 0) return;
-  ResizeUninitialized(output, output.size() + header.stored_suffix_bytes);
-  char* position = output.data() + output.size() - header.stored_suffix_bytes;
-  for (size_t index = 0; index < summary.count; ++index) {
-    position = CopyBytes({strings.pointers[index] + width, strings.sizes[index] - width}, position);
-  }
-  if (method.uses_zstd) CompressSuffixes(offset, output);
-}
-
-// Uses byte planes, unless the strings look like text and row-wise compression is smaller.
-BlockEncoder::Method BlockEncoder::SectionEncoder::AppendSmallestSection(const StringList& strings,
-                                                                         size_t min_saved_bytes,
-                                                                         std::string& output) {
-  const auto append_section = [&](bool uses_planes) {
-    const size_t offset = output.size();
-    AppendSection(strings, {.uses_planes = uses_planes}, output);
-    const size_t plain_end = output.size();
-    CompressSuffixes(offset, output);
-    return Method{uses_planes, output.size() + min_saved_bytes < plain_end};
-  };
-  const SizeSummary& summary = strings.summary;
-  const size_t offset = output.size();
-  const Method plane_method = append_section(/*uses_planes=*/true);
-  const size_t size = output.size() - offset;
-  const bool is_uniform = summary.total_size == summary.count * summary.GetMaxPlaneWidth();
-  const size_t acceptable_percent = is_uniform ? 72 : 25;
-  if (summary.count < kMinPlaneRowCount || size * 100 <= summary.total_size * acceptable_percent) {
-    return plane_method;
-  }
-  const Method row_method = append_section(/*uses_planes=*/false);
-  const size_t row_wise_size = output.size() - offset - size;
-  if (row_wise_size + (row_method.uses_zstd ? min_saved_bytes : 0) < size) {
-    output.erase(offset, size);
-    return row_method;
-  }
-  output.resize(offset + size);
-  return plane_method;
-}
-
-// The interval between comparisons grows while they agree, and ends when the strings change.
-void BlockEncoder::SectionEncoder::EncodeSection(const StringList& strings, size_t min_saved_bytes,
-                                                 std::string& output) {
-  const double plain_bytes = strings.summary.total_size;
-  if (plain_bytes <= min_saved_bytes) return AppendSection(strings, {}, output);
-  const size_t offset = output.size();
-  if (blocks_until_comparison_ > 0) {
-    --blocks_until_comparison_;
-    AppendSection(strings, method_, output);
-    const double expected_bytes = plain_bytes * ratio_;
-    if (output.size() - offset <= (expected_bytes * 3 / 2) + min_saved_bytes) return;
-    output.resize(offset);
-  }
-  const Method method = AppendSmallestSection(strings, min_saved_bytes, output);
-  comparison_interval_ = std::exchange(method_, method) == method
-                             ? std::min((4 * comparison_interval_) + 3, kMaxComparisonInterval)
-                             : 0;
-  blocks_until_comparison_ = comparison_interval_;
-  ratio_ = (output.size() - offset) / plain_bytes;
-}
-
 void BlockEncoder::EncodeBlock(std::span<const char* const> entries, std::string& output) {
+  const WorkspaceLease lease;
+  static const Scratch<FieldCollector::Storage> key_scratch;
+  auto& key_storage = key_scratch.Get();
+  static const Scratch<FieldCollector::Storage> value_scratch;
+  auto& value_storage = value_scratch.Get();
+  FieldCollector keys(key_storage, entries.size());
+  FieldCollector values(value_storage, entries.size());
   size_t packed_bytes = 0;
-  for (const char* entry : entries) packed_bytes += GetPackedSize(ReadEntry(entry));
+  for (const char* packed : entries) {
+    const Entry entry = ReadEntry(packed);
+    keys.AddField(entry.key);
+    values.AddField(entry.value);
+    packed_bytes += GetPackedSize(entry);
+  }
   BUFTREE_CHECK(packed_bytes <= kMaxBlockPackedBytes);
-  const size_t min_saved_bytes = packed_bytes / 128;
 
   const size_t offset = output.size();
   output.append(sizeof(BlockHeader), '\0');
-  header_encoder_.EncodeSection(
-      {entries, [](const char* entry) { return std::string_view(entry, sizeof(EntryHeader)); }},
-      min_saved_bytes, output);
-  key_encoder_.EncodeSection({entries, [](const char* entry) { return ReadEntry(entry).key; }},
-                             min_saved_bytes, output);
-  value_encoder_.EncodeSection({entries, [](const char* entry) { return ReadEntry(entry).value; }},
-                               min_saved_bytes, output);
+  EncodeHeaders(entries, output);
+  key_encoder_.EncodeField(keys.GetList(), output);
+  value_encoder_.EncodeField(values.GetList(), output);
 
   const size_t size = output.size() - offset;
   const BlockHeader header{kFormatVersion, static_cast<uint32_t>(size + sizeof(Checksum)),
@@ -323,7 +149,7 @@ Status VerifyBlock(std::string_view block) {
 Status BlockDecoder::DecodeKeys(std::string_view block) {
   ARROW_RETURN_NOT_OK(VerifyBlock(block));
   const BlockHeader header = ReadBlockHeader(block);
-  if (header.version != kFormatVersion) {
+  if (header.version == 0 || header.version > kFormatVersion) {
     return MakeCorruption("unsupported block format version ", header.version);
   }
   if (header.packed_bytes > kMaxBlockPackedBytes ||
@@ -332,25 +158,27 @@ Status BlockDecoder::DecodeKeys(std::string_view block) {
   }
   has_values_ = false;
   packed_bytes_ = header.packed_bytes;
-  // The spare element is for DecodePlanes.
-  headers_.reserve(header.entry_count + 1);
+  version_ = header.version;
+  headers_.reserve(header.entry_count + 1);  // Version 1 may write a spare element.
   headers_.resize(header.entry_count);
-  std::string_view input =
-      block.substr(sizeof header, block.size() - sizeof header - sizeof(Checksum));
-  const auto header_offsets =
-      std::views::iota(0U, header.entry_count + 1) |
-      std::views::transform([](uint32_t index) -> uint32_t { return index * sizeof(EntryHeader); });
-  ARROW_RETURN_NOT_OK(
-      DecodeSection(input, reinterpret_cast<char*>(headers_.data()), header_offsets));
-  ARROW_RETURN_NOT_OK(ComputeOffsets());
-  ARROW_RETURN_NOT_OK(DecodeSection(input, keys_.data(), std::span(key_offsets_)));
-  value_section_ = input;
-  return Status::OK();
+  key_offsets_.resize(header.entry_count + 1);
+  value_offsets_.resize(header.entry_count + 1);
+  input_ = ByteReader(block.substr(sizeof header, block.size() - sizeof header - sizeof(Checksum)));
+  const WorkspaceLease lease;
+  return version_ == 1 ? DecodeVersion1Keys() : DecodeVersion2Keys();
 }
 
-Status BlockDecoder::ComputeOffsets() {
-  key_offsets_.resize(headers_.size() + 1);
-  value_offsets_.resize(headers_.size() + 1);
+Status BlockDecoder::DecodeVersion1Keys() {
+  std::vector<uint32_t> offsets(headers_.size() + 1);
+  for (size_t index = 0; index < offsets.size(); ++index)
+    offsets[index] = index * sizeof(EntryHeader);
+  ARROW_RETURN_NOT_OK(
+      DecodeVersion1Section(input_, offsets, reinterpret_cast<char*>(headers_.data())));
+  ARROW_RETURN_NOT_OK(ComputeVersion1Offsets());
+  return DecodeVersion1Section(input_, key_offsets_, keys_.data());
+}
+
+Status BlockDecoder::ComputeVersion1Offsets() {
   size_t key_bytes = 0;
   size_t value_bytes = 0;
   for (size_t index = 0; index < headers_.size(); ++index) {
@@ -369,10 +197,92 @@ Status BlockDecoder::ComputeOffsets() {
   return Status::OK();
 }
 
+Status BlockDecoder::DecodeVersion2Keys() {
+  ARROW_ASSIGN_OR_RAISE(const FieldCounts counts, DecodeHeaders(input_, headers_));
+  static const Scratch<FieldDecoder> key_decoder_scratch;
+  auto& key_decoder = key_decoder_scratch.Get();
+  static const Scratch<std::vector<uint32_t>> size_scratch;
+  auto& size_storage = size_scratch.Get();
+  // AssignSizes reads one element past each field's sizes.
+  const std::span<uint32_t> sizes =
+      TakeScratch(size_storage, counts.key_count + counts.value_count + 1);
+  const std::span<uint32_t> key_sizes = sizes.first(counts.key_count);
+  const std::span<uint32_t> value_sizes = sizes.subspan(counts.key_count, counts.value_count);
+  size_t remaining_bytes = packed_bytes_ - (headers_.size() * sizeof(EntryHeader));
+  // Also allocates the memory for the contents.
+  const auto decode_sizes = [&](FieldDecoder& decoder, std::span<uint32_t> field_sizes,
+                                size_t size_limit, std::string& buffer) -> Status {
+    ARROW_RETURN_NOT_OK(decoder.DecodeSizes(input_, packed_bytes_, field_sizes));
+    size_t total_size = 0;
+    uint32_t max_size = 0;
+    for (const uint32_t size : field_sizes) {
+      total_size += size;
+      max_size = std::max(max_size, size);
+    }
+    if (total_size > remaining_bytes || max_size > size_limit)
+      return MakeCorruption("block has a field of invalid size");
+    remaining_bytes -= total_size;
+    ResizeTightly(buffer, std::max(total_size, decoder.GetStride() * field_sizes.size()));
+    return Status::OK();
+  };
+  ARROW_RETURN_NOT_OK(decode_sizes(key_decoder, key_sizes, kMaxEncodedKeyBytes, keys_));
+  ARROW_RETURN_NOT_OK(key_decoder.DecodeContents(input_, keys_.data()));
+  ARROW_RETURN_NOT_OK(decode_sizes(value_decoder_, value_sizes, kMaxValueBytes, values_));
+  if (remaining_bytes != 0 || input_.HasFailed()) {
+    return MakeCorruption("block's entry sizes differ from its packed size ", packed_bytes_);
+  }
+  return AssignSizes(key_decoder, key_sizes.data(), value_sizes.data());
+}
+
+// Gives the sizes of the non-empty fields to their entries.
+Status BlockDecoder::AssignSizes(const FieldDecoder& key_decoder, const uint32_t* key_sizes,
+                                 const uint32_t* value_sizes) {
+  const uint32_t key_stride = key_decoder.GetStride();
+  const uint32_t value_stride = value_decoder_.GetStride();
+  const std::span<EntryHeader> headers = headers_;
+  uint32_t* const key_offsets = key_offsets_.data();
+  uint32_t* const value_offsets = value_offsets_.data();
+  uint32_t key_offset = 0;
+  uint32_t value_offset = 0;
+  bool lacks_limit = false;
+  const auto assign_sizes = [&](size_t index, uint32_t key_size, uint32_t value_size) {
+    headers[index].key_size = static_cast<uint16_t>(key_size);
+    headers[index].value_size = value_size;
+    key_offsets[index + 1] = key_offset;
+    value_offsets[index + 1] = value_offset;
+    if (HasLimit(headers[index].kind)) [[unlikely]] {
+      lacks_limit |= value_size < sizeof(uint64_t);
+    }
+  };
+  // The usual case of a table without strings needs no lists of sizes.
+  const bool has_equal_sizes = key_decoder.HasEqualSizes() && value_decoder_.HasEqualSizes();
+  for (size_t index = 0; has_equal_sizes && index < headers.size(); ++index) {
+    const uint32_t key_size = key_stride * headers[index].key_size;
+    const uint32_t value_size = value_stride * headers[index].value_size;
+    key_offset += key_size;
+    value_offset += value_size;
+    assign_sizes(index, key_size, value_size);
+  }
+  for (size_t index = 0; !has_equal_sizes && index < headers.size(); ++index) {
+    const uint32_t has_key = headers[index].key_size;
+    const uint32_t has_value = headers[index].value_size;
+    const uint32_t key_size = *key_sizes & -has_key;
+    const uint32_t value_size = *value_sizes & -has_value;
+    key_sizes += has_key;
+    value_sizes += has_value;
+    key_offset += std::max(key_size, key_stride & -has_key);
+    value_offset += std::max(value_size, value_stride & -has_value);
+    assign_sizes(index, key_size, value_size);
+  }
+  return lacks_limit ? MakeCorruption("block has an entry without its limit") : Status::OK();
+}
+
 Status BlockDecoder::DecodeValueSection() {
-  std::string_view input = value_section_;
-  ARROW_RETURN_NOT_OK(DecodeSection(input, values_.data(), std::span(value_offsets_)));
-  if (!input.empty()) return MakeCorruption("block has ", input.size(), " trailing bytes");
+  const WorkspaceLease lease;
+  ARROW_RETURN_NOT_OK(version_ == 1 ? DecodeVersion1Section(input_, value_offsets_, values_.data())
+                                    : value_decoder_.DecodeContents(input_, values_.data()));
+  if (input_.GetRemainingSize() != 0)
+    return MakeCorruption("block has ", input_.GetRemainingSize(), " trailing bytes");
   has_values_ = true;
   return Status::OK();
 }

@@ -9,18 +9,20 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "record/byte_stream.h"
 #include "record/entry.h"
+#include "record/field_codec.h"
 
 namespace buftree {
 
 // A block is a compressed, checksummed and self-delimiting sequence of entries of any kind, in any
-// order. It needs no schema. Entry order and 32 to 64 KiB of packed entries compress best.
-// docs/tree.md has the format.
+// order. It needs no schema. Entry order compresses best, and text gains most from large blocks.
+// docs/blocks.md has the format.
 
 constexpr size_t kMaxBlockPackedBytes = 4 * kMiB;
 
-// Encodes consecutive blocks. It compares the compression methods on a few of them and uses the
-// best for the others, so the blocks should be similar. Not thread-safe.
+// Encodes consecutive blocks. It examines the structure of a few of them and assumes it for the
+// others, so the blocks should be similar. Not thread-safe.
 class BlockEncoder {
  public:
   // Appends one block to `output`.
@@ -28,36 +30,8 @@ class BlockEncoder {
   void EncodeBlock(std::span<const char* const> entries, std::string& output);
 
  private:
-  struct StringList;
-
-  struct Method {
-    bool uses_planes = true;
-    bool uses_zstd = false;
-
-    bool operator==(const Method&) const = default;
-  };
-
-  // Encodes one field of every block.
-  class SectionEncoder {
-   public:
-    // A slower method must save `min_saved_bytes`.
-    void EncodeSection(const StringList& strings, size_t min_saved_bytes, std::string& output);
-
-   private:
-    static void AppendSection(const StringList& strings, Method method, std::string& output);
-    static Method AppendSmallestSection(const StringList& strings, size_t min_saved_bytes,
-                                        std::string& output);
-
-    Method method_;
-    // Of the stored size to the plain size, in the last comparison.
-    double ratio_ = 0;
-    size_t comparison_interval_ = 0;
-    size_t blocks_until_comparison_ = 0;
-  };
-
-  SectionEncoder header_encoder_;
-  SectionEncoder key_encoder_;
-  SectionEncoder value_encoder_;
+  FieldEncoder key_encoder_{/*holds_keys=*/true};
+  FieldEncoder value_encoder_{/*holds_keys=*/false};
 };
 
 // Returns the size of the block at the start of `data`, or a corruption error if it is truncated.
@@ -97,12 +71,33 @@ class BlockDecoder {
             header.kind};
   }
 
+  // Starts to load what follows an entry. A merge reads more arrays than the processor can track.
+  void PrefetchAfter(size_t index) const {
+    const char* const value = values_.data() + value_offsets_[index];
+    PrefetchLine(&headers_[index], 2);
+    PrefetchLine(&key_offsets_[index], 1);
+    PrefetchLine(&value_offsets_[index], 1);
+    PrefetchLine(keys_.data() + key_offsets_[index], 2);
+    PrefetchLine(value, 3);
+    PrefetchLine(value, 4);
+  }
+
   // Appends every entry to `packed`, with `stamp_offset` added to its stamp.
   // REQUIRES: the values have been decoded.
   void AppendEntries(std::string& packed, Stamp stamp_offset = 0) const;
 
  private:
-  Status ComputeOffsets();
+  // The resulting address need not be valid.
+  static void PrefetchLine(const void* base, uintptr_t line) {
+    __builtin_prefetch(
+        reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(base) + (64 * line)));
+  }
+
+  Status DecodeVersion1Keys();
+  Status ComputeVersion1Offsets();
+  Status DecodeVersion2Keys();
+  Status AssignSizes(const FieldDecoder& key_decoder, const uint32_t* key_sizes,
+                     const uint32_t* value_sizes);
   Status DecodeValueSection();
 
   std::vector<EntryHeader> headers_;
@@ -111,7 +106,9 @@ class BlockDecoder {
   std::vector<uint32_t> value_offsets_;
   std::string keys_;
   std::string values_;
-  std::string_view value_section_;
+  FieldDecoder value_decoder_;
+  ByteReader input_;  // The part of the block that is not decoded yet.
+  uint32_t version_ = 0;
   size_t packed_bytes_ = 0;
   bool has_values_ = false;
 };

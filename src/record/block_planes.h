@@ -1,32 +1,32 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <string>
-#include <string_view>
 
 #include "base/status.h"
+#include "record/byte_stream.h"
+#include "record/plane_matrix.h"
+
+// The coding of a matrix's byte planes. A plane stores all rows, the rows in a change mask, or one
+// row per code of a dictionary. Its values are bit-packed differences from their minimum, or
+// indexes into an alphabet. docs/blocks.md has the format.
 
 namespace buftree {
 
-// Byte-plane coding of a matrix. Plane j is byte j of every row. Each plane is stored as a minimum
-// and bit-packed differences from it. A plane that mostly repeats the previous row keeps only the
-// rows in a change mask, and planes that change together share one mask.
+// Numbers the distinct values of a column in the order of their first rows. May be empty.
+struct RowDictionary {
+  std::span<const uint32_t> codes;       // By row.
+  std::span<const uint32_t> first_rows;  // By code.
+};
 
-// DecodePlanes may read this many bytes past the end of its input.
-constexpr size_t kPlanePaddingBytes = 8;
-constexpr size_t kMaxPlaneWidth = 1024;
-// Rows are transposed this many bytes at a time.
-constexpr size_t kTileWidth = 16;
+// Appends the planes to `output`, and leaves their contents unspecified.
+// REQUIRES: the planes are padded as by GatherRows.
+void EncodePlanes(const PlaneMatrix& matrix, const RowDictionary& dictionary, std::string& output);
 
-// Appends the first `width` bytes of each row to `output`.
-// REQUIRES: `rows` is not empty, and the kTileWidth bytes before byte `width` of a row are
-// readable.
-void EncodePlanes(std::span<const char* const> rows, size_t width, std::string& output);
-
-// Fills the first `width` bytes of each row, and removes their encoding from the front of `input`.
-// Any other of the first kTileWidth bytes of a row that is not in a later row becomes unspecified.
-// REQUIRES: `rows` is not empty and ascends.
-Status DecodePlanes(std::string_view& input, std::span<char* const> rows, size_t width);
+// Fills the planes. `codes` and `code_count` describe the encoder's dictionary.
+Status DecodePlanes(ByteReader& input, std::span<const uint32_t> codes, size_t code_count,
+                    const PlaneMatrix& matrix);
 
 }  // namespace buftree

@@ -158,21 +158,6 @@ int64_t FindFirstInvalidRow(const ArrayPointer& column, const TypePointer& type)
   return begin;
 }
 
-std::string QuoteBytes(std::string_view bytes) {
-  constexpr size_t kMaxShownBytes = 80;
-  const std::string_view shown = bytes.substr(0, kMaxShownBytes);
-  const bool is_utf8 = arrow::StringScalar(std::string(shown)).ValidateFull().ok();
-  std::string quoted = "'";
-  for (const unsigned char byte : shown) {
-    if (byte >= 0x80 ? is_utf8 : byte >= ' ' && byte != 0x7f) {
-      quoted += static_cast<char>(byte);
-    } else {
-      quoted += std::format("\\x{:02x}", byte);
-    }
-  }
-  return quoted + (shown == bytes ? "'" : std::format("...' ({} bytes)", bytes.size()));
-}
-
 Result<std::string> FormatValue(const arrow::Array& column, int64_t index) {
   ARROW_ASSIGN_OR_RAISE(ArrayPointer value, UnwrapColumn(column.Slice(index, 1)));
   if (value->IsNull(0)) return "null";
@@ -196,6 +181,21 @@ Result<ArrayPointer> ConvertColumn(const ArrayPointer& column, const TypePointer
           : std::format("of Arrow type {} cannot be converted to {} without loss",
                         plain->type()->ToString(), FormatTypeName(*type));
   return MakeValueError(*plain, index, first_row_index + index, column_name, problem);
+}
+
+std::string QuoteBytes(std::string_view bytes) {
+  constexpr size_t kMaxShownBytes = 80;
+  const std::string_view shown = bytes.substr(0, kMaxShownBytes);
+  const bool is_utf8 = arrow::StringScalar(std::string(shown)).ValidateFull().ok();
+  std::string quoted = "'";
+  for (const unsigned char byte : shown) {
+    if (byte >= 0x80 ? is_utf8 : byte >= ' ' && byte != 0x7f) {
+      quoted += static_cast<char>(byte);
+    } else {
+      quoted += std::format("\\x{:02x}", byte);
+    }
+  }
+  return quoted + (shown == bytes ? "'" : std::format("...' ({} bytes)", bytes.size()));
 }
 
 Status MakeValueError(const arrow::Array& column, int64_t index, int64_t row_index,

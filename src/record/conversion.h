@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include <arrow/type_fwd.h>
@@ -29,8 +30,10 @@ Result<std::shared_ptr<arrow::Array>> ConvertColumn(const std::shared_ptr<arrow:
                                                     std::string_view column_name,
                                                     int64_t first_row_index = 0);
 
+// Returns `bytes` in single quotes, shortened if long, with escapes for what is not printable.
+std::string QuoteBytes(std::string_view bytes);
+
 // Returns Invalid("row <row_index>, column '<column_name>': value <column[index]> <problem>").
-// Long values are shortened, and bytes that are not printable are escaped.
 Status MakeValueError(const arrow::Array& column, int64_t index, int64_t row_index,
                       std::string_view column_name, std::string_view problem);
 

@@ -12,6 +12,7 @@
 
 #include "record/column_view.h"
 #include "record/conversion.h"
+#include "record/pandas_index.h"
 
 namespace buftree {
 namespace {
@@ -49,6 +50,7 @@ class RowReader {
       ARROW_RETURN_NOT_OK(CheckOnlyInRanges(*rows_.ends[index], GetEndName(index)));
     }
     ARROW_RETURN_NOT_OK(CheckOnlyInRanges(*rows_.limits, kLimitColumn));
+    ARROW_RETURN_NOT_OK(CheckQueriesHaveNoValues());
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
       if (rows_.kinds[row] == EntryKind::kRange) ARROW_RETURN_NOT_OK(CheckBounds(row));
     }
@@ -157,6 +159,28 @@ class RowReader {
                      std::format("is allowed with op 'range' only, not '{}'", GetOpName(*row)));
   }
 
+  // A value in a query looks like a filter. A delete may carry the record that it removes, as
+  // change feeds do. See journal/ignored-input.md.
+  Status CheckQueriesHaveNoValues() const {
+    std::vector<size_t> query_rows;
+    for (size_t row = 0; row < rows_.kinds.size(); ++row) {
+      if (rows_.kinds[row] >= EntryKind::kLookup) query_rows.push_back(row);
+    }
+    for (size_t index = 0; index < rows_.values.size(); ++index) {
+      const arrow::Array& column = *rows_.values[index];
+      if (query_rows.empty() || column.null_count() == column.length()) continue;
+      const ColumnView view(column);
+      const auto row = std::ranges::find_if_not(
+          query_rows, [&](size_t query_row) { return view.IsNull(query_row); });
+      if (row == query_rows.end()) continue;
+      return MakeError(column, *row, GetName(table_.GetValueIndices()[index]),
+                       std::format("is not allowed with op '{}', which selects by key columns "
+                                   "only; leave value columns null and filter the result",
+                                   GetOpName(*row)));
+    }
+    return Status::OK();
+  }
+
   Status CheckBounds(size_t row) const {
     bool has_end = false;
     for (size_t index = 1; index < rows_.keys.size(); ++index) {
@@ -239,6 +263,7 @@ Status ValidateBatchSchema(const TableSchema& table, const arrow::Schema& batch_
   for (const auto& field : batch_schema.fields()) {
     const std::string& name = field->name();
     if (!known_names.contains(name)) {
+      if (IsUnnamedPandasIndex(name)) continue;
       std::string names;
       for (const auto& column : schema.fields()) names += column->name() + ", ";
       return Status::Invalid("unknown column '", name, "'; the columns are ", names,

@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include "base/check.h"
+#include "base/work_counters.h"
 #include "record/block.h"
 #include "record/entry_sort.h"
 
@@ -13,7 +14,6 @@ namespace buftree {
 namespace {
 
 constexpr uint32_t kSegmentVersion = 1;
-constexpr size_t kBlockPackedBytes = 64 * kKiB;
 constexpr size_t kPrefetchDistance = 16;
 
 struct SegmentHeader {
@@ -27,17 +27,26 @@ uint64_t ComputeChecksum(std::string_view contents) {
   return XXH3_64bits(contents.data(), contents.size());
 }
 
-std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>& offsets) {
-  const SegmentHeader header{0, kSegmentVersion, static_cast<uint32_t>(packed.size())};
+// Coding a block takes several times its size. Small segments are for small nodes.
+size_t ComputeBlockBytes(size_t segment_bytes) {
+  return std::clamp(segment_bytes / 8, 64 * kKiB, 256 * kKiB);
+}
+
+std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>& offsets,
+                           size_t packed_bytes) {
+  const SegmentHeader header{0, kSegmentVersion, static_cast<uint32_t>(packed_bytes)};
   std::string contents(reinterpret_cast<const char*>(&header), sizeof header);
-  contents.reserve(packed.size() / 2);
+  contents.reserve(packed_bytes / 2);
   BlockEncoder encoder;
   std::vector<const char*> block;
+  const size_t full_block_bytes = ComputeBlockBytes(packed.size());
   size_t block_bytes = 0;
   for (size_t index = 0; index < offsets.size(); ++index) {
     PrefetchEntry(&packed[offsets[std::min(index + kPrefetchDistance, offsets.size() - 1)]]);
-    block_bytes += GetPackedSize(ReadEntry(block.emplace_back(&packed[offsets[index]])));
-    if (block_bytes >= kBlockPackedBytes || index + 1 == offsets.size()) {
+    const Entry entry = ReadEntry(block.emplace_back(&packed[offsets[index]]));
+    BUFTREE_CHECK(index == 0 || !IsOrderedBefore(entry, ReadEntry(&packed[offsets[index - 1]])));
+    block_bytes += GetPackedSize(entry);
+    if (block_bytes >= full_block_bytes || index + 1 == offsets.size()) {
       encoder.EncodeBlock(block, contents);
       block.clear();
       block_bytes = 0;
@@ -50,19 +59,24 @@ std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>&
 
 }  // namespace
 
-Segment BuildSegment(std::string_view packed, size_t sample_count) {
+Segment BuildSegment(std::string_view packed, size_t sample_count,
+                     const std::optional<InterleavedQueries>& queries) {
   BUFTREE_CHECK(!packed.empty() && packed.size() <= kMaxSegmentPackedBytes);
-  const std::vector<uint32_t> offsets = SortEntryOffsets(packed);
+  CountWork(Work::kBuiltBytes, packed.size());
+  std::vector<uint32_t> offsets = SortEntryOffsets(packed);
   const auto read_entry = [&](uint32_t offset) { return ReadEntry(packed.data() + offset); };
 
   Segment segment;
   segment.holds_queries = read_entry(0).kind >= EntryKind::kLookup;
+  segment.packed_bytes = packed.size();
+  if (queries && !segment.holds_queries) {
+    segment.packed_bytes -= CombineHotKeys(packed, *queries, offsets);
+  }
   segment.has_inserts = !segment.holds_queries && std::ranges::any_of(offsets, [&](auto offset) {
     return read_entry(offset).kind == EntryKind::kInsert;
   });
   segment.end_op_index = read_entry(std::ranges::max(offsets)).stamp + 1;
-  segment.packed_bytes = packed.size();
-  segment.contents = MakeBytes(EncodeContents(packed, offsets));
+  segment.contents = MakeBytes(EncodeContents(packed, offsets, segment.packed_bytes));
   sample_count = std::min(sample_count, offsets.size());
   // With fixed ranks, all segments of a steady workload would sample the same few keys.
   const size_t phase =
@@ -74,8 +88,7 @@ Segment BuildSegment(std::string_view packed, size_t sample_count) {
   return segment;
 }
 
-Status DecodeSegment(std::string_view contents, Stamp first_stamp,
-                     const std::function<void(std::string_view packed)>& consume) {
+Status DecodeSegment(std::string_view contents, Stamp first_stamp, std::string& packed) {
   SegmentHeader header;
   if (contents.size() < sizeof header) return MakeCorruption("truncated segment header");
   std::memcpy(&header, contents.data(), sizeof header);
@@ -87,9 +100,9 @@ Status DecodeSegment(std::string_view contents, Stamp first_stamp,
                           header.packed_bytes);
   }
   contents.remove_prefix(sizeof header);
+  CountWork(Work::kDecodedBytes, header.packed_bytes);
 
   BlockDecoder decoder;
-  std::string packed;
   size_t packed_bytes = 0;
   while (!contents.empty()) {
     ARROW_ASSIGN_OR_RAISE(const size_t block_size, GetBlockSize(contents));
@@ -97,9 +110,7 @@ Status DecodeSegment(std::string_view contents, Stamp first_stamp,
     contents.remove_prefix(block_size);
     packed_bytes += decoder.GetPackedBytes();
     if (packed_bytes > header.packed_bytes) break;
-    packed.clear();
     decoder.AppendEntries(packed, first_stamp);
-    consume(packed);
   }
   if (packed_bytes == header.packed_bytes) return Status::OK();
   return MakeCorruption("a segment has ", packed_bytes, " packed bytes; expected ",

@@ -2,7 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +11,7 @@
 #include "base/key_range.h"
 #include "base/status.h"
 #include "record/entry.h"
+#include "record/hot_keys.h"
 
 namespace buftree {
 
@@ -31,15 +32,16 @@ struct Segment {
   std::vector<std::string> key_samples;
 };
 
-// Sorts and compresses `packed`, taking up to `sample_count` key samples.
+// Sorts and compresses `packed`, taking up to `sample_count` key samples. With `queries`, it
+// combines the updates of hot keys.
 // REQUIRES: `packed` is not empty, is at most kMaxSegmentPackedBytes long, is in ascending stamp
 // order, and holds either updates only or queries only.
-Segment BuildSegment(std::string_view packed, size_t sample_count);
+Segment BuildSegment(std::string_view packed, size_t sample_count,
+                     const std::optional<InterleavedQueries>& queries = std::nullopt);
 
-// Calls `consume` with the segment's packed entries, a block at a time and in entry order, with
-// `first_stamp` added to each stamp. Returns a corruption error for any malformed `contents`.
-Status DecodeSegment(std::string_view contents, Stamp first_stamp,
-                     const std::function<void(std::string_view packed)>& consume);
+// Appends the segment's entries to `packed` in entry order, with `first_stamp` added to each stamp.
+// Returns a corruption error for any malformed `contents`.
+Status DecodeSegment(std::string_view contents, Stamp first_stamp, std::string& packed);
 
 // Returns whether any operation in `packed` reads or writes a key in `ranges`.
 bool TouchesRanges(std::string_view packed, const RangeSet& ranges);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,18 +15,13 @@
 
 #include "record/entry.h"
 #include "record/schema.h"
+#include "record/string_length.h"
 
 namespace buftree {
 namespace {
 
-// The length before a variable-length value is one byte if it is below kLongLength. Otherwise it
-// is kLongLength and a uint32.
-constexpr uint8_t kLongLength = 0xFF;
-
 // The values of this many rows stay in the L1 cache while each of their columns is copied.
 constexpr size_t kTileRowCount = 128;
-
-size_t GetLengthBytes(size_t length) { return length < kLongLength ? 1 : 1 + sizeof(uint32_t); }
 
 size_t GetBitmapBytes(size_t column_count) { return (column_count + 7) / 8; }
 
@@ -61,12 +57,8 @@ void WriteFixedColumn(const ColumnView column, size_t offset, RowIndices rows,
 void WriteVariableColumn(const ColumnView column, RowIndices rows, std::span<char*> outputs) {
   for (size_t index = 0; index < rows.size(); ++index) {
     const std::string_view value = column.GetVariable(rows[index]);
-    const auto length = static_cast<uint32_t>(value.size());
-    char* output = outputs[index];
-    *output = static_cast<char>(std::min<uint32_t>(length, kLongLength));
-    if (length >= kLongLength) std::memcpy(output + 1, &length, sizeof length);
-    output += GetLengthBytes(length);
-    outputs[index] = CopyBytes(value, output);
+    outputs[index] =
+        CopyBytes(value, WriteLength(static_cast<uint32_t>(value.size()), outputs[index]));
   }
 }
 
@@ -106,17 +98,9 @@ Result<std::shared_ptr<arrow::ArrayData>> ReadVariableColumn(
     const std::shared_ptr<arrow::DataType>& type, std::span<std::string_view> inputs) {
   std::vector<std::string_view> values(inputs.size());
   for (size_t row = 0; row < inputs.size(); ++row) {
-    const std::string_view input = inputs[row];
-    uint32_t length = input.empty() ? 0 : static_cast<uint8_t>(input.front());
-    const size_t length_bytes = GetLengthBytes(length);
-    if (length == kLongLength && input.size() >= length_bytes) {
-      std::memcpy(&length, input.data() + 1, sizeof length);
-    }
-    if (length_bytes + length > input.size()) {
-      return MakeCorruption("a value ends inside a column of type ", type->ToString());
-    }
-    values[row] = input.substr(length_bytes, length);
-    inputs[row].remove_prefix(length_bytes + length);
+    const std::optional<std::string_view> value = TakeLengthAndString(inputs[row]);
+    if (!value) return MakeCorruption("a value ends inside a column of type ", type->ToString());
+    values[row] = *value;
   }
   return MakeVariableColumn(type, values);
 }

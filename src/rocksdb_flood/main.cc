@@ -5,7 +5,7 @@
 #include <string>
 
 #include "bench/benchmark.h"
-#include "client/command.h"
+#include "console/command.h"
 #include "rocksdb_flood/flood.h"
 #include "rocksdb_flood/store.h"
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "round/entry_transfer.h"
 
 namespace buftree {
@@ -25,6 +26,7 @@ size_t StreamRows::CountBytes() const {
 
 Task<DeliveryOutcome> ResultSender::SendRows(std::vector<std::string> route, StreamRows rows,
                                              Duration max_wait) {
+  if (rows.is_urgent) max_wait = Duration::zero();
   const auto open_call = open_calls_.find(route);
   const bool is_new = open_call == open_calls_.end() || max_wait == Duration::zero();
   const auto call = is_new ? std::make_shared<Call>(rpc_.runtime()) : open_call->second;
@@ -32,14 +34,17 @@ Task<DeliveryOutcome> ResultSender::SendRows(std::vector<std::string> route, Str
   wire::DeliverResults::Part* part = call->request.add_parts();
   part->set_stream_id(rows.stream_id);
   part->set_payload_count(rows.payloads.size());
+  part->set_is_urgent(rows.is_urgent);
   call->byte_count += rows.CountBytes();
   call->payloads.append_range(std::views::as_rvalue(rows.payloads));
-  call->is_due = max_wait == Duration::zero() || call->byte_count >= kCallBytes ||
-                 call->payloads.size() >= kCallPayloadCount;
+  const bool is_closed = max_wait == Duration::zero() ||
+                         call->byte_count >= ScaleDataBytes(kCallBytes) ||
+                         call->payloads.size() >= kCallPayloadCount;
+  call->is_due |= is_closed;
   if (is_new) {
-    if (!call->is_due) open_calls_.emplace(route, call);
+    if (!is_closed) open_calls_.emplace(route, call);
     scope_.Spawn(RunCall(std::move(route), call, max_wait));
-  } else if (call->is_due) {
+  } else if (is_closed) {
     open_calls_.erase(open_call);
     call->changed.NotifyAll();
   }
@@ -48,7 +53,7 @@ Task<DeliveryOutcome> ResultSender::SendRows(std::vector<std::string> route, Str
 }
 
 void ResultSender::FlushRows() {
-  for (const auto& [route, call] : std::exchange(open_calls_, {})) {
+  for (const auto& call : std::views::values(open_calls_)) {
     call->is_due = true;
     call->changed.NotifyAll();
   }
@@ -56,17 +61,18 @@ void ResultSender::FlushRows() {
 
 Task<> ResultSender::RunCall(std::vector<std::string> route, std::shared_ptr<Call> call,
                              Duration max_wait) {
-  if (!co_await call->changed.WaitUntil([&] { return call->is_due; }, max_wait)) {
-    open_calls_.erase(route);
+  co_await call->changed.WaitUntil([&] { return call->is_due; }, max_wait);
+  if (const auto open = open_calls_.find(route);
+      open != open_calls_.end() && open->second == call) {
+    open_calls_.erase(open);
   }
-  call->request.set_is_compressed(CompressesEntries(state_));
-  const CallTimeouts timeouts = GetTimeouts();
+  call->request.set_is_compressed(CompressesEntries(state_, rpc_.transport().GetAddress()));
   const Time start_time = rpc_.runtime().GetTime();
   const auto response =
-      co_await rpc_.CallAny(std::move(route), call->request, timeouts, std::move(call->payloads));
+      co_await rpc_.CallAny(std::move(route), call->request, timeouts_, std::move(call->payloads));
   call->outcomes.assign(call->request.parts_size(), wire::DeliverResults::OUTCOME_UNREACHABLE);
   if (response.ok() && response->body.outcomes_size() == call->request.parts_size()) {
-    adaptive_timeouts_.RecordLatency(rpc_.runtime().GetTime() - start_time, timeouts);
+    mean_latency_ += (rpc_.runtime().GetTime() - start_time - mean_latency_) / 32;
     for (int index = 0; index < response->body.outcomes_size(); ++index) {
       call->outcomes[index] = response->body.outcomes(index);
     }
@@ -86,7 +92,7 @@ Task<Reply<wire::DeliverResults>> ServeDeliveries(
     if (part.payload_count() > payloads.size()) {
       co_return MakeCorruption("DeliverResults lacks payloads of stream ", part.stream_id());
     }
-    StreamRows rows{.stream_id = part.stream_id()};
+    StreamRows rows{.stream_id = part.stream_id(), .is_urgent = part.is_urgent()};
     rows.payloads.append_range(std::views::as_rvalue(payloads.first(part.payload_count())));
     payloads = payloads.subspan(part.payload_count());
     deliveries.push_back(StoreOutcome(accept_rows(std::move(rows)), outcome));

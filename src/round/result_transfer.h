@@ -11,7 +11,6 @@
 #include "base/task.h"
 #include "control/calls.pb.h"
 #include "control/control_state.h"
-#include "net/adaptive_timeouts.h"
 #include "net/rpc.h"
 
 // Both ends of DeliverResults. One call carries the rows of many streams, so the number of calls
@@ -23,6 +22,8 @@ using DeliveryOutcome = wire::DeliverResults::Outcome;
 
 struct StreamRows {
   uint64_t stream_id = 0;
+  // They wait for no other rows.
+  bool is_urgent = false;
   std::vector<Bytes> payloads;
 
   size_t CountBytes() const;
@@ -31,19 +32,19 @@ struct StreamRows {
 // Combines the rows that take the same route into one call.
 class ResultSender {
  public:
-  // `timeouts` are for one peer of a route, and stretch while all calls are slow.
   ResultSender(Rpc& rpc, const ControlState& state, CallTimeouts timeouts)
-      : rpc_(rpc), state_(state), base_timeouts_(timeouts), scope_(rpc.runtime()) {}
+      : rpc_(rpc), state_(state), timeouts_(timeouts), scope_(rpc.runtime()) {}
 
   // Sends `rows` to the first peer of `route` that answers. The call starts within `max_wait`, or
-  // at once and for these rows alone if that is zero.
+  // at once and for these rows alone if that is zero or they are urgent.
   Task<DeliveryOutcome> SendRows(std::vector<std::string> route, StreamRows rows,
                                  Duration max_wait);
 
-  // Ends the wait of all rows.
+  // Ends the wait of all rows. Their calls still take the rows of the running callback.
   void FlushRows();
 
-  CallTimeouts GetTimeouts() const { return adaptive_timeouts_.Stretch(base_timeouts_); }
+  // Of the recent successful calls.
+  Duration mean_latency() const { return mean_latency_; }
 
  private:
   struct Call {
@@ -62,8 +63,8 @@ class ResultSender {
 
   Rpc& rpc_;
   const ControlState& state_;
-  const CallTimeouts base_timeouts_;
-  AdaptiveTimeouts adaptive_timeouts_;
+  const CallTimeouts timeouts_;
+  Duration mean_latency_{};
   // By route: the calls that take further rows.
   std::map<std::vector<std::string>, std::shared_ptr<Call>> open_calls_;
   TaskScope scope_;

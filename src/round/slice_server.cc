@@ -2,176 +2,239 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <optional>
+#include <ranges>
 #include <utility>
 
-#include "record/segment.h"
+#include "base/data_scale.h"
 #include "round/entry_transfer.h"
 #include "round/slice_fetcher.h"
-#include "round/stored_entries.h"
 
 namespace buftree {
 namespace {
 
-// A response waits this long for each further item before it is sent without it.
-constexpr Duration kCoalescingTimeout = std::chrono::milliseconds(5);
-constexpr size_t kMaxItemsPerResponse = 256;
-constexpr size_t kMinRelayCreditBytes = 16 * kKiB;
-// Smaller segments are decoded on the event loop.
-constexpr size_t kInlineDecodeBytes = 32 * kKiB;
+// A response that would be smaller waits this long for the items that are being loaded.
+constexpr size_t kMinResponseBytes = 128 * kKiB;
+constexpr Duration kCoalescingTimeout = std::chrono::milliseconds(100);
+// A node whose control log stands still for this long sends its callers to another source.
+constexpr Duration kControlStallTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kDiskCheckInterval = std::chrono::milliseconds(500);
 
-Result<EntryPool::Entries> DecodeEntries(const Bytes& contents, Stamp first_stamp,
-                                         size_t packed_bytes, const Layout& layout) {
-  std::string packed;
-  // Leaves room for the prefixes of striped keys.
-  packed.reserve(packed_bytes + (layout.stripings().empty() ? 0 : packed_bytes / 16));
-  ARROW_RETURN_NOT_OK(DecodeSegment(ViewBytes(contents), first_stamp,
-                                    [&](std::string_view block) { packed += block; }));
-  return std::make_shared<const SortedEntries>(ConvertToStoredKeys(std::move(packed), layout));
+bool IsReady(const SliceSource& source) { return source.FindEntries() != nullptr; }
+bool IsLoading(const SliceSource& source) { return !IsReady(source) && !source.load->status; }
+
+std::optional<Entry> FindResumeEntry(const wire::FetchSlices& request, uint32_t item_index) {
+  for (const wire::FetchSlices::ItemPosition& item : request.resume_positions()) {
+    if (item.item_index() != item_index) continue;
+    return Entry{.key = item.position().key(), .stamp = item.position().stamp()};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 SliceServer::SliceServer(Rpc& rpc, ControlReplica& replica, SegmentReader read_segment,
                          const SliceServerOptions& options)
-    : rpc_(rpc),
+    : runtime_(rpc.runtime()),
       replica_(replica),
       state_(replica.state()),
-      read_segment_(std::move(read_segment)),
-      credit_bytes_(options.credit_bytes),
-      holder_pool_(rpc.runtime(), options.holder_bytes),
-      relay_pool_(rpc.runtime(), options.relay_bytes,
-                  [this](const EntryPool::Key& key, const Load& load) {
-                    retained_slices_.RetainSlices(key[0], key[1], key[2], **load->result.value());
-                  }),
-      retained_slices_(state_, options.relay_bytes) {
+      options_(options),
+      holder_store_(runtime_, state_),
+      relay_store_(runtime_, state_),
+      loader_(rpc, state_, std::move(read_segment), options.credit_bytes) {
+  relay_store_.queue().set_capacity_bytes(options.relay_bytes);
   rpc.Serve<wire::FetchSlices>(
-      [this](Message<wire::FetchSlices> request) { return ServeFetch(std::move(request.body)); });
+      [this](Message<wire::FetchSlices> message) { return ServeFetch(std::move(message)); });
 }
 
-Task<Reply<wire::FetchSlices>> SliceServer::ServeFetch(wire::FetchSlices request) {
-  co_await replica_.changed().WaitUntil(
-      [&] { return state_.cluster.planned_round() >= request.round(); }, kHolderHedgeTimeout);
-  const std::shared_ptr<const Round> round = state_.FindRound(request.round());
-  if (round == nullptr) co_return Status::IOError("round ", request.round(), " is not retained");
-  const bool is_relay = state_.cluster.group_size() != 0 && !request.is_for_group();
-  const NodeSpan destination = request.is_for_group() ? state_.GetGroup(request.destination())
-                                                      : NodeSpan{request.destination()};
-  if (is_relay) retained_slices_.RecordRequest(request.destination(), request.round());
-  EntryPool& pool = is_relay ? relay_pool_ : holder_pool_;
-  BUFTREE_CO_ASSIGN(const std::vector<Load> loads, StartLoads(*round, request, is_relay));
-
-  Message<wire::FetchSlices::Response> response;
-  size_t credit_bytes = std::min<size_t>(request.credit_bytes(), kMaxFrameBytes / 2);
-  for (const Load& load : loads) {
-    const bool is_first = response.payloads.empty();
-    SortedEntries::Slice slice;
-    if (load != nullptr) {
-      co_await pool.WaitForLoad(*load, is_first ? kFetchTimeout : kCoalescingTimeout);
-      const auto entries = load->result.value_or(Status::IOError("the segment is still loading"));
-      if (!entries.ok() && is_first) co_return entries.status();
-      if (!entries.ok()) break;
-      std::optional<Entry> resume_entry;
-      if (is_first && request.has_resume_position()) {
-        resume_entry = {.key = request.resume_position().key(),
-                        .stamp = request.resume_position().stamp()};
-      }
-      const uint32_t item_index = request.item_indexes(static_cast<int>(response.payloads.size()));
-      const RangeSet ranges =
-          GetSliceRanges(*round, round->plan.items(static_cast<int>(item_index)), destination);
-      slice = (*entries)->ExtractSlice(ranges, resume_entry, credit_bytes);
-      if (!is_first && slice.packed.size() > credit_bytes) break;
-    }
-    credit_bytes -= std::min(credit_bytes, slice.packed.size());
-    response.payloads.push_back(EncodePayload(std::move(slice.packed), request.is_compressed()));
-    if (slice.resume_entry) {
-      response.body.mutable_resume_position()->set_key(slice.resume_entry->key);
-      response.body.mutable_resume_position()->set_stamp(slice.resume_entry->stamp);
-      break;
+Task<Reply<wire::FetchSlices>> SliceServer::ServeFetch(Message<wire::FetchSlices> message) {
+  const wire::FetchSlices& request = message.body;
+  if (state_.cluster.planned_round() < request.round()) {
+    BUFTREE_CO_ASSIGN(const bool is_planned, co_await WaitForRound(request.round()));
+    if (!is_planned || message.caller.HasLeft()) {
+      co_return Message<wire::FetchSlices::Response>{.payloads = {MakeBytes("")}};
     }
   }
+  const bool is_routed = state_.cluster.group_size() != 0;
+  holder_store_.queue().set_capacity_bytes(options_.holder_bytes +
+                                           (is_routed ? 0 : options_.relay_bytes));
+  // A node outside the group is being asked as a holder, because the group's relays have failed.
+  const bool is_relayed = request.has_first_relay() && is_routed &&
+                          state_.GetGroup(request.destination()).Contains(options_.node);
+  Fetch fetch{.request = request,
+              .round = state_.FindRound(request.round()),
+              .destination = request.is_for_group()
+                                 ? GetGroupDestination(state_, request.destination())
+                                 : Destination{request.destination()},
+              .is_relayed = is_relayed,
+              .store = is_relayed ? relay_store_ : holder_store_,
+              .waiter = {message.caller, std::make_shared<Notifier>(runtime_)}};
+  if (fetch.round == nullptr) {
+    co_return Status::IOError("round ", request.round(), " is not retained");
+  }
+  fetch.store.cache().RecordRequest(fetch.destination, request.round());
+  BUFTREE_CO_RETURN_NOT_OK(FindSources(fetch));
+  BUFTREE_CO_RETURN_NOT_OK(co_await WaitForSources(fetch));
+  if (message.caller.HasLeft()) co_return Status::IOError("the caller has left");
+  Message<wire::FetchSlices::Response> response = BuildResponse(fetch);
+  fetch.store.queue().AdmitLoads();
   co_return response;
 }
 
-Result<std::vector<SliceServer::Load>> SliceServer::StartLoads(const Round& round,
-                                                               const wire::FetchSlices& request,
-                                                               bool is_relay) {
-  // The last group may be smaller than the others.
-  const size_t node_count = std::max<size_t>(state_.nodes.size(), 1);
-  const size_t member_count =
-      is_relay ? std::max<size_t>(state_.GetGroupMembers(request.destination()).size(), 1)
-               : node_count;
-  const auto estimate_bytes = [&](const wire::SegmentRecord& segment) {
-    return segment.packed_bytes() * member_count / node_count;
+Task<Result<bool>> SliceServer::WaitForRound(uint64_t number) {
+  const Time end_time = runtime_.GetTime() + kFetchPollInterval;
+  while (state_.cluster.planned_round() < number && runtime_.GetTime() < end_time) {
+    const uint64_t index = state_.cluster.index();
+    if (!co_await replica_.changed().WaitUntil([&] { return state_.cluster.index() != index; },
+                                               kControlStallTimeout)) {
+      co_return Status::IOError("node ", options_.node, " has not received round ", number);
+    }
+  }
+  co_return state_.cluster.planned_round() >= number;
+}
+
+bool SliceServer::IsFirstChoice(const Fetch& fetch, NodeId first_holder) const {
+  if (fetch.is_relayed) return fetch.request.first_relay() == options_.node;
+  return first_holder == options_.node &&
+         fetch.request.is_for_group() == (state_.cluster.group_size() != 0);
+}
+
+Status SliceServer::FindSources(Fetch& fetch) {
+  const Round& round = *fetch.round;
+  const uint64_t number = round.plan.number();
+  SliceStore& store = fetch.store;
+  const Destination shared_scope =
+      fetch.is_relayed ? GetGroupDestination(state_, options_.node) : SliceCache::kAllNodes;
+  std::optional<bool> is_current;
+  // A relay asks each holder once, for as many items as its credit takes.
+  struct OpenLoad {
+    std::shared_ptr<Load> load;
+    size_t byte_count = 0;
   };
-  const size_t byte_limit = (is_relay ? relay_pool_ : holder_pool_).capacity_bytes() / 4;
-  std::vector<Load> loads;
-  size_t byte_count = 0;
-  for (const uint32_t item_index : request.item_indexes()) {
+  std::map<std::pair<NodeId, bool>, OpenLoad> open_loads;
+  std::vector<std::shared_ptr<Load>> new_loads;
+  size_t loading_bytes = 0;
+
+  const auto item_indexes = fetch.request.item_indexes() | std::views::take(kMaxItemsPerFetch);
+  for (const uint32_t item_index : item_indexes) {
     if (item_index >= static_cast<uint32_t>(round.plan.items_size())) {
-      return Status::Invalid("round ", request.round(), " has no item ", item_index);
+      return Status::Invalid("round ", number, " has no item ", item_index);
     }
-    const wire::RoundItem& item = round.plan.items(static_cast<int>(item_index));
-    const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
-    Load retained =
-        is_relay ? retained_slices_.FindSlice(request.destination(), request.round(), item_index)
-                 : nullptr;
-    if (segment != nullptr && retained == nullptr) byte_count += estimate_bytes(*segment);
-    if (!loads.empty() && (byte_count > byte_limit || loads.size() == kMaxItemsPerResponse)) break;
-
-    if (segment == nullptr || retained != nullptr) {
-      loads.push_back(std::move(retained));
-    } else if (is_relay) {
-      wire::FetchSlices fetch;
-      fetch.set_round(request.round());
-      fetch.add_item_indexes(item_index);
-      fetch.set_destination(request.destination());
-      fetch.set_is_for_group(true);
-      fetch.set_is_compressed(request.is_compressed());
-      // The credit is reserved, so a generous one would leave room for few loads at a time.
-      fetch.set_credit_bytes(
-          std::min(credit_bytes_, kMinRelayCreditBytes + 2 * estimate_bytes(*segment)));
-      loads.push_back(relay_pool_.StartLoad(
-          {request.round(), item_index, state_.GetGroup(request.destination()).first},
-          [this, fetch, holders = state_.GetAddresses(segment->holders())](EntryPool::Load& load) {
-            return LoadGroupSlice(load, fetch, holders);
-          }));
+  }
+  for (const uint32_t item_index : item_indexes) {
+    if (loading_bytes > store.queue().capacity_bytes() / 2) break;
+    const wire::SegmentRecord* segment =
+        FindLiveSegment(state_, round.plan.items(static_cast<int>(item_index)));
+    if (segment == nullptr) {
+      // Its queries are no longer needed.
+      fetch.sources.push_back({item_index, std::make_shared<const SortedEntries>("")});
+      continue;
+    }
+    std::optional<SliceSource> source = store.FindSource(number, item_index, fetch.destination);
+    if (!source) {
+      // The caller has chosen this holder for the first item.
+      if (!fetch.is_relayed && !fetch.sources.empty() &&
+          !std::ranges::contains(segment->holders(), options_.node)) {
+        continue;
+      }
+      if (!is_current) is_current = store.IsCurrent(round, shared_scope);
+      const NodeId holder = GetFirstHolder(state_, *segment);
+      const bool is_scheduled = *is_current && IsFirstChoice(fetch, holder) &&
+                                !store.HasScheduledItem(number, item_index);
+      const Destination scope =
+          is_scheduled || !fetch.is_relayed ? shared_scope : fetch.destination;
+      OpenLoad& open = open_loads[{holder, is_scheduled}];
+      if (open.load == nullptr || !fetch.is_relayed || open.byte_count >= loader_.credit_bytes()) {
+        open = {new_loads.emplace_back(store.CreateLoad(number, scope, is_scheduled))};
+      }
+      open.byte_count += EstimateSliceBytes(state_, *segment, scope);
+      source = store.AddItem(open.load, item_index);
+    }
+    source->estimated_bytes = EstimateSliceBytes(state_, *segment, fetch.destination);
+    if (source->load != nullptr) {
+      source->load->waiters[fetch.destination] = fetch.waiter;
+      loading_bytes += fetch.is_relayed ? EstimateSliceBytes(state_, *segment, source->load->scope)
+                                        : segment->packed_bytes();
+    }
+    fetch.sources.push_back(*std::move(source));
+  }
+  for (std::shared_ptr<Load>& load : new_loads) {
+    if (fetch.is_relayed) {
+      loader_.StartSliceLoad(store, fetch.round, std::move(load));
     } else {
-      const wire::BatchRecord& batch = *state_.FindBatch(item.sequence());
-      const SegmentId id = GetSegmentId(batch, item.segment_index());
-      loads.push_back(holder_pool_.StartLoad(
-          {id.upload_id, id.index, 0},
-          [this, id, first_stamp = batch.first_stamp(), size = segment->packed_bytes(),
-           layout = state_.GetLayout(batch.layout_id())](EntryPool::Load& load) {
-            return LoadSegment(load, id, first_stamp, size, layout);
-          }));
+      loader_.StartSegmentLoad(store, fetch.round, std::move(load));
     }
   }
-  return loads;
+  return fetch.sources.empty() ? Status::Invalid("FetchSlices names no item") : Status::OK();
 }
 
-Task<Result<EntryPool::Entries>> SliceServer::LoadSegment(EntryPool::Load& load, SegmentId id,
-                                                          Stamp first_stamp, size_t packed_bytes,
-                                                          std::shared_ptr<const Layout> layout) {
-  co_await holder_pool_.ReserveBytes(load, packed_bytes);
-  BUFTREE_CO_ASSIGN(const Bytes contents, co_await read_segment_(id));
-  const auto decode = [&] { return DecodeEntries(contents, first_stamp, packed_bytes, *layout); };
-  if (packed_bytes <= kInlineDecodeBytes) co_return decode();
-  co_return co_await Offload(rpc_.runtime(), decode);
-}
-
-Task<Result<EntryPool::Entries>> SliceServer::LoadGroupSlice(EntryPool::Load& load,
-                                                             wire::FetchSlices request,
-                                                             std::vector<std::string> holders) {
-  const size_t credit_bytes = request.credit_bytes();
-  SliceFetcher fetcher(rpc_, holder_timeouts_, std::move(request));
-  std::string packed;
-  while (!fetcher.IsFinished()) {
-    co_await relay_pool_.ReserveBytes(load, credit_bytes);
-    BUFTREE_CO_ASSIGN(const auto parts, co_await fetcher.FetchParts(holders, kHolderHedgeTimeout));
-    for (const SlicePart& part : parts) packed += ViewBytes(part.packed);
+Task<Status> SliceServer::WaitForSources(const Fetch& fetch) {
+  const std::vector<SliceSource>& sources = fetch.sources;
+  Notifier& changed = *fetch.waiter.changed;
+  const Time end_time = runtime_.GetTime() + kFetchPollInterval;
+  while (std::ranges::none_of(sources, IsReady)) {
+    // Errors of later items are reported once they are the first.
+    if (const std::optional<Status>& status = sources.front().load->status) co_return *status;
+    if (!fetch.is_relayed && loader_.IsDiskStalled()) {
+      co_return Status::IOError("the disk of node ", options_.node, " is stalled");
+    }
+    const Duration timeout = end_time - runtime_.GetTime();
+    if (timeout <= Duration::zero() || fetch.waiter.caller.HasLeft()) co_return Status::OK();
+    co_await changed.Wait(fetch.is_relayed ? timeout : std::min(timeout, kDiskCheckInterval));
   }
-  co_return std::make_shared<const SortedEntries>(std::move(packed));
+
+  const auto is_complete = [&] {
+    size_t ready_bytes = 0;
+    bool is_loading = false;
+    for (const SliceSource& source : sources) {
+      if (IsReady(source)) ready_bytes += source.estimated_bytes;
+      // A queued load may be waiting for the memory that this response frees.
+      is_loading |= IsLoading(source) && !source.load->is_queued;
+    }
+    return !is_loading || ready_bytes >= std::min<size_t>(ScaleDataBytes(kMinResponseBytes),
+                                                          fetch.request.credit_bytes());
+  };
+  if (is_complete()) co_return Status::OK();
+  // One timer, however often the loads notify.
+  const auto is_due = std::make_shared<bool>(false);
+  runtime_.Schedule(kCoalescingTimeout, [is_due, notifier = fetch.waiter.changed] {
+    *is_due = true;
+    notifier->NotifyAll();
+  });
+  co_await changed.WaitUntil([&] { return *is_due || is_complete(); });
+  co_return Status::OK();
+}
+
+Message<wire::FetchSlices::Response> SliceServer::BuildResponse(const Fetch& fetch) {
+  const size_t credit_bytes = std::min<size_t>(fetch.request.credit_bytes(), kMaxFrameBytes / 2);
+  SliceRanges ranges(*fetch.round, fetch.destination);
+  Message<wire::FetchSlices::Response> response;
+  std::string packed;
+  for (const SliceSource& source : fetch.sources) {
+    const SortedEntries* entries = source.FindEntries();
+    if (entries == nullptr) continue;
+    const size_t offset = packed.size();
+    const std::optional<Entry> resume_entry = entries->AppendSlice(
+        ranges.GetRanges(fetch.round->plan.items(static_cast<int>(source.item_index))),
+        FindResumeEntry(fetch.request, source.item_index), credit_bytes - offset, packed);
+    // Only the first entry of a response may exceed the credit.
+    if (offset > 0 && packed.size() > credit_bytes) {
+      packed.resize(offset);
+      break;
+    }
+    response.body.add_item_indexes(source.item_index);
+    response.body.add_part_bytes(packed.size() - offset);
+    fetch.store.cache().RecordRead(fetch.request.round(), source.item_index, fetch.destination,
+                                   !resume_entry);
+    if (resume_entry) {
+      response.body.mutable_resume_position()->set_key(resume_entry->key);
+      response.body.mutable_resume_position()->set_stamp(resume_entry->stamp);
+    }
+    if (resume_entry || packed.size() >= credit_bytes) break;
+  }
+  response.payloads.push_back(EncodePayload(std::move(packed), fetch.request.is_compressed()));
+  return response;
 }
 
 }  // namespace buftree

@@ -2,66 +2,70 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/task.h"
 #include "control/calls.pb.h"
 #include "control/control_replica.h"
-#include "log/segment_log.h"
-#include "net/adaptive_timeouts.h"
 #include "net/rpc.h"
-#include "round/entry_pool.h"
-#include "round/retained_slices.h"
+#include "round/slice_loader.h"
+#include "round/slice_store.h"
 
 namespace buftree {
 
 struct SliceServerOptions {
+  NodeId node = 0;
   size_t holder_bytes = 0;
-  // For group slices, and as much again for the members that lag.
+  // Without the routing level, the holder has these too.
   size_t relay_bytes = 0;
   // For a relay's own fetches.
   size_t credit_bytes = 0;
 };
 
-// The sending side of both exchange supersteps. As a holder it cuts its segments for groups, or for
-// nodes if there is no routing level. As a relay it fetches a group's slice once and cuts that for
-// the group's nodes.
+// The sending side of both exchange supersteps. As a holder it decodes each segment once, for all
+// groups, or for all nodes if there is no routing level. As a relay it fetches a group's slice
+// once, for all members. A destination that has missed that load has only its own slice loaded.
 //
 // A slice is a function of the round plan and the segment, so any holder or relay can serve it, at
-// any time, and no transfer state survives a request.
+// any time. See journal/exchange.md.
 class SliceServer {
  public:
-  using SegmentReader = std::function<Task<Result<Bytes>>(SegmentId)>;
-
   SliceServer(Rpc& rpc, ControlReplica& replica, SegmentReader read_segment,
               const SliceServerOptions& options);
 
+  const SliceLoader& loader() const { return loader_; }
+
  private:
-  using Load = std::shared_ptr<const EntryPool::Load>;
+  // One request in progress.
+  struct Fetch {
+    const wire::FetchSlices& request;
+    std::shared_ptr<const Round> round;
+    Destination destination;
+    bool is_relayed = false;
+    SliceStore& store;
+    Load::Waiter waiter;
+    std::vector<SliceSource> sources;
+  };
 
-  Task<Reply<wire::FetchSlices>> ServeFetch(wire::FetchSlices request);
-  // Starts loading the first few items. A null load stands for queries that are no longer needed.
-  Result<std::vector<Load>> StartLoads(const Round& round, const wire::FetchSlices& request,
-                                       bool is_relay);
-  Task<Result<EntryPool::Entries>> LoadSegment(EntryPool::Load& load, SegmentId id,
-                                               Stamp first_stamp, size_t packed_bytes,
-                                               std::shared_ptr<const Layout> layout);
-  Task<Result<EntryPool::Entries>> LoadGroupSlice(EntryPool::Load& load, wire::FetchSlices request,
-                                                  std::vector<std::string> holders);
+  Task<Reply<wire::FetchSlices>> ServeFetch(Message<wire::FetchSlices> message);
+  // Returns whether the round has been planned. Fails if the control log makes no progress.
+  Task<Result<bool>> WaitForRound(uint64_t number);
+  // Finds the sources of the first few items, and starts the loads that are missing.
+  Status FindSources(Fetch& fetch);
+  bool IsFirstChoice(const Fetch& fetch, NodeId first_holder) const;
+  // Returns once enough sources are ready for a response, or after kFetchPollInterval.
+  Task<Status> WaitForSources(const Fetch& fetch);
+  Message<wire::FetchSlices::Response> BuildResponse(const Fetch& fetch);
 
-  Rpc& rpc_;
+  Runtime& runtime_;
   ControlReplica& replica_;
   const ControlState& state_;
-  const SegmentReader read_segment_;
-  const size_t credit_bytes_;
+  const SliceServerOptions options_;
   // Separate, because a relay's load waits for loads at holders.
-  EntryPool holder_pool_;
-  EntryPool relay_pool_;
-  RetainedSlices retained_slices_;
-  AdaptiveTimeouts holder_timeouts_;
+  SliceStore holder_store_;
+  SliceStore relay_store_;
+  SliceLoader loader_;
 };
 
 }  // namespace buftree

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/work_counters.h"
+
 namespace buftree {
 namespace {
 
@@ -27,15 +29,20 @@ SortedEntries::SortedEntries(std::string packed) : packed_(std::move(packed)) {
 
 template <typename Predicate>
 size_t SortedEntries::FindIndex(size_t first_index, Predicate is_before) const {
-  const auto indexes = std::views::iota(first_index, GetEntryCount());
+  size_t end_index = first_index;
+  for (size_t step = 1; end_index < GetEntryCount() && is_before(GetEntry(end_index)); step *= 4) {
+    first_index = end_index + 1;
+    end_index = std::min(end_index + step, GetEntryCount());
+  }
+  const auto indexes = std::views::iota(first_index, end_index);
   const auto boundary = std::ranges::partition_point(
       indexes, [&](size_t index) { return is_before(GetEntry(index)); });
   return first_index + static_cast<size_t>(boundary - indexes.begin());
 }
 
-SortedEntries::Slice SortedEntries::ExtractSlice(const RangeSet& ranges,
-                                                 const std::optional<Entry>& resume_entry,
-                                                 size_t byte_limit) const {
+std::optional<Entry> SortedEntries::AppendSlice(const RangeSet& ranges,
+                                                const std::optional<Entry>& resume_entry,
+                                                size_t byte_limit, std::string& output) const {
   size_t next_index = FindIndex(0, [&](const Entry& entry) {
     return resume_entry && !IsOrderedBefore(*resume_entry, entry);
   });
@@ -48,6 +55,8 @@ SortedEntries::Slice SortedEntries::ExtractSlice(const RangeSet& ranges,
   };
   for (const KeyRange& range : ranges) {
     if (byte_count > byte_limit) break;
+    if (next_index == GetEntryCount()) break;
+    CountWork(Work::kSearchedRanges);
     const size_t begin = FindIndex(next_index, [&](const Entry& e) { return e.key < range.lower; });
     // Range queries that start in the gap before `range` may reach into it.
     for (; range_index != range_indexes_.end() && *range_index < begin; ++range_index) {
@@ -60,21 +69,25 @@ SortedEntries::Slice SortedEntries::ExtractSlice(const RangeSet& ranges,
     add_span(begin, next_index);
   }
 
-  Slice slice;
-  slice.packed.reserve(std::min(byte_count, byte_limit));
+  const size_t first_offset = output.size();
+  output.reserve(first_offset + std::min(byte_count, byte_limit));
   size_t last_index = 0;
   for (const IndexSpan& span : spans) {
-    const size_t free_bytes = byte_limit - std::min(byte_limit, slice.packed.size());
-    const auto excess = std::upper_bound(&offsets_[span.begin], &offsets_[span.end] + 1,
-                                         offsets_[span.begin] + free_bytes);
-    const size_t end = std::max(static_cast<size_t>(excess - offsets_.data()) - 1,
-                                span.begin + (slice.packed.empty() ? 1 : 0));
-    slice.packed.append(packed_, offsets_[span.begin], offsets_[end] - offsets_[span.begin]);
+    size_t end = span.end;
+    if (byte_count > byte_limit) {
+      const size_t appended_bytes = output.size() - first_offset;
+      const size_t free_bytes = byte_limit - std::min(byte_limit, appended_bytes);
+      const auto excess = std::upper_bound(&offsets_[span.begin], &offsets_[span.end] + 1,
+                                           offsets_[span.begin] + free_bytes);
+      end = std::max(static_cast<size_t>(excess - offsets_.data()) - 1,
+                     span.begin + (appended_bytes == 0 ? 1 : 0));
+    }
+    output.append(packed_, offsets_[span.begin], offsets_[end] - offsets_[span.begin]);
     if (end > span.begin) last_index = end - 1;
     if (end < span.end) break;
   }
-  if (byte_count > byte_limit) slice.resume_entry = GetEntry(last_index);
-  return slice;
+  if (byte_count <= byte_limit) return std::nullopt;
+  return GetEntry(last_index);
 }
 
 }  // namespace buftree

@@ -15,19 +15,14 @@ namespace buftree {
 // reading the others.
 class SortedEntries {
  public:
-  struct Slice {
-    std::string packed;
-    // The last entry in `packed`, if more may follow it.
-    std::optional<Entry> resume_entry;
-  };
-
   // REQUIRES: `packed` is valid, in entry order and shorter than 4 GiB.
   explicit SortedEntries(std::string packed);
 
-  // Returns the entries after `resume_entry` that touch `ranges`: at least one if there is any, and
-  // otherwise up to `byte_limit` bytes. A range query is returned once, and is not clipped.
-  Slice ExtractSlice(const RangeSet& ranges, const std::optional<Entry>& resume_entry,
-                     size_t byte_limit) const;
+  // Appends the entries after `resume_entry` that touch `ranges` to `output`: at least one if there
+  // is any, and otherwise up to `byte_limit` bytes. Returns the last one if more may follow it. A
+  // range query is appended once, and is not clipped.
+  std::optional<Entry> AppendSlice(const RangeSet& ranges, const std::optional<Entry>& resume_entry,
+                                   size_t byte_limit, std::string& output) const;
 
   size_t GetMemoryBytes() const {
     return packed_.capacity() + (offsets_.capacity() + range_indexes_.capacity()) * 4;
@@ -36,7 +31,8 @@ class SortedEntries {
  private:
   size_t GetEntryCount() const { return offsets_.size() - 1; }
   Entry GetEntry(size_t index) const { return ReadEntry(packed_.data() + offsets_[index]); }
-  // Returns the first index from `first_index` on whose entry is not `is_before`.
+  // Returns the first index from `first_index` on whose entry is not `is_before`. The cost is
+  // logarithmic in the distance.
   template <typename Predicate>
   size_t FindIndex(size_t first_index, Predicate is_before) const;
 

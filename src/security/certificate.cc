@@ -180,8 +180,12 @@ Result<std::chrono::days> VerifyKeyPair(const KeyPair& pair, const std::string& 
   }
   X509_STORE_CTX_set0_trusted_stack(context.get(), trusted.get());
   if (X509_verify_cert(context.get()) != 1) {
-    return Status::Invalid("the certificate fails verification: ",
-                           X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
+    const int error = X509_STORE_CTX_get_error(context.get());
+    // A clock that is not yet set after a boot corrects itself, so a restart may succeed.
+    return Status::FromArgs(
+        error == X509_V_ERR_CERT_NOT_YET_VALID ? arrow::StatusCode::IOError
+                                               : arrow::StatusCode::Invalid,
+        "the certificate fails verification: ", X509_verify_cert_error_string(error));
   }
   auto remaining_time = std::chrono::days::max();
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());

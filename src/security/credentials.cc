@@ -42,8 +42,8 @@ Result<HostCredentials> HostCredentials::Load(const std::filesystem::path& direc
   ARROW_RETURN_NOT_OK(CheckKeyIsPrivate(directory / kKeyFileName));
   const auto remaining_time = VerifyKeyPair(credentials.key_pair, credentials.authorities);
   if (!remaining_time.ok()) {
-    return Status::Invalid("credentials ", directory.string(), ": ",
-                           remaining_time.status().message());
+    return remaining_time.status().WithMessage("credentials ", directory.string(), ": ",
+                                               remaining_time.status().message());
   }
   // A certificate without an end is valid until the year 9999, which the clock cannot represent.
   credentials.expiry_time = std::chrono::system_clock::now() +

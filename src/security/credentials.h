@@ -11,6 +11,9 @@
 
 namespace buftree {
 
+// Logs and `status` warn of a certificate that expires within this time.
+constexpr std::chrono::days kCertificateWarningPeriod(60);
+
 constexpr char kAuthorityFileName[] = "ca.pem";
 constexpr char kCertificateFileName[] = "cert.pem";
 constexpr char kKeyFileName[] = "key.pem";

@@ -107,6 +107,10 @@ void TokenList::RemoveToken(const std::string& name) {
                 [&](const auto& entry) { return entry.second.token_name == name; });
 }
 
+std::vector<Caller> TokenList::GetCallers() const {
+  return std::ranges::to<std::vector>(std::views::values(callers_by_hash_));
+}
+
 Result<Caller> TokenList::Authenticate(std::string_view authorization) const {
   const std::string token = ExtractToken(authorization);
   if (token.empty()) {

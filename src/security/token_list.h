@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 
@@ -27,6 +28,7 @@ class TokenList {
   Result<std::string> AddToken(const Caller& caller);
   bool HasToken(const std::string& name) const;
   void RemoveToken(const std::string& name);
+  std::vector<Caller> GetCallers() const;
 
   // `authorization` is the value of an HTTP Authorization header: "Bearer TOKEN", or Basic with the
   // token as the password. An error satisfies IsUnauthenticated, and does not quote the header.

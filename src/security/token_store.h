@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "security/credentials.h"
@@ -24,6 +25,8 @@ class TokenStore {
 
   // See TokenList::Authenticate. Logs the first rejection after each Reload.
   Result<Caller> Authenticate(std::string_view authorization);
+
+  std::vector<Caller> GetCallers() const { return tokens_.GetCallers(); }
 
  private:
   TokenStore(std::filesystem::path path, TokenList tokens)

@@ -1,1 +1,1 @@
-add_buftree_module(sort buftree_client)
+add_buftree_module(sort buftree_input buftree_output)

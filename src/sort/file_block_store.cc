@@ -7,7 +7,7 @@
 #include <ranges>
 #include <utility>
 
-#include "client/spill_file.h"
+#include "output/spill_file.h"
 
 namespace buftree {
 namespace {

@@ -107,6 +107,7 @@ class FileSorter {
                            .extension = options_.extension,
                            .compression = options_.compression,
                            .schema = input_.schema,
+                           .declared_columns = input_.declared_columns,
                            .key_indices = input_.key_indices,
                            .thread_count = limits_.thread_count,
                            .window_bytes = std::min(limits_.window_bytes, part_bytes),

@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
-#include "client/manifest.h"
+#include "output/manifest.h"
 #include "sort/block_store.h"
 #include "sort/sort_input.h"
 #include "sort/sort_limits.h"

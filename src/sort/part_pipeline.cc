@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "client/output_directory.h"
-#include "client/part_writer.h"
+#include "output/output_directory.h"
+#include "output/part_writer.h"
 #include "sort/row_sorter.h"
 
 namespace buftree {
@@ -83,7 +83,9 @@ Result<PartDescription> PartPipeline::WritePart(size_t part_index, Windows windo
       const auto writer,
       PartWriter::Create(options_.directory / FormatPartName(part_index, 0, options_.extension),
                          options_.schema, options_.key_indices,
-                         {.compression = options_.compression, .allows_deltas = true}));
+                         {.compression = options_.compression,
+                          .allows_deltas = true,
+                          .declared_columns = options_.declared_columns}));
   for (MergeWindow& window : windows) {
     ARROW_ASSIGN_OR_RAISE(const auto rows,
                           SortRows(std::exchange(window.slices, {}), options_.key_indices));

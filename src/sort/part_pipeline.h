@@ -15,8 +15,9 @@
 #include <arrow/util/type_fwd.h>
 
 #include "base/status.h"
-#include "client/file_committer.h"
-#include "client/manifest.h"
+#include "columnar/declared_column.h"
+#include "output/file_committer.h"
+#include "output/manifest.h"
 #include "sort/merge_frontier.h"
 
 namespace buftree {
@@ -30,6 +31,7 @@ class PartPipeline {
     std::string extension;
     arrow::Compression::type compression = arrow::Compression::ZSTD;
     std::shared_ptr<arrow::Schema> schema;
+    std::vector<DeclaredColumn> declared_columns;
     std::vector<int> key_indices;
     size_t thread_count = 1;
     uint64_t window_bytes = 0;

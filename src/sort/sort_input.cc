@@ -1,13 +1,16 @@
 #include "sort/sort_input.h"
 
 #include <algorithm>
+#include <format>
+#include <map>
 #include <utility>
 
 #include <arrow/type.h>
 
-#include "client/column_names.h"
-#include "client/column_scan.h"
-#include "client/row_reader.h"
+#include "columnar/plain_layout.h"
+#include "input/column_names.h"
+#include "input/column_scan.h"
+#include "input/row_reader.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -15,9 +18,12 @@ namespace {
 
 using TypePointer = std::shared_ptr<arrow::DataType>;
 
-// Types that no table has, such as lists, are kept. So is the time zone.
-TypePointer GetOutputType(const TypePointer& type) {
-  if (type->id() == arrow::Type::TIMESTAMP) return type;
+// Keeps the time zone, and the types that no table has, such as lists. Only table types can be
+// compared. REQUIRES: `type` is a plain type.
+TypePointer GetOutputType(const TypePointer& type, bool is_key) {
+  const bool is_kept_outside_key =
+      type->id() == arrow::Type::HALF_FLOAT || type->id() == arrow::Type::NA;
+  if (type->id() == arrow::Type::TIMESTAMP || (is_kept_outside_key && !is_key)) return type;
   return InferTableType(type).ValueOr(type);
 }
 
@@ -25,8 +31,8 @@ Result<TypePointer> UnifyTypes(const std::string& name, const TypePointer& earli
                                const TypePointer& type) {
   if (earlier_type == nullptr || earlier_type->id() == arrow::Type::NA) return type;
   if (type == nullptr || type->id() == arrow::Type::NA) return earlier_type;
-  const auto merged = arrow::field(name, GetOutputType(earlier_type))
-                          ->MergeWith(arrow::field(name, GetOutputType(type)),
+  const auto merged = arrow::field(name, GetOutputType(earlier_type, /*is_key=*/false))
+                          ->MergeWith(arrow::field(name, GetOutputType(type, /*is_key=*/false)),
                                       arrow::Field::MergeOptions::Permissive());
   if (merged.ok()) return (*merged)->type();
   return Status::Invalid("column '", name, "' has the type ", type->ToString(), ", but ",
@@ -46,6 +52,9 @@ class ColumnUnion {
         ARROW_RETURN_NOT_OK(column.text_inference.mixture_error());
       }
       const std::optional<size_t> index = FindColumnName(column.name, earlier_names);
+      if (!column.text_inference.mixture_error().ok()) {
+        mixture_paths_.emplace(index ? earlier_names[*index] : column.name, file.path());
+      }
       if (!index) {
         if (is_fixed_) return MakeMismatchError(column.name, "this file", "an earlier one");
         columns_.push_back(std::move(column));
@@ -66,6 +75,11 @@ class ColumnUnion {
 
   const std::vector<ScannedColumn>& columns() const { return columns_; }
 
+  // Returns the file that caused the column's mixture_error. REQUIRES: it has one.
+  const std::string& GetMixturePath(const ScannedColumn& column) const {
+    return mixture_paths_.at(column.name);
+  }
+
  private:
   static Status MakeMismatchError(const std::string& name, const char* first, const char* second) {
     return Status::Invalid("column '", name, "' is in ", first, " but not in ", second,
@@ -73,6 +87,8 @@ class ColumnUnion {
   }
 
   std::vector<ScannedColumn> columns_;
+  // By column name.
+  std::map<std::string, std::string> mixture_paths_;
   // False while all files are JSON Lines, whose rows may omit any field.
   bool is_fixed_ = false;
 };
@@ -83,45 +99,97 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
   for (const InputFile& file : files) {
     ARROW_RETURN_NOT_OK(AddFileName(all_columns.AddFile(file, key_names), file.path()));
   }
+  ARROW_ASSIGN_OR_RAISE(input.key_indices,
+                        FindKeyColumns(key_names, GetColumnNames(all_columns.columns())));
   arrow::FieldVector fields;
   for (const ScannedColumn& column : all_columns.columns()) {
     TypePointer type = column.stated_type;
     if (type == nullptr) {
+      const Status& warning = column.text_inference.mixture_error();
+      if (!warning.ok()) {
+        input.warnings.push_back(
+            AddFileName(warning, all_columns.GetMixturePath(column)).message());
+      }
       // A table's key could have neither floats nor nulls.
       ARROW_ASSIGN_OR_RAISE(type, column.text_inference.GetType(/*is_key=*/false));
     }
-    fields.push_back(arrow::field(column.name, GetOutputType(type)));
+    const bool is_key = std::ranges::contains(input.key_indices, std::ssize(fields));
+    fields.push_back(arrow::field(column.name, GetOutputType(type, is_key)));
   }
   input.schema = arrow::schema(std::move(fields));
-  ARROW_ASSIGN_OR_RAISE(input.key_indices, FindKeyColumns(key_names, input.schema->field_names()));
-  for (const int index : input.key_indices) {
-    const arrow::Field& field = *input.schema->field(index);
-    if (InferTableType(field.type()).ok()) continue;
-    return Status::Invalid("key column '", field.name(), "' has the type ",
-                           field.type()->ToString(), ", which cannot be sorted");
+  return Status::OK();
+}
+
+// Keeps what all files declare about the field at `index`. `declarations` has the distinct ones.
+Status ChooseDeclaration(int index, const std::vector<DeclaredColumn>& declarations,
+                         SortInput& input) {
+  const auto& field = input.schema->field(index);
+  DeclaredColumn& chosen = input.declared_columns.emplace_back(field);
+  if (declarations.size() == 1 &&
+      GetPlainType(declarations.front().field->type())->Equals(field->type())) {
+    chosen = declarations.front();
+    chosen.field = chosen.field->WithName(field->name())->WithNullable(true);
+  }
+  const bool is_key = std::ranges::contains(input.key_indices, index);
+  for (const DeclaredColumn& declared : declarations) {
+    // The bytes of an interval are little-endian, and its months have no fixed length.
+    if (is_key && (declared.HasInterval() || !InferTableType(field->type()).ok())) {
+      return Status::Invalid("key column '", field->name(), "' has the type ",
+                             declared.FormatType(), ", which cannot be sorted");
+    }
+    const bool is_widened_float = declared.field->type()->id() == arrow::Type::HALF_FLOAT;
+    if (!declared.HasEqualType(chosen) && (declared.HasAnnotations() || is_widened_float)) {
+      input.warnings.push_back(
+          std::format("column '{}' has the type {} in a file, but {} in the output", field->name(),
+                      declared.FormatType(), chosen.FormatType()));
+    }
   }
   return Status::OK();
 }
 
+// For each field of a sort.
+using Declarations = std::vector<std::vector<DeclaredColumn>>;
+
+void AddDeclarations(const BlockReader& reader, const InputOptions& options,
+                     const arrow::Schema& schema, Declarations& declarations) {
+  const std::vector<std::string> names = schema.field_names();
+  const std::vector<DeclaredColumn> columns = reader.GetDeclaredColumns();
+  const auto has_column = [&](const std::string& name) {
+    return std::ranges::any_of(columns,
+                               [&](const auto& column) { return column.field->name() == name; });
+  };
+  for (const DeclaredColumn& column : columns) {
+    const std::optional<std::string> name =
+        ResolveColumnName(column.field->name(), options, has_column);
+    const std::optional<size_t> index = name ? FindColumnName(*name, names) : std::nullopt;
+    if (!index || column.field->type()->id() == arrow::Type::NA) continue;
+    if (std::ranges::none_of(declarations[*index],
+                             std::bind_front(&DeclaredColumn::HasEqualType, &column))) {
+      declarations[*index].push_back(column);
+    }
+  }
+}
+
 Status AddSplits(const InputFile& file, const std::vector<std::string>& key_names,
-                 uint64_t split_bytes, SortInput& input) {
+                 uint64_t split_bytes, Declarations& declarations, SortInput& input) {
   ARROW_ASSIGN_OR_RAISE(const auto reader, file.OpenReader(key_names));
+  AddDeclarations(*reader, file.options(), *input.schema, declarations);
   std::vector<FileSplit> splits = reader->ListSplits(split_bytes);
   if (splits.empty()) {
     ARROW_ASSIGN_OR_RAISE(const auto contents, file.OpenContents());
     ARROW_ASSIGN_OR_RAISE(const uint64_t size, contents->GetSize());
-    splits.push_back(
-        {0, size, [file, key_names](const auto&) { return file.OpenReader(key_names); }});
+    splits.push_back({.byte_count = size});
   }
+  const auto survey = std::make_shared<InputSurvey>(file, key_names);
   for (FileSplit& split : splits) {
     const uint64_t byte_count = split.byte_count;
     input.byte_count += byte_count;
-    const auto open_reader = [split = std::move(split), schema = input.schema,
-                              file]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
-      ARROW_ASSIGN_OR_RAISE(const auto contents, file.OpenContents());
-      ARROW_ASSIGN_OR_RAISE(auto blocks, split.open_reader(contents));
-      return OpenRowReader(std::move(blocks), {schema->fields(), schema->field_names()},
-                           file.options(), split.first_row_index);
+    const auto open_reader = [split = std::move(split), schema = input.schema, key_names, file,
+                              survey]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
+      ARROW_ASSIGN_OR_RAISE(auto blocks,
+                            split.open_reader ? file.OpenSplit(split) : file.OpenReader(key_names));
+      return OpenRowReader(std::move(blocks), {schema->fields(), schema->field_names()}, survey,
+                           split.first_row_index);
     };
     input.splits.push_back({file.path(), byte_count, open_reader});
   }
@@ -134,8 +202,13 @@ Result<SortInput> OpenSortInput(const std::vector<InputFile>& files,
                                 const std::vector<std::string>& key_names, uint64_t split_bytes) {
   SortInput input;
   ARROW_RETURN_NOT_OK(ChooseSchema(files, key_names, input));
+  Declarations declarations(input.schema->num_fields());
   for (const InputFile& file : files) {
-    ARROW_RETURN_NOT_OK(AddFileName(AddSplits(file, key_names, split_bytes, input), file.path()));
+    ARROW_RETURN_NOT_OK(
+        AddFileName(AddSplits(file, key_names, split_bytes, declarations, input), file.path()));
+  }
+  for (int index = 0; index < input.schema->num_fields(); ++index) {
+    ARROW_RETURN_NOT_OK(ChooseDeclaration(index, declarations[index], input));
   }
   return input;
 }

@@ -9,7 +9,8 @@
 #include <arrow/record_batch.h>
 
 #include "base/status.h"
-#include "client/input_file.h"
+#include "columnar/declared_column.h"
+#include "input/input_file.h"
 
 namespace buftree {
 
@@ -23,12 +24,17 @@ struct InputSplit {
 
 // The files of a sort, as rows of one schema.
 struct SortInput {
+  // Has plain types (columnar/plain_layout.h).
   std::shared_ptr<arrow::Schema> schema;
+  // One for each field.
+  std::vector<DeclaredColumn> declared_columns;
   std::vector<int> key_indices;
   // In input order.
   std::vector<InputSplit> splits;
   // An estimate of all rows' size in memory.
   uint64_t byte_count = 0;
+  // About each column whose type in the output is not the one that its files suggest.
+  std::vector<std::string> warnings;
 };
 
 // Finds a type for each column that holds its values in all files, for which it reads text files

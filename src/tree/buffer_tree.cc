@@ -6,14 +6,17 @@
 #include <utility>
 
 #include "tree/checkpointer.h"
+#include "tree/dispatcher.h"
+#include "tree/generation_limiter.h"
 #include "tree/manifest.h"
+#include "tree/memory_divider.h"
 #include "tree/merger.h"
 #include "tree/query_buffer.h"
 #include "tree/scanner.h"
 #include "tree/scrubber.h"
 #include "tree/sweeper.h"
 #include "tree/tree_context.h"
-#include "tree/update_throttle.h"
+#include "tree/urgent_passes.h"
 #include "tree/version_store.h"
 
 namespace buftree {
@@ -23,44 +26,54 @@ namespace {
 constexpr size_t kMinMemoryBytes = 64 * kKiB;
 constexpr Duration kMaxTickInterval = std::chrono::seconds(1);
 constexpr Duration kScanIdleTime = std::chrono::seconds(20);
-// The tree is idle while it would take this long for updates to fill their memory.
+// The tree is idle while it would take this long for updates to fill their memory, or this much
+// of it.
+constexpr size_t kMaxIdleFillBytes = 256 * kMiB;
 constexpr Duration kIdleFillTime = std::chrono::seconds(60);
 
 // Connects the parts. Each runs its own tasks; see docs/tree.md.
 class BufferTreeImpl final : public BufferTree {
  public:
-  BufferTreeImpl(Runtime& runtime, const TreeOptions& options, Manifest manifest,
-                 Manifest::Contents contents, std::function<void()> on_change)
-      : context_(runtime, options, std::move(contents.data_file), std::move(on_change)),
-        store_(context_, std::move(contents.runs), contents.checkpoint.horizon),
+  BufferTreeImpl(Runtime& runtime, FileSystem& file_system, const TreeOptions& options,
+                 const TreeLimits& limits, Manifest manifest, Manifest::Contents contents,
+                 std::function<void()> on_change)
+      : context_(runtime, file_system, options, std::move(contents.data_file), std::move(on_change),
+                 limits),
+        store_(context_, std::move(contents.runs), contents.checkpoint.horizon,
+               std::move(contents.generations), std::move(contents.set_aside_runs)),
+        memory_divider_(context_, store_),
         checkpointer_(context_, store_, std::move(manifest), std::move(contents.checkpoint.state)),
         merger_(context_, store_),
         queries_(context_, store_.damaged_ranges()),
-        sweeper_(context_, store_, merger_, queries_),
-        scanner_(context_, store_),
-        throttle_(context_, store_),
+        sweeper_(context_, store_, merger_, queries_,
+                 [this](const KeyRange& range) { return dispatcher_.BeginPassMerge(range); }),
+        urgent_passes_(context_, store_, queries_),
+        scanner_(context_, store_, false),
+        repair_scanner_(context_, store_, true),
+        dispatcher_(context_, store_, merger_, queries_, sweeper_),
         scope_(runtime) {
     scope_.Spawn(RunTicks());
     scope_.Spawn(RunScrubber(context_, store_));
+    scope_.Spawn(RunGenerationLimiter(context_, store_, merger_));
   }
 
-  bool CanAddUpdates() const override { return CanAddCopies() && throttle_.CanAddUpdates(); }
+  bool CanAddUpdates() const override {
+    return checkpointer_.HasMemoryForUpdates() && dispatcher_.HasCredit();
+  }
 
   void AddUpdates(std::string_view packed) override {
-    AddCopies(packed);
-    throttle_.RecordUpdates(packed);
+    AddEntries(packed);
+    dispatcher_.ConsumeCredit(packed);
   }
 
   bool CanAddCopies() const override {
-    return checkpointer_.HasMemoryForUpdates() && merger_.CanAddUpdates();
+    return checkpointer_.HasMemoryForUpdates() &&
+           (!dispatcher_.HasMergeDebt() || dispatcher_.HasCredit());
   }
 
   void AddCopies(std::string_view packed) override {
-    if (packed.empty()) return;
-    store_.memory().AddEntries(packed);
-    checkpointer_.RecordUpdates();
-    merger_.RecordUpdates(packed.size());
-    recent_update_bytes_ += packed.size();
+    AddEntries(packed);
+    if (dispatcher_.HasMergeDebt()) dispatcher_.ConsumeCredit(packed);
   }
 
   void DropRange(const KeyRange& range) override {
@@ -68,12 +81,38 @@ class BufferTreeImpl final : public BufferTree {
     merger_.CancelMerges(range);
     store_.DropRange(range);
     checkpointer_.RecordDrop(range);
-    queries_.DropRange(range);
-    sweeper_.DropRange(range);
-    scanner_.DropRange(range);
+    CancelReaders(range);
   }
 
-  void AdvanceHorizon(Stamp horizon) override { store_.AdvanceHorizon(horizon); }
+  void SetRangeAside(const KeyRange& range) override {
+    if (range.IsEmpty()) return;
+    merger_.CancelMerges(range);
+    store_.SetRangeAside(range);
+    // A running flush keeps its versions of `range`.
+    checkpointer_.RecordDrop({range.lower, range.lower});
+    CancelReaders(range);
+  }
+
+  void ReleaseSetAsideVersions(const KeyRange& range) override {
+    store_.ReleaseSetAsideVersions(range);
+  }
+
+  void RestoreSetAsideVersions(const KeyRange& range) override {
+    merger_.CancelMerges(range);
+    store_.RestoreSetAsideVersions(range);
+  }
+
+  bool HasSetAsideVersions() const override { return !store_.set_aside_runs().runs().empty(); }
+
+  uint64_t EstimateSetAsideBytes(const KeyRange& range) const override {
+    return store_.set_aside_runs().EstimateBytes(range);
+  }
+
+  void AdvanceHorizon(const Horizon& horizon) override { store_.AdvanceHorizon(horizon); }
+
+  void SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges) override {
+    store_.SetCompleteStamp(stamp, std::move(incomplete_ranges));
+  }
 
   void SetCheckpointState(std::string state) override { checkpointer_.SetState(std::move(state)); }
   void RequestCheckpoint() override { checkpointer_.RequestCheckpoint(); }
@@ -86,7 +125,20 @@ class BufferTreeImpl final : public BufferTree {
     queries_.AddQueries(round, stream_id, packed, age);
   }
 
+  bool AddUrgentQueries(const UrgentRequest& request, std::string_view packed) override {
+    return urgent_passes_.AddQueries(request, packed);
+  }
+
+  std::optional<UrgentResults> TakeUrgentResults() override { return urgent_passes_.TakeResults(); }
+
+  void SetQueryFilter(QueryFilter filter) override { sweeper_.SetFilter(std::move(filter)); }
+
+  void ResumeQueries(uint64_t round, std::string_view packed, const RangeSet& ranges) override {
+    queries_.ResumeQueries(round, packed, ranges);
+  }
+
   void DiscardQueries() override {
+    urgent_passes_.DiscardQueries();
     queries_.DiscardQueries();
     sweeper_.DiscardQueries();
     context_.NotifyChange();
@@ -95,13 +147,18 @@ class BufferTreeImpl final : public BufferTree {
   std::optional<ResultChunk> TakeResults() override { return sweeper_.TakeResults(); }
 
   std::optional<uint64_t> GetOldestUnansweredRound() const override {
-    const std::optional<uint64_t> waiting = queries_.GetOldestRound();
-    const std::optional<uint64_t> taken = sweeper_.GetOldestRound();
-    return waiting && taken ? std::min(waiting, taken) : std::max(waiting, taken);
+    const uint64_t round = std::min({queries_.GetOldestRound().value_or(UINT64_MAX),
+                                     sweeper_.GetOldestRound().value_or(UINT64_MAX),
+                                     urgent_passes_.GetOldestRound().value_or(UINT64_MAX)});
+    return round != UINT64_MAX ? std::optional(round) : std::nullopt;
+  }
+
+  std::vector<BlockedStamps> ListBlockedQueries() const override {
+    return queries_.ListBlockedQueries();
   }
 
   std::unique_ptr<TreeScan> OpenScan(ScanRequest request) override {
-    return scanner_.OpenScan(std::move(request));
+    return (request.is_repair ? repair_scanner_ : scanner_).OpenScan(std::move(request));
   }
 
   const RangeSet& GetDamagedRanges() const override { return store_.damaged_ranges(); }
@@ -118,9 +175,14 @@ class BufferTreeImpl final : public BufferTree {
   TreeStatistics GetStatistics() const override {
     TreeStatistics statistics{
         .disk_bytes = context_.data_file->GetUsedBytes() + checkpointer_.GetManifestBytes(),
+        .retained_bytes = store_.generations().GetBytes(),
+        .cached_bytes = context_.cache.GetBytes(),
+        .generation_counts = store_.generation_counts(),
         .waiting_query_count = queries_.EstimateQueryCount() + sweeper_.EstimateQueryCount(),
+        .answered_urgent_count = urgent_passes_.answered_count(),
         .height = store_.nodes().GetHeight(),
-        .merge_debt = merger_.GetDebt()};
+        .merge_debt = dispatcher_.GetMergeDebt(),
+        .pacing = dispatcher_.GetStatistics()};
     for (const auto& [id, run] : store_.runs()) {
       (id == kLeafRunId ? statistics.leaf_bytes : statistics.buffered_bytes) += run.GetBytes();
     }
@@ -128,38 +190,70 @@ class BufferTreeImpl final : public BufferTree {
   }
 
  private:
+  void CancelReaders(const KeyRange& range) {
+    queries_.DropRange(range);
+    sweeper_.DropRange(range);
+    urgent_passes_.DropRange(range);
+    scanner_.DropRange(range);
+    repair_scanner_.DropRange(range);
+  }
+
+  void AddEntries(std::string_view packed) {
+    if (packed.empty()) return;
+    store_.AddEntries(packed);
+    checkpointer_.RecordUpdates();
+    recent_update_bytes_ += packed.size();
+  }
+
   // Drives everything that depends on time alone.
   Task<> RunTicks() {
     const Duration interval = std::min(context_.options.flush_interval / 4, kMaxTickInterval);
-    const size_t idle_bytes = context_.limits.update_bytes * interval / kIdleFillTime;
     for (Time expiry_time = context_.runtime.GetTime();;) {
       co_await Sleep(context_.runtime, interval);
+      memory_divider_.DivideMemory();
+      const size_t idle_bytes =
+          std::min(context_.GetUpdateBytes(), kMaxIdleFillBytes) * interval / kIdleFillTime;
       // A moving average that halves with each tick, so that bursts do not look like idleness.
       context_.is_idle = recent_update_bytes_ <= 2 * idle_bytes && CanAddUpdates();
       recent_update_bytes_ /= 2;
-      throttle_.AddCredit(interval);
+      dispatcher_.RecordTick();
       if (context_.runtime.GetTime() >= expiry_time) {
         store_.ExpireSweeps();
         expiry_time = context_.runtime.GetTime() + (2 * context_.options.result_deadline);
       }
       scanner_.ReleaseIdleReaders(kScanIdleTime);
+      repair_scanner_.ReleaseIdleReaders(kScanIdleTime);
       context_.NotifyChange();
     }
   }
 
   TreeContext context_;
   VersionStore store_;
+  MemoryDivider memory_divider_;
   Checkpointer checkpointer_;
   Merger merger_;
   QueryBuffer queries_;
   Sweeper sweeper_;
+  UrgentPasses urgent_passes_;
   Scanner scanner_;
-  UpdateThrottle throttle_;
+  Scanner repair_scanner_;
+  Dispatcher dispatcher_;
   size_t recent_update_bytes_ = 0;
   TaskScope scope_;
 };
 
 }  // namespace
+
+Result<std::unique_ptr<BufferTree>> OpenTree(Runtime& runtime, FileSystem& file_system,
+                                             const TreeOptions& options, const TreeLimits& limits,
+                                             std::function<void()> on_change) {
+  Manifest manifest(file_system);
+  ARROW_ASSIGN_OR_RAISE(Manifest::Contents contents, manifest.Recover());
+  return std::make_unique<BufferTreeImpl>(runtime, file_system, options, limits,
+                                          std::move(manifest), std::move(contents),
+                                          std::move(on_change));
+}
+
 }  // namespace tree
 
 Result<std::unique_ptr<BufferTree>> BufferTree::Open(Runtime& runtime, FileSystem& file_system,
@@ -172,10 +266,8 @@ Result<std::unique_ptr<BufferTree>> BufferTree::Open(Runtime& runtime, FileSyste
   if (std::min(options.flush_interval, options.scrub_interval) < std::chrono::milliseconds(1)) {
     return Status::Invalid("the tree's flush_interval and scrub_interval must be at least 1 ms");
   }
-  tree::Manifest manifest(file_system);
-  ARROW_ASSIGN_OR_RAISE(tree::Manifest::Contents contents, manifest.Recover());
-  return std::make_unique<tree::BufferTreeImpl>(runtime, options, std::move(manifest),
-                                                std::move(contents), std::move(on_change));
+  return tree::OpenTree(runtime, file_system, options, tree::TreeLimits(options),
+                        std::move(on_change));
 }
 
 }  // namespace buftree

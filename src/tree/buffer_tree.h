@@ -13,8 +13,11 @@
 #include "base/key_range.h"
 #include "base/runtime.h"
 #include "base/status.h"
+#include "base/task.h"
 #include "io/file_system.h"
 #include "record/entry.h"
+#include "tree/horizon.h"
+#include "tree/query_filter.h"
 
 namespace buftree {
 
@@ -26,12 +29,15 @@ struct TreeOptions {
   uint64_t disk_requests_per_second = 0;
   // While merges compete for the disk, sweeps are paced to answer each query within this time.
   Duration result_deadline = std::chrono::seconds(60);
-  // Updates and checkpoint state become durable within about this time without a request.
+  // Updates and checkpoint state become durable within about this time without a request. While
+  // updates arrive, a tree with much memory and data takes up to 4 times as long.
   Duration flush_interval = std::chrono::seconds(30);
   // Every stored block is verified about once per interval.
   Duration scrub_interval = std::chrono::hours(24);
   // The number of merges and passes of the sweep that may run at once; at least 2 are used.
   size_t thread_count = 1;
+  // If set, it is awaited between choosing what becomes durable next and making that durable.
+  std::function<Task<>()> commit_barrier;
 };
 
 // Result rows for one stream, as packed kResult and kLimitedResult entries in any order. At most
@@ -39,6 +45,31 @@ struct TreeOptions {
 struct ResultChunk {
   uint64_t stream_id = 0;
   std::string packed;
+  // If set, `packed` has the stream's suspended queries instead, for ResumeQueries.
+  bool holds_queries = false;
+};
+
+// Describes queries that should be answered ahead of the sweep.
+struct UrgentRequest {
+  uint64_t id = 0;
+  uint64_t round = 0;
+  uint64_t stream_id = 0;
+  // The time that is left for the results. Without it, they are served if that is cheap.
+  std::optional<Duration> timeout;
+};
+
+struct UrgentResults {
+  ResultChunk rows;  // May be empty.
+  // The id of the request that these rows complete.
+  std::optional<uint64_t> answered_id;
+};
+
+// Includes the stamps of some queries of one stream that wait for damaged keys.
+struct BlockedStamps {
+  uint64_t stream_id = 0;
+  Stamp first_stamp = 0;
+  Stamp last_stamp = 0;
+  uint64_t min_round = 0;
 };
 
 struct ScanRequest {
@@ -50,8 +81,9 @@ struct ScanRequest {
   bool includes_history = false;
   // Versions of the key `range.lower` with this stamp or a higher one are skipped.
   std::optional<Stamp> resume_stamp;
-  // Reads at foreground priority even while the sweep is late.
-  bool is_urgent = false;
+  // Restores a missing copy. Such scans have their own memory and share of the disk, and the tree
+  // postpones its optional work for them.
+  bool is_repair = false;
 };
 
 struct ScanChunk {
@@ -71,14 +103,40 @@ class TreeScan {
                          std::move_only_function<void(Result<ScanChunk>)> completion) = 0;
 };
 
+// Events since the tree was opened. A merge past the horizon keeps its inputs as a generation.
+struct GenerationCounts {
+  uint64_t created_count = 0;
+  uint64_t read_count = 0;      // Passes, merges and scan readers that needed one.
+  uint64_t restored_count = 0;  // Merges that were undone for lack of space.
+};
+
+// What sets the pace of updates and of the sweep. The waits are totals since the tree was opened.
+struct PacingStatistics {
+  // The updates per second that the tree admits, if it limits them.
+  std::optional<double> update_rate;
+  bool is_limited_by_merges = false;
+  // The time in which passes ran during the sweep's latest cycle.
+  Duration cycle_duration{0};
+  // The stored bytes of the keys that the sweep reads.
+  uint64_t swept_bytes = 0;
+  Duration credit_wait{0};
+  // Passes waited for their results to be taken.
+  Duration result_wait{0};
+};
+
 struct TreeStatistics {
   uint64_t disk_bytes = 0;      // Space that the tree's files occupy.
   uint64_t leaf_bytes = 0;      // Compressed bytes in leaves.
   uint64_t buffered_bytes = 0;  // Compressed bytes in on-disk buffers.
+  uint64_t retained_bytes = 0;  // Compressed bytes in previous generations.
+  uint64_t cached_bytes = 0;    // Copies of extents in spare memory.
+  GenerationCounts generation_counts;
   uint64_t waiting_query_count = 0;
-  uint64_t height = 0;  // Levels, including the root and the leaves.
+  uint64_t answered_urgent_count = 0;  // Urgent requests that did not wait for the sweep.
+  uint64_t height = 0;                 // Levels, including the root and the leaves.
   // Outstanding merge work as a fraction of the amount at which updates are blocked.
   double merge_debt = 0;
+  PacingStatistics pacing;
 };
 
 // One node's buffer tree: a multi-version ordered map that answers queries in batches.
@@ -115,14 +173,33 @@ class BufferTree {
   // are added later are unaffected. Clears the damage in `range`.
   virtual void DropRange(const KeyRange& range) = 0;
 
+  // As DropRange, but the versions on disk keep their pages, also across recovery and later drops,
+  // until they are released. Nothing reads them. Versions in memory stay in the tree.
+  virtual void SetRangeAside(const KeyRange& range) = 0;
+  virtual void ReleaseSetAsideVersions(const KeyRange& range) = 0;
+  // Adds them to the tree again. They may revive records whose tombstones have been purged.
+  // REQUIRES: `range` is within the `incomplete_ranges` of SetCompleteStamp.
+  virtual void RestoreSetAsideVersions(const KeyRange& range) = 0;
+  virtual bool HasSetAsideVersions() const = 0;
+  virtual uint64_t EstimateSetAsideBytes(const KeyRange& range) const = 0;
+
   // Permits merges to discard what no reader with a stamp of at least `horizon` can see, and to
-  // replace lower stamps with 0. The horizon never decreases, also across recovery; a lower value
-  // is ignored.
+  // replace lower stamps with 0. The horizon of a key never decreases, also across recovery; a
+  // lower value is ignored.
   // REQUIRES: versions below `horizon` are added later only by a backfill, which copies a history
   // scan into a dropped range, newest version of each key first, and may repeat or restart it. The
   // horizon does not exceed that scan's end_stamp until the copy is complete, and the backfill
   // omits a version if the horizon has passed a newer one that an earlier call added.
-  virtual void AdvanceHorizon(Stamp horizon) = 0;
+  virtual void AdvanceHorizon(const Horizon& horizon) = 0;
+  void AdvanceHorizon(Stamp stamp) { AdvanceHorizon(Horizon(stamp)); }
+
+  // Permits merges past the horizon, up to `stamp`. They keep their inputs until the horizon
+  // passes, so no result changes. Each call replaces the previous one, DropRange adds to
+  // `incomplete_ranges`, and recovery resets `stamp` to 0.
+  // REQUIRES: outside `incomplete_ranges`, no version below `stamp` is added later, even after
+  // recovery, unless its key is dropped first. A version with stamp 0 may be added to a key that
+  // has had no version below `stamp` since it was dropped.
+  virtual void SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges) = 0;
 
   // Durability.
 
@@ -148,28 +225,46 @@ class BufferTree {
   virtual void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed,
                           Duration age = {}) = 0;
 
+  // Takes queries as AddQueries does, and answers them by sparse passes of their own. Returns
+  // false, and takes nothing, if those would exceed their share of the disk. A request that meets
+  // damage, or costs far more than was estimated, is left to the sweep and has no `answered_id`.
+  // REQUIRES: every update of the queried keys below the queries' stamps has been added.
+  virtual bool AddUrgentQueries(const UrgentRequest& request, std::string_view packed) = 0;
+  virtual std::optional<UrgentResults> TakeUrgentResults() = 0;
+
+  // Replaces the filter, which applies to each query when the sweep reaches it, and to running
+  // ranges within a chunk of results.
+  virtual void SetQueryFilter(QueryFilter filter) = 0;
+
+  // Adds suspended queries again, as part of `round` and restricted to `ranges`. They return the
+  // rows that they have not returned before. REQUIRES: CanAddQueries().
+  virtual void ResumeQueries(uint64_t round, std::string_view packed, const RangeSet& ranges) = 0;
+
   // Forgets all waiting queries and all results that have not been taken.
   virtual void DiscardQueries() = 0;
 
   // Sweeps pause while too many results wait to be taken. Queries whose stamps the horizon has
-  // passed return no rows.
+  // passed return no rows, or any rows if a neighboring key has a lower horizon.
   virtual std::optional<ResultChunk> TakeResults() = 0;
 
-  // Returns the lowest round with a query that is unanswered or has results that were not taken.
+  // Returns the lowest round with a query that is unanswered or has results that were not taken,
+  // apart from the queries that ListBlockedQueries covers.
   virtual std::optional<uint64_t> GetOldestUnansweredRound() const = 0;
+  // Covers the queries that wait for damaged keys, with a few elements per stream.
+  virtual std::vector<BlockedStamps> ListBlockedQueries() const = 0;
 
   // Scans. Any number may be open; they share a part of the memory budget.
 
-  // Reads fail once the horizon exceeds `end_stamp`.
+  // Reads fail once the horizon of a remaining key exceeds `end_stamp`.
   virtual std::unique_ptr<TreeScan> OpenScan(ScanRequest request) = 0;
 
   // Inspection.
 
-  // Returns the keys of blocks that failed verification. Queries that need them stay unanswered
-  // and merges avoid them until DropRange covers them; all other work continues.
+  // Returns the keys of blocks that are unreadable or failed verification. Queries that need them
+  // stay unanswered and merges avoid them until DropRange covers them; all other work continues.
   virtual const RangeSet& GetDamagedRanges() const = 0;
 
-  // Estimates the compressed bytes on disk in `range`, from metadata.
+  // Estimates the compressed bytes in `range`, on disk and in memory, from metadata.
   virtual uint64_t EstimateBytes(const KeyRange& range) const = 0;
 
   // Returns a short key strictly inside `range` with about `prefix_bytes` of its bytes before it.

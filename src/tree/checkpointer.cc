@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -9,6 +10,12 @@
 #include "tree/version_writer.h"
 
 namespace buftree::tree {
+namespace {
+
+// The fewest extents for which a flush starts another worker.
+constexpr size_t kMinFlushExtentCount = 4;
+
+}  // namespace
 
 Checkpointer::Checkpointer(TreeContext& context, VersionStore& store, Manifest manifest,
                            std::string state)
@@ -43,7 +50,7 @@ void Checkpointer::RecordUpdates() {
 }
 
 void Checkpointer::RecordDrop(const KeyRange& range) {
-  dropped_during_flush_.Add(range);
+  for (RangeSet& dropped_ranges : dropped_during_flushes_) dropped_ranges.Add(range);
   MarkDirty();
   RequestCheckpoint();
 }
@@ -57,7 +64,9 @@ size_t Checkpointer::GetUpdateBudget() const {
   const TreeLimits& limits = context_.limits;
   const size_t index_bytes = context_.data_file->index_bytes();
   const size_t excess_bytes = index_bytes - std::min(index_bytes, limits.index_bytes);
-  return limits.update_bytes - std::min(excess_bytes, limits.update_bytes / 2);
+  const size_t update_bytes = context_.GetUpdateBytes();
+  return update_bytes -
+         std::min(excess_bytes / limits.index_bytes_per_update_byte, update_bytes / 2);
 }
 
 bool Checkpointer::HasMemoryForUpdates() const {
@@ -70,7 +79,8 @@ bool Checkpointer::IsMemoryFull() const {
 
 bool Checkpointer::IsOverdue(Time dirty_time) const {
   // An idle tree gains nothing from larger runs.
-  const Duration max_age = context_.options.flush_interval / 4 * (context_.is_idle ? 1 : 3);
+  const auto max_age = context_.options.flush_interval / 4 *
+                       (context_.is_idle ? 1 : 3 * context_.flush_interval_factor);
   return context_.runtime.GetTime() - dirty_time >= max_age;
 }
 
@@ -102,32 +112,65 @@ Task<> Checkpointer::RunFlushes() {
 Task<> Checkpointer::FlushMemory(Time dirty_time) {
   co_await store_.memory().SealEntries();
   if (store_.memory().runs().empty()) co_return;
-  const auto is_urgent = [&] { return is_running_flush_requested_ || IsOverdue(dirty_time); };
   const RunId run_id = store_.OpenRun();
-  for (std::string lower; lower != kEndKey;) {
-    co_await context_.changed.WaitUntil([&] { return is_urgent() || IsMemoryFull(); });
-    lower = co_await FlushKeys(lower, is_urgent() ? SIZE_MAX : GetUpdateBudget() / 8, run_id);
+  std::vector<Task<>> flushes;
+  const std::vector<KeyRange> ranges = DivideFlush();
+  flushes.reserve(ranges.size());
+  for (const KeyRange& range : ranges) {
+    flushes.push_back(FlushRange(range, ranges.size(), dirty_time, run_id));
   }
+  co_await AwaitAll(context_.runtime, std::move(flushes));
   store_.CloseRun(run_id);
 }
 
-Task<std::string> Checkpointer::FlushKeys(std::string lower, size_t byte_limit, RunId run_id) {
+std::vector<KeyRange> Checkpointer::DivideFlush() const {
+  const TreeLimits& limits = context_.limits;
+  const size_t count =
+      std::min(limits.flush_count,
+               store_.memory().GetMemoryBytes() / (kMinFlushExtentCount * limits.extent_bytes));
+  std::vector<KeyRange> ranges(1);
+  if (count <= 1) return ranges;
+  std::vector<std::string_view> keys;
+  for (const Run& run : store_.memory().runs() | std::views::values) {
+    for (const ExtentPtr& extent : run.extents()) keys.push_back(extent->range().lower);
+  }
+  for (size_t index = 1; index < count; ++index) {
+    const auto key = keys.begin() + static_cast<ptrdiff_t>(index * keys.size() / count);
+    std::ranges::nth_element(keys, key);
+    if (*key <= ranges.back().lower) continue;
+    ranges.back().upper = *key;
+    ranges.push_back({std::string(*key)});
+  }
+  return ranges;
+}
+
+Task<> Checkpointer::FlushRange(KeyRange range, size_t range_count, Time dirty_time, RunId run_id) {
+  const auto is_urgent = [&] { return is_running_flush_requested_ || IsOverdue(dirty_time); };
+  while (!range.IsEmpty()) {
+    co_await context_.changed.WaitUntil([&] { return is_urgent() || IsMemoryFull(); });
+    const size_t byte_limit = is_urgent() ? SIZE_MAX : GetUpdateBudget() / 8 / range_count;
+    range.lower = co_await FlushKeys(range, byte_limit, run_id);
+  }
+}
+
+Task<std::string> Checkpointer::FlushKeys(KeyRange range, size_t byte_limit, RunId run_id) {
   MemoryBuffer& memory = store_.memory();
-  const RunId last_source_id = memory.last_run_id();
-  KeyRange range{std::move(lower)};
-  dropped_during_flush_ = {};
+  const RunId last_source_id = memory.GetLastFlushableRunId();
+  const auto dropped_ranges = dropped_during_flushes_.emplace(dropped_during_flushes_.end());
   std::vector<ExtentList> sources;
-  for (const Run& run : memory.runs() | std::views::values) sources.push_back(run.Copy(range));
+  for (const auto& [id, run] : memory.runs()) {
+    if (id <= last_source_id) sources.push_back(run.Copy(range));
+  }
   MergingCursor cursor(std::move(sources), range, 0, context_.limits);
-  VersionWriter writer(ChooseRunLayout(context_, RunKind::kUpdates), store_.horizon(), 0);
-  ExtentOutput output(context_);
+  VersionWriter writer(ChooseRunLayout(context_, RunKind::kUpdates), store_.GetHorizon(range), 0);
+  ExtentOutput output(context_, IoPurpose::kFlush);
   // Memory is released as its entries reach the disk, so new updates need not wait for the end.
   const auto install_output = [&] {
     ExtentList extents = output.TakeCompleteExtents();
     if (extents.empty()) return;
     const std::string& upper = extents.back()->range().upper;
-    memory.RemoveFromRuns({std::exchange(range.lower, upper), upper}, last_source_id);
-    InstallFlushedExtents(std::move(extents), run_id);
+    memory.RemoveFlushedEntries({std::exchange(range.lower, upper), upper}, last_source_id);
+    InstallFlushedExtents(std::move(extents), *dropped_ranges, run_id);
   };
   bool has_more = true;
   size_t written_bytes = 0;
@@ -148,14 +191,16 @@ Task<std::string> Checkpointer::FlushKeys(std::string lower, size_t byte_limit, 
   }
   co_await output.AwaitWritesWithRetry();
   install_output();
+  dropped_during_flushes_.erase(dropped_ranges);
   if (has_more) co_return range.lower;
-  memory.RemoveFromRuns(range, last_source_id);
+  memory.RemoveFlushedEntries(range, last_source_id);
   co_return range.upper;
 }
 
-void Checkpointer::InstallFlushedExtents(ExtentList extents, RunId run_id) {
+void Checkpointer::InstallFlushedExtents(ExtentList extents, const RangeSet& dropped_ranges,
+                                         RunId run_id) {
   Run run(extents);
-  for (const KeyRange& range : dropped_during_flush_) run.Remove(range);
+  for (const KeyRange& range : dropped_ranges) run.Remove(range);
   store_.InstallEdit({.target_id = run_id, .added_extents = run.extents()});
 }
 
@@ -172,16 +217,18 @@ Task<> Checkpointer::CommitEdits() {
   const UncommittedEdits uncommitted = store_.TakeUncommittedEdits();
   const Checkpoint checkpoint{flushed_state_, store_.horizon()};
   // The index in memory is somewhat larger than a snapshot of it.
-  std::optional<RunMap> snapshot;
+  std::optional<std::tuple<RunMap, Generations, SetAsideRuns>> snapshot;
   if (manifest_bytes_ > (2 * context_.data_file->index_bytes()) + context_.limits.extent_bytes) {
-    snapshot = store_.runs();
+    snapshot.emplace(store_.runs(), store_.generations(), store_.set_aside_runs());
   }
+  if (context_.options.commit_barrier) co_await context_.options.commit_barrier();
   const auto commit = [&]() -> Status {
     if (!uncommitted.edits.empty()) {
       ARROW_RETURN_NOT_OK(ForbidRetry(context_.data_file->file().Sync()));
     }
     if (snapshot) {
-      const Status status = manifest_.WriteSnapshot(*snapshot, checkpoint);
+      const auto& [runs, generations, set_aside_runs] = *snapshot;
+      const Status status = manifest_.WriteSnapshot(runs, generations, set_aside_runs, checkpoint);
       if (!IsDiskFull(status)) return status;
     }
     return manifest_.Append(uncommitted.edits, checkpoint);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/task.h"
 #include "tree/manifest.h"
@@ -42,9 +44,12 @@ class Checkpointer {
 
   Task<> RunFlushes();
   Task<> FlushMemory(Time dirty_time);
-  // Moves about `byte_limit` bytes from `lower` on to the run. Returns where to continue.
-  Task<std::string> FlushKeys(std::string lower, size_t byte_limit, RunId run_id);
-  void InstallFlushedExtents(ExtentList extents, RunId run_id);
+  // Returns ranges with about equal parts of the memory buffer, which are flushed at once.
+  std::vector<KeyRange> DivideFlush() const;
+  Task<> FlushRange(KeyRange range, size_t range_count, Time dirty_time, RunId run_id);
+  // Moves about `byte_limit` bytes from the start of `range` to the run. Returns where to continue.
+  Task<std::string> FlushKeys(KeyRange range, size_t byte_limit, RunId run_id);
+  void InstallFlushedExtents(ExtentList extents, const RangeSet& dropped_ranges, RunId run_id);
   Task<> RunCommits();
   Task<> CommitEdits();
   Task<> RunReclamation();
@@ -63,7 +68,8 @@ class Checkpointer {
   // Whether RequestCheckpoint waits for the next flush, and for the running one.
   bool is_flush_requested_ = false;
   bool is_running_flush_requested_ = false;
-  RangeSet dropped_during_flush_;
+  // One for each running FlushKeys.
+  std::list<RangeSet> dropped_during_flushes_;
   // The number of drops that `flushed_state_` describes.
   uint64_t flushed_drop_count_ = 0;
   bool has_uncommitted_flush_ = false;

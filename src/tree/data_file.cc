@@ -7,6 +7,11 @@
 
 namespace buftree::tree {
 
+Status ReadStoredBytes(File& file, uint64_t offset, std::span<char> output, IoTag tag) {
+  const Status status = file.Read(offset, output, tag);
+  return status.ok() ? status : MakeCorruption(status.message());
+}
+
 uint64_t DataFile::Allocate(uint64_t size) {
   size = RoundUpToIoAlignment(size);
   const std::scoped_lock lock(mutex_);

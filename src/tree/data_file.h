@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -13,6 +14,10 @@
 #include "io/file_system.h"
 
 namespace buftree::tree {
+
+// Fills `output` from `file`. Stored bytes that cannot be read are as lost as those that fail their
+// checksum, so every failure is a corruption error.
+Status ReadStoredBytes(File& file, uint64_t offset, std::span<char> output, IoTag tag);
 
 // The sparse file that holds all blocks, and the allocator of its pages. A page is reference
 // counted; once it has no reference, ReclaimPages returns it to the file system and permits its

@@ -1,6 +1,7 @@
 #include "tree/extent.h"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 namespace buftree::tree {
@@ -17,6 +18,12 @@ ExtentSummary ScaleSummary(ExtentSummary summary, uint64_t bytes) {
   summary.obsolete_count = scale(summary.obsolete_count);
   summary.bytes = bytes;
   return summary;
+}
+
+void ReserveBytes(size_t size, AlignedBuffer& buffer) {
+  if (buffer.size() >= size) return;
+  buffer = {};
+  buffer = AlignedBuffer(size);
 }
 
 }  // namespace
@@ -122,20 +129,32 @@ ExtentPtr Extent::Clip(const KeyRange& bounds) const {
   if (IsResident()) {
     return std::make_shared<Extent>(std::move(clipped), contents_, offset_ + begin_offset);
   }
-  return std::make_shared<Extent>(std::move(clipped), file_, offset_ + begin_offset);
+  auto extent = std::make_shared<Extent>(std::move(clipped), file_, offset_ + begin_offset);
+  extent->SetCachedBytes(cached_bytes_.load());
+  extent->set_was_read(was_read_);
+  return extent;
 }
 
-Result<std::string_view> Extent::Read(uint32_t begin, uint32_t end, IoPriority priority,
+Result<std::string_view> Extent::Read(uint32_t begin, uint32_t end, IoTag tag,
                                       AlignedBuffer& buffer) const {
   const uint64_t position = offset_ + begin;
   if (IsResident()) return std::string_view(*contents_).substr(position, end - begin);
+  was_read_ = true;
+  const std::shared_ptr<const CachedBytes> cached = GetCachedBytes();
+  if (cached == nullptr) return ReadFromDisk(begin, end, tag, buffer);
+  ReserveBytes(end - begin, buffer);
+  std::memcpy(buffer.data(), cached->buffer.data() + (position - cached->offset), end - begin);
+  return std::string_view(buffer.data(), end - begin);
+}
+
+Result<std::string_view> Extent::ReadFromDisk(uint32_t begin, uint32_t end, IoTag tag,
+                                              AlignedBuffer& buffer) const {
+  const uint64_t position = offset_ + begin;
   const size_t padding = position % kIoAlignment;
   const size_t size = RoundUpToIoAlignment(padding + end - begin);
-  if (buffer.size() < size) {
-    buffer = {};
-    buffer = AlignedBuffer(size);
-  }
-  ARROW_RETURN_NOT_OK(file_->file().Read(position - padding, buffer.span().first(size), priority));
+  ReserveBytes(size, buffer);
+  ARROW_RETURN_NOT_OK(
+      ReadStoredBytes(file_->file(), position - padding, buffer.span().first(size), tag));
   return std::string_view(buffer.data() + padding, end - begin);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <limits>
 #include <memory>
@@ -73,6 +74,12 @@ struct ExtentIndex {
   bool IsValid() const;
 };
 
+// A copy of consecutive pages of the data file.
+struct CachedBytes {
+  AlignedBuffer buffer;
+  uint64_t offset;
+};
+
 class Extent;
 using ExtentPtr = std::shared_ptr<const Extent>;
 using ExtentList = std::vector<ExtentPtr>;
@@ -94,20 +101,37 @@ class Extent {
 
   bool IsResident() const { return file_ == nullptr; }
   size_t GetIndexBytes() const;
+  // Returns the size of the pages that the extent touches.
+  size_t GetPageBytes() const {
+    return RoundUpToIoAlignment((offset_ % kIoAlignment) + summary().bytes);
+  }
+
+  // The ExtentCache owns the copy. Clip passes it on, and `was_read` too.
+  std::shared_ptr<const CachedBytes> GetCachedBytes() const { return cached_bytes_.load().lock(); }
+  void SetCachedBytes(std::weak_ptr<const CachedBytes> bytes) const {
+    cached_bytes_ = std::move(bytes);
+  }
+  bool was_read() const { return was_read_; }
+  void set_was_read(bool was_read) const { was_read_ = was_read; }
 
   // Returns the part within `bounds`, sharing its bytes. REQUIRES: `bounds` overlaps range().
   ExtentPtr Clip(const KeyRange& bounds) const;
 
   // Returns the bytes [begin, end) of the extent, which stay valid while it exists and `buffer` is
   // unchanged. Blocks.
-  Result<std::string_view> Read(uint32_t begin, uint32_t end, IoPriority priority,
+  Result<std::string_view> Read(uint32_t begin, uint32_t end, IoTag tag,
                                 AlignedBuffer& buffer) const;
+  // As Read, but bypasses the cache. REQUIRES: !IsResident().
+  Result<std::string_view> ReadFromDisk(uint32_t begin, uint32_t end, IoTag tag,
+                                        AlignedBuffer& buffer) const;
 
  private:
   const ExtentIndex index_;
   const uint64_t offset_;
   const std::shared_ptr<DataFile> file_;
   const std::shared_ptr<const std::string> contents_;
+  mutable std::atomic<std::weak_ptr<const CachedBytes>> cached_bytes_;
+  mutable std::atomic<bool> was_read_ = false;
 };
 
 }  // namespace buftree::tree

@@ -8,6 +8,22 @@
 #include "base/check.h"
 
 namespace buftree::tree {
+namespace {
+
+// Replaced pages are freed only by a commit to the manifest, so extents must leave it room. Its
+// edits are smaller than the index in memory, and every pass and the flush may be writing an
+// extent.
+Status CheckSpaceForCommit(const TreeContext& context) {
+  ARROW_ASSIGN_OR_RAISE(const DiskSpace space, context.file_system.GetDiskSpace());
+  const uint64_t required_bytes = context.data_file->index_bytes() +
+                                  (context.limits.pass_count + 2) * context.limits.extent_bytes;
+  // A small disk must keep most of its reserve for merges.
+  if (space.available_bytes >= std::min(required_bytes, space.capacity_bytes / 25))
+    return Status::OK();
+  return MakeDiskFull("the remaining disk space is kept for the manifest");
+}
+
+}  // namespace
 
 void ExtentOutput::StartWrites(std::vector<EncodedExtent> extents, IoPriority priority) {
   BUFTREE_CHECK(!is_writing_);
@@ -28,11 +44,12 @@ Status ExtentOutput::WriteExtents(IoPriority priority) {
   DataFile& data_file = *context_.data_file;
   for (; !unwritten_.empty(); unwritten_.pop_front()) {
     EncodedExtent& extent = unwritten_.front();
-    const AlignedBuffer buffer(extent.contents.size());
+    ARROW_RETURN_NOT_OK(CheckSpaceForCommit(context_));
+    AlignedBuffer buffer(extent.contents.size());
     std::fill(std::ranges::copy(extent.contents, buffer.data()).out, buffer.data() + buffer.size(),
               '\0');
     const uint64_t offset = data_file.Allocate(buffer.size());
-    const Status status = data_file.file().Write(offset, buffer.span(), priority);
+    const Status status = data_file.file().Write(offset, buffer.span(), {priority, purpose_});
     if (status.ok()) {
       written_.push_back(
           std::make_shared<Extent>(std::move(extent.index), context_.data_file, offset));
@@ -40,6 +57,8 @@ Status ExtentOutput::WriteExtents(IoPriority priority) {
     }
     data_file.ChangeReferences(offset, buffer.size(), -1);
     ARROW_RETURN_NOT_OK(status);
+    if (purpose_ != IoPurpose::kQuerySpill)
+      context_.cache.PinExtent(written_.back(), std::move(buffer));
   }
   return Status::OK();
 }
@@ -80,7 +99,19 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
   if (eighths >= 7) {
     granule_bytes = std::max(granule_bytes, block_bytes / 4) << std::min<size_t>(eighths - 6, 16);
   }
-  return {block_bytes, std::min(granule_bytes, 2 * limits.seek_bytes), limits.extent_bytes};
+  size_t max_granule_bytes = 2 * limits.seek_bytes;
+  // A granule of updates must fit the memory of its cursor, and be small beside its slice. That is
+  // worth a quarter of the memory for updates.
+  if (!is_leaf &&
+      context.data_file->index_bytes() <=
+          limits.index_bytes + (limits.update_bytes / 4 * limits.index_bytes_per_update_byte)) {
+    max_granule_bytes = std::min(max_granule_bytes,
+                                 limits.pass_read_bytes / limits.leaf_parent_slice_count * 3 / 5);
+  }
+  return {.block_bytes = block_bytes,
+          .granule_bytes = std::min(granule_bytes, max_granule_bytes),
+          .extent_bytes = limits.extent_bytes,
+          .shortens_bounds = true};
 }
 
 }  // namespace buftree::tree

@@ -15,7 +15,8 @@ namespace buftree::tree {
 // runtime has stopped.
 class ExtentOutput {
  public:
-  explicit ExtentOutput(TreeContext& context) : context_(context), finished_(context.runtime) {}
+  ExtentOutput(TreeContext& context, IoPurpose purpose)
+      : context_(context), purpose_(purpose), finished_(context.runtime) {}
 
   // Starts writing what earlier calls left unwritten, then `extents`.
   // REQUIRES: a wait has followed the previous call.
@@ -37,6 +38,7 @@ class ExtentOutput {
   Status WriteExtents(IoPriority priority);
 
   TreeContext& context_;
+  const IoPurpose purpose_;
   Notifier finished_;
   bool is_writing_ = false;
   // The worker owns these while `is_writing_` is set.

@@ -19,7 +19,10 @@ constexpr const char* kTemporaryName = "tree-manifest.tmp";
 constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
-constexpr uint64_t kFormatVersion = 1;
+// Version 2 added generations and runs that are set aside. Its records may follow those of version
+// 1 in one file.
+constexpr uint64_t kMinFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kFrameBytes = 256 * kKiB;
 constexpr size_t kExtentsPerSnapshotRecord = 64;
 
@@ -55,7 +58,7 @@ Status WritePages(File& file, uint64_t offset, std::string_view header, std::str
 template <typename Header>
 Result<Header> ReadHeader(File& file, uint64_t offset) {
   const AlignedBuffer page(kIoAlignment);
-  ARROW_RETURN_NOT_OK(file.Read(offset, page.span(), IoPriority::kForeground));
+  ARROW_RETURN_NOT_OK(ReadStoredBytes(file, offset, page.span(), IoPriority::kForeground));
   Header header;
   std::memcpy(&header, page.data(), sizeof header);
   return header;
@@ -92,19 +95,36 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
 
 Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& contents) {
   if (record.has_checkpoint()) {
-    contents.checkpoint = {record.checkpoint().state(), record.checkpoint().horizon()};
+    std::vector<RangeHorizon> exceptions;
+    for (const stored::RangeHorizon& input : record.checkpoint().range_horizons()) {
+      exceptions.push_back({{input.lower(), input.upper()}, input.stamp()});
+    }
+    contents.checkpoint = {record.checkpoint().state(),
+                           Horizon(record.checkpoint().horizon(), std::move(exceptions))};
+    contents.generations.Expire(contents.checkpoint.horizon);
     return Status::OK();
   }
   const stored::RunEdit& input = record.edit();
   RunEdit edit{.range = {input.lower(), input.upper()},
                .source_ids = {input.source_ids().begin(), input.source_ids().end()},
-               .target_id = input.target_id()};
+               .target_id = input.target_id(),
+               .removes_generations = input.removes_generations(),
+               .generation_end_stamp = input.generation_end_stamp(),
+               .sets_sources_aside = input.sets_sources_aside(),
+               .releases_set_aside_runs = input.releases_set_aside_runs()};
+  if (edit.generation_end_stamp != 0 &&
+      (edit.range.IsEmpty() ||
+       edit.generation_end_stamp < contents.generations.GetEndStamp(edit.range))) {
+    return MakeCorruption(kManifestName, " has an invalid generation with end stamp ",
+                          edit.generation_end_stamp);
+  }
   for (const stored::Extent& extent : input.added_extents()) {
     ARROW_ASSIGN_OR_RAISE(edit.added_extents.emplace_back(),
                           LoadExtent(extent, contents.data_file));
   }
   const ExtentList added_extents = std::exchange(edit.added_extents, {});
-  ApplyEdit(edit, contents.runs);
+  contents.set_aside_runs.ApplyEdit(edit, contents.runs);
+  ApplyEdit(edit, contents.runs, contents.generations);
   if (!GetRun(contents.runs, edit.target_id).CanInsert(added_extents)) {
     return MakeCorruption(kManifestName, " has overlapping extents in run ", edit.target_id);
   }
@@ -138,6 +158,10 @@ class CommitWriter {
     output.set_upper(edit.range.upper);
     output.mutable_source_ids()->Assign(edit.source_ids.begin(), edit.source_ids.end());
     output.set_target_id(edit.target_id);
+    output.set_removes_generations(edit.removes_generations);
+    output.set_generation_end_stamp(edit.generation_end_stamp);
+    output.set_sets_sources_aside(edit.sets_sources_aside);
+    output.set_releases_set_aside_runs(edit.releases_set_aside_runs);
     for (const ExtentPtr& extent : edit.added_extents) {
       StoreExtent(*extent, *output.add_added_extents());
     }
@@ -145,11 +169,44 @@ class CommitWriter {
     return records_.size() >= kFrameBytes ? WriteFrame() : Status::OK();
   }
 
+  Status AddRuns(const RunMap& runs) {
+    for (const auto& [id, run] : runs) {
+      for (const auto extents : run.extents() | std::views::chunk(kExtentsPerSnapshotRecord)) {
+        ARROW_RETURN_NOT_OK(
+            AddEdit({.target_id = id, .added_extents = {std::from_range, extents}}));
+      }
+    }
+    return Status::OK();
+  }
+
+  // Adds the generation's runs, keeps them, and removes them. REQUIRES: there are no other runs.
+  Status AddGeneration(const Generation& generation) {
+    ARROW_RETURN_NOT_OK(AddRuns(generation.runs));
+    const std::vector<RunId> ids(std::from_range, generation.runs | std::views::keys);
+    ARROW_RETURN_NOT_OK(AddEdit({.range = generation.range,
+                                 .source_ids = ids,
+                                 .generation_end_stamp = generation.end_stamp}));
+    return AddEdit({.range = generation.range, .source_ids = ids});
+  }
+
+  // REQUIRES: there are no other runs.
+  Status AddSetAsideRun(const Run& run) {
+    ARROW_RETURN_NOT_OK(AddRuns({{kLeafRunId, run}}));
+    return AddEdit({.source_ids = {kLeafRunId}, .sets_sources_aside = true});
+  }
+
   // Returns the committed size.
   Result<uint64_t> Commit(const Checkpoint& checkpoint) {
     stored::ManifestRecord record;
     record.mutable_checkpoint()->set_state(checkpoint.state);
-    record.mutable_checkpoint()->set_horizon(checkpoint.horizon);
+    record.mutable_checkpoint()->set_horizon(checkpoint.horizon.GetMaxStamp({}));
+    for (const RangeHorizon& step : checkpoint.horizon.SelectSteps()) {
+      if (step.stamp == record.checkpoint().horizon()) continue;
+      stored::RangeHorizon& output = *record.mutable_checkpoint()->add_range_horizons();
+      output.set_lower(step.range.lower);
+      output.set_upper(step.range.upper);
+      output.set_stamp(step.stamp);
+    }
     AddRecord(record);
     ARROW_RETURN_NOT_OK(WriteFrame());
     ARROW_RETURN_NOT_OK(ForbidRetry(file_.Sync()));
@@ -204,7 +261,7 @@ Result<Manifest::Contents> Manifest::Recover() {
   } else {
     ARROW_ASSIGN_OR_RAISE(const uint64_t data_size, data->GetSize());
     if (data_size != 0) return MakeCorruption(kManifestName, " is missing");
-    ARROW_RETURN_NOT_OK(WriteSnapshot({}, {}));
+    ARROW_RETURN_NOT_OK(WriteSnapshot({}, {}, {}, {}));
   }
   ARROW_RETURN_NOT_OK(contents.data_file->FinishRecovery());
   return contents;
@@ -217,9 +274,10 @@ Status Manifest::ReadRecords(Contents& contents) {
       header.committed_size > file_size) {
     return MakeCorruption(kManifestName, " has an invalid header or is truncated");
   }
-  if (header.version != kFormatVersion) {
+  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
     return Status::NotImplemented(kManifestName, " has format version ", header.version,
-                                  "; this build reads version ", kFormatVersion);
+                                  "; this build reads versions ", kMinFormatVersion, " to ",
+                                  kFormatVersion);
   }
   size_ = header.committed_size;
   // Frames are small, so they are read through a window that spans many.
@@ -231,7 +289,7 @@ Status Manifest::ReadRecords(Contents& contents) {
       window =
           AlignedBuffer(std::max(size, std::min<uint64_t>(kMaxIoRequestBytes, size_ - offset)));
       window_offset = offset;
-      ARROW_RETURN_NOT_OK(file_->Read(offset, window.span(), IoPriority::kForeground));
+      ARROW_RETURN_NOT_OK(ReadStoredBytes(*file_, offset, window.span(), IoPriority::kForeground));
     }
     return std::string_view(window.data() + (offset - window_offset), size);
   };
@@ -257,16 +315,16 @@ Status Manifest::Append(std::span<const RunEdit> edits, const Checkpoint& checkp
   return Status::OK();
 }
 
-Status Manifest::WriteSnapshot(const RunMap& runs, const Checkpoint& checkpoint) {
+Status Manifest::WriteSnapshot(const RunMap& runs, const Generations& generations,
+                               const SetAsideRuns& set_aside_runs, const Checkpoint& checkpoint) {
   ARROW_ASSIGN_OR_RAISE(std::shared_ptr<File> file, file_system_.CreateFile(kTemporaryName));
   const Result<uint64_t> size = [&]() -> Result<uint64_t> {
     CommitWriter writer(*file, kIoAlignment);
-    for (const auto& [id, run] : runs) {
-      for (const auto extents : run.extents() | std::views::chunk(kExtentsPerSnapshotRecord)) {
-        ARROW_RETURN_NOT_OK(
-            writer.AddEdit({.target_id = id, .added_extents = {std::from_range, extents}}));
-      }
+    for (const Run& run : set_aside_runs.runs()) ARROW_RETURN_NOT_OK(writer.AddSetAsideRun(run));
+    for (const Generation* generation : generations.Select({})) {
+      ARROW_RETURN_NOT_OK(writer.AddGeneration(*generation));
     }
+    ARROW_RETURN_NOT_OK(writer.AddRuns(runs));
     return writer.Commit(checkpoint);
   }();
   // On a full disk, the caller needs the space of the partial snapshot for Append.

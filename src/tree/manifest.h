@@ -8,13 +8,15 @@
 #include "base/status.h"
 #include "io/file_system.h"
 #include "tree/data_file.h"
+#include "tree/generations.h"
 #include "tree/run.h"
+#include "tree/set_aside_runs.h"
 
 namespace buftree::tree {
 
 struct Checkpoint {
   std::string state;
-  Stamp horizon = 0;
+  Horizon horizon{0};
 };
 
 // Turns a disk-full error into a plain one. After a failed sync, a retry proves nothing.
@@ -30,6 +32,8 @@ class Manifest {
   struct Contents {
     std::shared_ptr<DataFile> data_file;
     RunMap runs;
+    Generations generations;
+    SetAsideRuns set_aside_runs;
     Checkpoint checkpoint;
   };
 
@@ -43,7 +47,8 @@ class Manifest {
   Status Append(std::span<const RunEdit> edits, const Checkpoint& checkpoint);
 
   // As Append, but replaces all earlier contents.
-  Status WriteSnapshot(const RunMap& runs, const Checkpoint& checkpoint);
+  Status WriteSnapshot(const RunMap& runs, const Generations& generations,
+                       const SetAsideRuns& set_aside_runs, const Checkpoint& checkpoint);
 
   uint64_t GetSize() const { return size_; }
 

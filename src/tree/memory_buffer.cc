@@ -1,8 +1,10 @@
 #include "tree/memory_buffer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
+#include "base/check.h"
 #include "tree/run_writer.h"
 
 namespace buftree::tree {
@@ -17,13 +19,20 @@ std::string FilterEntries(std::string_view packed, Predicate is_kept) {
   return kept;
 }
 
+// Larger blocks take less time and space per entry. There are few resident runs, so their decoders
+// may take more memory than those of the runs on disk.
+size_t GetBlockBytes(const TreeLimits& limits) {
+  return std::clamp(std::bit_floor(limits.staging_bytes / 32), limits.run_block_bytes,
+                    2 * limits.run_block_bytes);
+}
+
 }  // namespace
 
 size_t GetResidentBytes(const Run& run, const TreeLimits& limits) {
   if (run.IsEmpty()) return 0;
   // The last extent stands for all, so that the cost of this call is constant.
   return run.GetBytes() + (run.extents().size() * run.extents().back()->GetIndexBytes()) +
-         (2 * limits.run_block_bytes);
+         (2 * GetBlockBytes(limits));
 }
 
 void MemoryBuffer::AddEntries(std::string_view packed) {
@@ -38,20 +47,23 @@ void MemoryBuffer::AddEntries(std::string_view packed) {
 
 Task<> MemoryBuffer::SealEntries() {
   StartSeal();
-  co_await context_.changed.WaitUntil([this, number = last_batch_number_] {
-    return batches_.empty() || batches_.front().number > number;
-  });
+  co_await context_.changed.WaitUntil(
+      [this, last_id = last_run_id_] { return GetLastFlushableRunId() >= last_id; });
+}
+
+RunId MemoryBuffer::GetLastFlushableRunId() const {
+  return batches_.empty() ? last_run_id_ : batches_.front().run_id - 1;
 }
 
 void MemoryBuffer::StartSeal() {
   const Stamp min_stamp = std::exchange(min_unsealed_stamp_, kMaxStamp);
   if (unsealed_.empty()) return;
+  const RunId run_id = ++last_run_id_;
   if (batches_.size() < limits_.seal_count) {
-    scope_.Spawn(SealBatch(
-        batches_.emplace_back(++last_batch_number_, std::exchange(unsealed_, {}), min_stamp)));
+    scope_.Spawn(SealBatch(batches_.emplace_back(run_id, std::exchange(unsealed_, {}), min_stamp)));
     return;
   }
-  AddRun(Run(BuildResidentExtents(unsealed_, limits_.run_block_bytes)), min_stamp);
+  AddRun(run_id, Run(BuildResidentExtents(unsealed_, GetBlockBytes(limits_))), min_stamp);
   const bool is_oversized = unsealed_.size() > limits_.staging_bytes;
   unsealed_.clear();
   if (is_oversized) unsealed_.shrink_to_fit();
@@ -59,24 +71,31 @@ void MemoryBuffer::StartSeal() {
 
 Task<> MemoryBuffer::SealBatch(SealingBatch& batch) {
   Run run = co_await Offload(context_.runtime, [&] {
-    return Run(BuildResidentExtents(batch.packed, limits_.run_block_bytes));
+    return Run(BuildResidentExtents(batch.packed, GetBlockBytes(limits_)));
   });
+  // What is on disk must be a prefix of what was added.
+  BUFTREE_CHECK(batch.run_id > last_flushed_run_id_);
   for (const KeyRange& range : batch.dropped_ranges) run.Remove(range);
-  if (!run.IsEmpty()) AddRun(std::move(run), batch.min_stamp);
+  if (!run.IsEmpty()) AddRun(batch.run_id, std::move(run), batch.min_stamp);
   batches_.remove_if([&](const SealingBatch& other) { return &other == &batch; });
   context_.NotifyChange();
 }
 
-void MemoryBuffer::AddRun(Run run, Stamp min_stamp) {
+void MemoryBuffer::AddRun(RunId id, Run run, Stamp min_stamp) {
   run_bytes_ += GetResidentBytes(run, limits_);
-  runs_.emplace(++last_run_id_, std::move(run));
-  min_run_stamps_.emplace(last_run_id_, min_stamp);
+  runs_.emplace(id, std::move(run));
+  min_run_stamps_.emplace(id, min_stamp);
 }
 
 size_t MemoryBuffer::GetMemoryBytes() const {
   size_t bytes = run_bytes_ + unsealed_.size();
   for (const SealingBatch& batch : batches_) bytes += batch.packed.size();
   return bytes;
+}
+
+void MemoryBuffer::RemoveFlushedEntries(const KeyRange& range, RunId last_id) {
+  last_flushed_run_id_ = last_id;
+  RemoveFromRuns(range, last_id);
 }
 
 void MemoryBuffer::RemoveFromRuns(const KeyRange& range, RunId last_id) {

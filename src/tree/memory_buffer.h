@@ -23,13 +23,15 @@ class MemoryBuffer {
   // Returns once all entries that were added before the call are in runs.
   Task<> SealEntries();
 
-  // Removes `range` from the runs up to `last_id`.
-  void RemoveFromRuns(const KeyRange& range, RunId last_id);
+  // Removes `range` from the runs up to `last_id`, whose entries in it a flush has written.
+  void RemoveFlushedEntries(const KeyRange& range, RunId last_id);
   void DropRange(const KeyRange& range);
 
-  // Later runs have higher ids.
+  // Runs of later entries have higher ids. Workers finish in any order, so some ids may be missing.
   const RunMap& runs() const { return runs_; }
-  RunId last_run_id() const { return last_run_id_; }
+  // Returns the highest id up to which no run is missing. Only those runs may be flushed: a crash
+  // must not keep a version that a backfill added after a newer one that is lost.
+  RunId GetLastFlushableRunId() const;
 
   std::string CopyUnsealedEntries(const KeyRange& range) const;
   Stamp GetMinStamp() const;
@@ -38,7 +40,7 @@ class MemoryBuffer {
  private:
   // Uncompressed entries that a worker is reading.
   struct SealingBatch {
-    uint64_t number;
+    RunId run_id;
     std::string packed;
     Stamp min_stamp;
     RangeSet dropped_ranges;
@@ -46,18 +48,19 @@ class MemoryBuffer {
 
   void StartSeal();
   Task<> SealBatch(SealingBatch& batch);
-  void AddRun(Run run, Stamp min_stamp);
+  void AddRun(RunId id, Run run, Stamp min_stamp);
+  void RemoveFromRuns(const KeyRange& range, RunId last_id);
 
   TreeContext& context_;
   const TreeLimits& limits_;
   RunMap runs_;
   RunId last_run_id_ = 0;
+  RunId last_flushed_run_id_ = 0;
   size_t run_bytes_ = 0;
   std::string unsealed_;
   Stamp min_unsealed_stamp_ = kMaxStamp;
   std::map<RunId, Stamp> min_run_stamps_;
-  std::list<SealingBatch> batches_;  // By ascending number.
-  uint64_t last_batch_number_ = 0;
+  std::list<SealingBatch> batches_;  // By ascending run_id.
   TaskScope scope_;
 };
 

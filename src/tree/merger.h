@@ -8,7 +8,7 @@
 
 #include "base/task.h"
 #include "tree/extent_output.h"
-#include "tree/merge_policy.h"
+#include "tree/merge_planner.h"
 #include "tree/version_store.h"
 #include "tree/version_writer.h"
 
@@ -18,41 +18,45 @@ namespace buftree::tree {
 struct Merge {
   MergePlan plan;
   RunId target_id = kLeafRunId;
+  // Not 0 for a merge past the horizon, which keeps its inputs for the readers below this stamp.
+  // Any other leaf merge takes the previous generations as inputs, and removes them.
+  Stamp generation_end_stamp = 0;
   // A cancelled merge installs nothing further. What it has installed is complete in itself.
   bool is_cancelled = false;
+
+  bool RemovesGenerations() const { return plan.is_leaf_merge && generation_end_stamp == 0; }
+  // Returns the highest `min_read_stamp` of a snapshot that has all inputs.
+  Stamp GetReadStamp(Stamp horizon) const { return RemovesGenerations() ? horizon : kMaxStamp; }
 };
 
-// Runs the merges that the policy asks for, and slows updates down when they fall behind.
+// Carries out merges, and measures them.
 class Merger {
  public:
-  Merger(TreeContext& context, VersionStore& store);
+  Merger(TreeContext& context, VersionStore& store)
+      : context_(context), store_(store), scope_(context.runtime) {}
 
-  bool CanAddUpdates() const;
-  void RecordUpdates(size_t packed_bytes);
-  // Lets updates through in proportion to the progress of merges while they are behind.
-  void RecordMergedBytes(uint64_t bytes);
-  double GetDebt() const;
+  // Runs a merge in a pass of its own.
+  void StartMerge(MergePlan plan) { scope_.Spawn(RunMerge(BeginMerge(std::move(plan)))); }
+
+  // Returns a merge for the caller to carry out and to pass to EndMerge.
+  Merge& BeginMerge(MergePlan plan);
+  void EndMerge(const Merge& merge);
 
   void CancelMerges(const KeyRange& range);
 
+  // Records that a merge has taken `bytes` from buffers.
+  void RecordMergedBytes(uint64_t bytes);
   // Records that a leaf merge of `buffer_bytes` wrote `reclaimed_bytes` less than it read.
   void RecordLeafMerge(uint64_t buffer_bytes, uint64_t reclaimed_bytes);
 
-  // Returns a merge for a sweep of `range` to carry out and to pass to EndMerge, or null.
-  Merge* BeginSweepMerge(const KeyRange& range);
-  void EndMerge(const Merge& merge);
+  const RangeSet& busy_ranges() const { return busy_ranges_; }
+  // TreeState describes these.
+  size_t merge_count() const { return merges_.size(); }
+  size_t pass_count() const { return pass_count_; }
+  double reclaimed_fraction() const { return reclaimed_fraction_; }
+  double merge_speed() const { return 1 / seconds_per_byte_; }
 
  private:
-  struct Backlog {
-    uint64_t change_count = UINT64_MAX;
-    double debt = 0;
-    bool is_overflowing = false;
-  };
-
-  MergePolicy CreatePolicy() const;
-  const Backlog& GetBacklog() const;
-  Merge& BeginMerge(MergePlan plan);
-  Task<> StartMerges();
   Task<> RunMerge(Merge& merge);
   Task<> MergeRange(Merge& merge, const KeyRange& range);
 
@@ -60,11 +64,11 @@ class Merger {
   VersionStore& store_;
   std::list<Merge> merges_;
   RangeSet busy_ranges_;
-  // The space that recent leaf merges have freed, per byte that they took from buffers.
+  size_t pass_count_ = 0;
   double reclaimed_fraction_ = 1;
-  uint64_t end_count_ = 0;
-  int64_t credit_bytes_ = 0;
-  mutable Backlog backlog_;
+  double seconds_per_byte_ = 1.0 / context_.limits.update_bytes;
+  // When a running merge last made progress, or began as the only one.
+  Time progress_time_{0};
   TaskScope scope_;
 };
 
@@ -72,7 +76,7 @@ class Merger {
 // event loop writes the finished extents and replaces their inputs in the store.
 class MergeOutput {
  public:
-  // `snapshot` is the current one of `range`.
+  // `snapshot` is the current one of `range`, for the merge's read stamp or a lower one.
   MergeOutput(TreeContext& context, VersionStore& store, Merger& merger, Merge& merge,
               KeyRange range, const RangeSnapshot& snapshot);
 
@@ -96,6 +100,7 @@ class MergeOutput {
   Merger& merger_;
   Merge& merge_;
   KeyRange remaining_range_;
+  bool has_installed_ = false;
   std::vector<bool> is_input_;
   uint64_t input_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;  // The part of the input that comes from buffers.

@@ -17,18 +17,30 @@ bool IsOnDisk(const ExtentList& source) { return !source.empty() && !source.fron
 std::vector<size_t> DivideMemory(const std::vector<ExtentList>& sources,
                                  const std::vector<uint64_t>& source_bytes, size_t memory_bytes,
                                  const TreeLimits& limits) {
+  const auto get_weight = [&](size_t index) { return std::sqrt(source_bytes[index] + 1); };
+  const auto get_max_share = [&](size_t index) {
+    const uint64_t max_bytes = source_bytes[index] + (limits.seek_bytes / 2);
+    return static_cast<double>(std::min<uint64_t>(max_bytes, limits.extent_bytes));
+  };
   double total_weight = 0;
+  std::vector<size_t> indexes;
   for (size_t index = 0; index < sources.size(); ++index) {
-    if (IsOnDisk(sources[index])) total_weight += std::sqrt(source_bytes[index]);
+    if (!IsOnDisk(sources[index])) continue;
+    total_weight += get_weight(index);
+    indexes.push_back(index);
   }
+  // What a source cannot use, because of its size or that of an extent, goes to the later ones.
+  std::ranges::sort(indexes, {},
+                    [&](size_t index) { return get_max_share(index) / get_weight(index); });
   // A decoder needs about half as much again as the packed entries, for offsets and slack.
   const size_t block_bytes = sources.size() * limits.run_block_bytes * 3 / 2;
-  const size_t read_bytes = memory_bytes - std::min(memory_bytes, block_bytes);
-  std::vector<size_t> shares;
-  shares.reserve(sources.size());
-  for (const uint64_t bytes : source_bytes) {
-    const double share = read_bytes * std::sqrt(bytes) / std::max(total_weight, 1.0);
-    shares.push_back(std::min(static_cast<size_t>(share), limits.extent_bytes));
+  size_t free_bytes = memory_bytes - std::min(memory_bytes, block_bytes);
+  std::vector<size_t> shares(sources.size());
+  for (const size_t index : indexes) {
+    const double fraction = std::min(get_weight(index) / total_weight, 1.0);
+    shares[index] = static_cast<size_t>(std::min(fraction * free_bytes, get_max_share(index)));
+    free_bytes -= shares[index];
+    total_weight -= get_weight(index);
   }
   return shares;
 }
@@ -37,9 +49,10 @@ std::vector<size_t> DivideMemory(const std::vector<ExtentList>& sources,
 
 MergingCursor::MergingCursor(std::vector<ExtentList> sources, const KeyRange& range,
                              size_t memory_bytes, const TreeLimits& limits)
-    : context_{.range = range,
-               .seek_bytes = limits.seek_bytes,
-               .max_block_bytes = 2 * limits.leaf_block_bytes} {
+    : context_{
+          .range = range,
+          .seek_bytes = limits.seek_bytes,
+          .max_block_bytes = std::min(2 * limits.leaf_block_bytes, 8 * limits.run_block_bytes)} {
   if (sources.empty()) sources.emplace_back();
   std::vector<uint64_t> source_bytes;
   for (const ExtentList& source : sources) {
@@ -73,12 +86,16 @@ void MergingCursor::BuildTournament(const std::vector<uint64_t>& source_bytes) {
     };
     auto [left_bytes, winner] = take_subtree();
     auto [right_bytes, loser] = take_subtree();
-    if (IsOrderedBefore(cursors_[loser].entry(), cursors_[winner].entry()))
-      std::swap(winner, loser);
+    if (IsCursorBefore(cursors_[loser], cursors_[winner])) std::swap(winner, loser);
     matches_.push_back({loser, kNoMatch});
     subtrees.emplace(left_bytes + right_bytes, winner, match);
   }
   winner_ = std::get<1>(subtrees.top());
+}
+
+bool MergingCursor::IsUnstampedVersionBefore(RunCursor& left, RunCursor& right) {
+  if (left.IsPlaceholder() || right.IsPlaceholder()) return !right.IsPlaceholder();
+  return left.LoadValue() && right.LoadValue() && left.entry().value < right.entry().value;
 }
 
 void MergingCursor::Seek(std::string_view key) {

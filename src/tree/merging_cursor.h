@@ -55,6 +55,17 @@ class MergingCursor {
  private:
   const RunCursor& GetWinner() const { return cursors_[winner_]; }
 
+  static bool IsCursorBefore(RunCursor& left, RunCursor& right) {
+    if ((left.entry().stamp | right.entry().stamp) == 0 && left.entry().key == right.entry().key)
+        [[unlikely]] {
+      return IsUnstampedVersionBefore(left, right);
+    }
+    return IsOrderedBefore(left.entry(), right.entry());
+  }
+  // After RestoreSetAsideVersions, two versions of a key with stamp 0 may differ. Every reader and
+  // every merge must then choose the same one.
+  static bool IsUnstampedVersionBefore(RunCursor& left, RunCursor& right);
+
   void ReplayWinner() {
     uint32_t winner = winner_;
     KeyPrefix prefix(cursors_[winner].entry().key);
@@ -65,7 +76,7 @@ class MergingCursor {
       const KeyPrefix& loser_prefix = prefixes_[loser];
       bool is_loser_before = loser_prefix < prefix;
       if (loser_prefix == prefix) [[unlikely]] {
-        is_loser_before = IsOrderedBefore(cursors_[loser].entry(), cursors_[winner].entry());
+        is_loser_before = IsCursorBefore(cursors_[loser], cursors_[winner]);
       }
       // The outcome is unpredictable, so the exchange uses a mask instead of a branch.
       const uint64_t mask = -static_cast<uint64_t>(is_loser_before);

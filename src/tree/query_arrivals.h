@@ -18,6 +18,7 @@ class QueryArrivals {
  public:
   struct Arrival {
     uint64_t min_round;
+    Stamp min_stamp;
     Time time;
     // Covers the keys at which the batch's waiting queries start.
     RangeSet remaining_ranges = RangeSet(KeyRange{});
@@ -25,7 +26,9 @@ class QueryArrivals {
 
   const std::vector<Arrival>& list() const { return arrivals_; }
 
-  void Add(uint64_t min_round, Time time) { arrivals_.push_back({min_round, time}); }
+  void Add(uint64_t min_round, Stamp min_stamp, Time time) {
+    arrivals_.push_back({min_round, min_stamp, time});
+  }
   void Add(const QueryArrivals& other) { arrivals_.append_range(other.arrivals_); }
 
   // Records that the queries in `range` have been taken, which leaves `run`.
@@ -44,6 +47,18 @@ class QueryArrivals {
     uint64_t round = UINT64_MAX;
     for (const Arrival& arrival : arrivals_) round = std::min(round, arrival.min_round);
     return round;
+  }
+
+  // Returns a lower bound of the stamps of the queries that start in `range`.
+  Stamp GetMinStamp(const KeyRange& range) const {
+    Stamp stamp = kMaxStamp;
+    for (const Arrival& arrival : arrivals_) {
+      if (arrival.min_stamp < stamp &&
+          arrival.remaining_ranges.Overlaps(range.lower, range.upper)) {
+        stamp = arrival.min_stamp;
+      }
+    }
+    return stamp;
   }
 
   Time GetFirstTime() const {

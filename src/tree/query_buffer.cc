@@ -48,17 +48,12 @@ void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_vie
                              Duration age) {
   const Time arrival_time = context_.runtime.GetTime() - age;
   for (const Entry entry : EntryRange(packed)) {
-    StoredQuery query{entry.key, entry.stamp, entry.kind == EntryKind::kRange, {stream_id, round}};
-    if (query.is_range) {
-      const RangeValue range = DecodeRangeValue(entry.value);
-      query.upper = std::min(range.upper, kEndKey);
-      query.limits = {range.limit, range.limit};
-      if (range.limit == 0 || query.upper <= query.key) continue;
-    }
+    const std::optional<StoredQuery> query = StoredQuery::FromRequest(entry, {stream_id, round});
+    if (!query) continue;
     ++unsealed_.count;
     unsealed_.min_round = std::min(unsealed_.min_round, round);
     unsealed_.arrival_time = std::min(unsealed_.arrival_time, arrival_time);
-    query.AppendTo(unsealed_.packed);
+    query->AppendTo(unsealed_.packed);
     if (unsealed_.packed.size() >= context_.limits.query_staging_bytes) SealQueries();
   }
   context_.NotifyChange();
@@ -76,7 +71,19 @@ void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time, Rang
   item.dropped_ranges = std::move(dropped_ranges);
   item.is_returned = true;
   item.is_blocked = is_blocked;
+  if (is_blocked) blocked_queries_.AddQueries(packed, damaged_ranges_);
   context_.NotifyChange();
+}
+
+void QueryBuffer::ResumeQueries(uint64_t round, std::string_view packed, const RangeSet& ranges) {
+  std::string resumed;
+  for (const Entry entry : EntryRange(packed)) {
+    StoredQuery query = StoredQuery::FromEntry(entry);
+    query.origin.round = round;
+    query.AppendTo(resumed);
+  }
+  ReturnQueries(resumed, context_.runtime.GetTime(), RangeSet(KeyRange{}).Subtract(ranges),
+                /*is_blocked=*/false);
 }
 
 void QueryBuffer::SealQueries() {
@@ -110,7 +117,7 @@ Task<> QueryBuffer::SealOnWorker(UnsealedQueries& queries) {
 QueryBuffer::QueryRun& QueryBuffer::AddResidentRun(const ExtentList& extents, uint64_t min_round,
                                                    Time arrival_time) {
   QueryRun& item = runs_.emplace_back(Run(extents));
-  item.arrivals.Add(min_round, arrival_time);
+  item.arrivals.Add(min_round, item.run.Summarize(KeyRange{}).min_stamp, arrival_time);
   item.initial_bytes = item.run.GetBytes();
   RecountRuns();
   return item;
@@ -124,8 +131,19 @@ ExtentList QueryBuffer::QueryRun::RemoveRange(const KeyRange& range) {
   return extents;
 }
 
+// An extent's summary also covers queries that the sweep has taken, and an arrival covers all keys
+// that it has not, so each bound is the better one at times.
+Stamp QueryBuffer::QueryRun::GetMinStamp(const KeyRange& range) const {
+  return std::max(run.Summarize(range).min_stamp, arrivals.GetMinStamp(range));
+}
+
 void QueryBuffer::RecountRuns() {
   runs_.remove_if([](const QueryRun& item) { return item.run.IsEmpty(); });
+  blocked_queries_.RemoveGroups([this](const KeyRange& range) {
+    return std::ranges::any_of(runs_, [&](const QueryRun& item) {
+      return item.is_blocked && !item.run.Select(range).empty();
+    });
+  });
   resident_bytes_ = 0;
   resident_count_ = 0;
   for (const QueryRun& item : runs_) {
@@ -188,6 +206,7 @@ QueryBatch QueryBuffer::TakeQueries(const KeyRange& range, bool takes_only_retur
     batch.query_count += item.run.Summarize(range).entry_count;
     const uint64_t min_round = item.arrivals.GetMinRound();
     const Time arrival_time = item.arrivals.GetFirstTime();
+    batch.min_stamp = std::min(batch.min_stamp, item.GetMinStamp(range));
     ExtentList extents = item.RemoveRange(range);
     if (extents.empty()) continue;
     batch.sources.push_back(std::move(extents));
@@ -200,11 +219,19 @@ QueryBatch QueryBuffer::TakeQueries(const KeyRange& range, bool takes_only_retur
   return batch;
 }
 
+Stamp QueryBuffer::GetMinStamp(const KeyRange& range) const {
+  Stamp stamp = kMaxStamp;
+  for (const QueryRun& item : runs_) stamp = std::min(stamp, item.GetMinStamp(range));
+  return stamp;
+}
+
 std::optional<uint64_t> QueryBuffer::GetOldestRound() const {
   std::optional<uint64_t> round;
   const auto include = [&](uint64_t other) { round = std::min(round.value_or(other), other); };
   VisitUnsealedQueries([&](const UnsealedQueries& queries) { include(queries.min_round); });
-  for (const QueryRun& item : runs_) include(item.arrivals.GetMinRound());
+  for (const QueryRun& item : runs_) {
+    if (!item.is_blocked) include(item.arrivals.GetMinRound());
+  }
   return round;
 }
 
@@ -215,8 +242,8 @@ uint64_t QueryBuffer::EstimateQueryCount() const {
   return count;
 }
 
-std::vector<QueryBuffer::Progress> QueryBuffer::ListProgress() const {
-  std::vector<Progress> list;
+std::vector<QueryProgress> QueryBuffer::ListProgress() const {
+  std::vector<QueryProgress> list;
   VisitUnsealedQueries(
       [&](const UnsealedQueries& queries) { list.push_back({queries.arrival_time, 1}); });
   for (const QueryRun& item : runs_) {
@@ -262,7 +289,7 @@ Task<> QueryBuffer::SpillRuns() {
   const TreeLimits& limits = context_.limits;
   MergingCursor cursor(std::move(sources), {}, 0, limits);
   RunWriter writer(ChooseRunLayout(context_, RunKind::kQueries));
-  ExtentOutput output(context_);
+  ExtentOutput output(context_, IoPurpose::kQuerySpill);
   const auto copy_queries = [&] {
     for (; cursor.LoadEntry(); cursor.Next()) {
       if (writer.HasExtents()) return true;

@@ -8,9 +8,11 @@
 #include <vector>
 
 #include "base/task.h"
+#include "tree/blocked_queries.h"
 #include "tree/query_arrivals.h"
 #include "tree/run.h"
 #include "tree/tree_context.h"
+#include "tree/tree_state.h"
 
 namespace buftree::tree {
 
@@ -21,6 +23,7 @@ struct QueryBatch {
   // For each source, the keys that were dropped after its queries arrived.
   std::vector<RangeSet> dropped_ranges;
   uint64_t min_round = UINT64_MAX;
+  Stamp min_stamp = kMaxStamp;  // A lower bound.
   Time arrival_time = Time::max();
   uint64_t query_count = 0;  // An estimate.
 };
@@ -44,6 +47,9 @@ class QueryBuffer {
   void ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges,
                      bool is_blocked);
 
+  // Takes stored queries that have left the tree.
+  void ResumeQueries(uint64_t round, std::string_view packed, const RangeSet& ranges);
+
   void DropRange(const KeyRange& range);
   void DiscardQueries();
 
@@ -54,20 +60,21 @@ class QueryBuffer {
   // REQUIRES: `range` is damaged as a whole or not at all.
   QueryBatch TakeQueries(const KeyRange& range, bool takes_only_returned);
 
+  // Returns a lower bound of the stamps of the sealed queries that start in `range`.
+  Stamp GetMinStamp(const KeyRange& range) const;
+  // Omits the blocked queries.
   std::optional<uint64_t> GetOldestRound() const;
+  std::vector<BlockedStamps> ListBlockedQueries() const { return blocked_queries_.ListStamps(); }
   uint64_t EstimateQueryCount() const;
 
-  struct Progress {
-    Time arrival_time;
-    double remaining_fraction;
-  };
   // Describes each sealed batch that has answerable queries.
-  std::vector<Progress> ListProgress() const;
+  std::vector<QueryProgress> ListProgress() const;
 
  private:
   struct QueryRun {
     // Removes the queries that start in `range`, and returns the extents that held them.
     ExtentList RemoveRange(const KeyRange& range);
+    Stamp GetMinStamp(const KeyRange& range) const;
 
     Run run;
     QueryArrivals arrivals;
@@ -113,6 +120,8 @@ class QueryBuffer {
   const RangeSet& damaged_ranges_;
   std::list<QueryRun> runs_;
   std::optional<Spill> spill_;
+  // Covers the queries of the blocked runs.
+  BlockedQueries blocked_queries_;
   size_t resident_bytes_ = 0;
   size_t resident_count_ = 0;
 

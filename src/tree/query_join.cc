@@ -6,10 +6,12 @@
 #include <ranges>
 #include <utility>
 
+#include "base/check.h"
+
 namespace buftree::tree {
 namespace {
 
-constexpr size_t kMinPreallocatedBytes = 16 * kKiB;
+constexpr size_t kMinPreallocatedBytes = kKiB;
 // From this density on, a merge adds fewer reads to the pass than it would need by itself.
 constexpr double kMinMergeDensity = 0.3;
 
@@ -66,9 +68,9 @@ RangeSet FindDenseRanges(const RangeSet& needed_ranges, const Run& data, const K
 }
 
 // Returns the latest sources, which are likely to be in memory, until they alone are dense.
-std::vector<ExtentList> SampleSources(const QueryBatch& batch, const Run& data) {
-  constexpr uint64_t kSampledQueriesPerExtent = 256;
-  const uint64_t sample_size = kSampledQueriesPerExtent * (data.extents().size() + 1);
+std::vector<ExtentList> SampleSources(const QueryBatch& batch, const Run& data,
+                                      const TreeLimits& limits) {
+  const uint64_t sample_size = limits.sampled_queries_per_extent * (data.extents().size() + 1);
   std::vector<ExtentList> sample;
   uint64_t query_count = 0;
   for (const ExtentList& source : batch.sources | std::views::reverse) {
@@ -87,7 +89,7 @@ std::vector<ExtentList> SampleSources(const QueryBatch& batch, const Run& data) 
 }  // namespace
 
 Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits) {
-  std::vector<ExtentList> sample = SampleSources(batch, data);
+  std::vector<ExtentList> sample = SampleSources(batch, data, limits);
   const bool is_sampled = sample.size() < batch.sources.size();
   MergingCursor queries(std::move(sample), batch.range, limits.pass_read_bytes, limits);
   ReadPlan plan;
@@ -127,10 +129,48 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
 QueryJoin::QueryJoin(QueryBatch batch, size_t read_bytes, Stamp horizon, const TreeLimits& limits)
     : dropped_ranges_(std::move(batch.dropped_ranges)),
       horizon_(horizon),
+      min_stamp_(batch.min_stamp),
       max_output_bytes_(std::min(limits.result_bytes / 3, kMiB)),
       max_active_bytes_(limits.active_range_bytes),
       queries_(std::move(batch.sources), batch.range, read_bytes, limits) {
   has_query_ = queries_.LoadEntry();
+}
+
+void QueryJoin::SetFilter(std::shared_ptr<const QueryFilter> filter) {
+  if (filter == filter_) return;
+  filter_ = std::move(filter);
+  if (filter_ == nullptr) return;
+  std::vector<ActiveRange> kept_ranges;
+  size_t kept_matched_count = 0;
+  for (size_t index = 0; index < active_ranges_.size(); ++index) {
+    ActiveRange& range = active_ranges_[index];
+    const std::string key = GetResumeKey(index);
+    if (range.limits.remaining_count != 0 && key < range.upper &&
+        ApplyFilter({key, range.stamp, true, range.origin, range.limits, range.upper})) {
+      kept_matched_count += index < matched_count_ ? 1 : 0;
+      kept_ranges.push_back(std::move(range));
+    } else {
+      active_bytes_ -= range.GetMemoryBytes();
+    }
+  }
+  active_ranges_ = std::move(kept_ranges);
+  matched_count_ = kept_matched_count;
+}
+
+bool QueryJoin::ApplyFilter(const StoredQuery& query) {
+  const QueryFilter::Action action = filter_->ChooseAction(query.origin.stream_id, query.stamp);
+  if (action == QueryFilter::Action::kSuspend) {
+    std::string& packed = output_.suspended_by_stream[query.origin.stream_id];
+    const size_t previous_size = packed.size();
+    query.AppendTo(packed);
+    output_bytes_ += packed.size() - previous_size;
+  }
+  return action == QueryFilter::Action::kAnswer;
+}
+
+std::string QueryJoin::GetResumeKey(size_t index) const {
+  return index < matched_count_ ? GetSuccessor(current_key_.GetView())
+                                : std::string(current_key_.GetView());
 }
 
 void QueryJoin::AdvanceQuery() {
@@ -148,7 +188,9 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     const StoredQuery query = StoredQuery::FromEntry(queries_.entry());
     const bool is_hit = !query.is_range && is_record && CompareKeys(query.key, version.key) == 0;
     if (is_hit && !versions.LoadValue()) return false;
-    if (query.stamp < horizon_ || !IsUnaffectedByDrops(query)) continue;
+    if (!AdmitQuery(query)) continue;
+    // The versions may not serve a lower stamp.
+    BUFTREE_CHECK(query.stamp >= min_stamp_);
     if (is_hit) AppendRow(version, query.stamp, query.origin.stream_id, kNoLimit);
     if (!query.is_range || query.upper <= version.key) continue;
     if (active_bytes_ < max_active_bytes_) {
@@ -249,10 +291,8 @@ bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
   for (; !active_ranges_.empty(); active_ranges_.pop_back()) {
     if (IsOutputFull()) return false;
     const ActiveRange& range = active_ranges_.back();
-    const bool is_matched = active_ranges_.size() <= matched_count_;
-    const std::string key = has_seen_all_versions ? end_key
-                            : is_matched          ? GetSuccessor(current_key_.GetView())
-                                                  : std::string(current_key_.GetView());
+    const std::string key =
+        has_seen_all_versions ? end_key : GetResumeKey(active_ranges_.size() - 1);
     if (range.limits.remaining_count != 0 && key < range.upper) {
       DeferQuery({key, range.stamp, true, range.origin, range.limits, range.upper});
     }
@@ -260,7 +300,7 @@ bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
   for (; has_query_; AdvanceQuery()) {
     if (IsOutputFull()) return false;
     StoredQuery query = StoredQuery::FromEntry(queries_.entry());
-    if (query.stamp < horizon_ || !IsUnaffectedByDrops(query)) continue;
+    if (!AdmitQuery(query)) continue;
     if (has_seen_all_versions) {
       if (!query.is_range || query.upper <= end_key) continue;
       query.key = end_key;

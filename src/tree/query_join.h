@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,6 +12,7 @@
 
 #include "tree/merging_cursor.h"
 #include "tree/query_buffer.h"
+#include "tree/query_filter.h"
 #include "tree/stored_query.h"
 
 namespace buftree::tree {
@@ -38,10 +40,14 @@ class QueryJoin {
   struct Output {
     std::map<uint64_t, std::string> rows_by_stream;
     std::string deferred_queries;
+    std::map<uint64_t, std::string> suspended_by_stream;
   };
 
   // `read_bytes` is the memory for reading the batch. Queries below `horizon` return nothing.
   QueryJoin(QueryBatch batch, size_t read_bytes, Stamp horizon, const TreeLimits& limits);
+
+  // Applies `filter`, which may be null, to the active ranges and to all later queries.
+  void SetFilter(std::shared_ptr<const QueryFilter> filter);
 
   // Answers the queries that see the cursor's entry, without moving it. Returns false if the output
   // is full or a read failed; the call may then be repeated after TakeOutput.
@@ -93,6 +99,14 @@ class QueryJoin {
   bool MatchQueries(MergingCursor& versions);
   void StartKey(std::string_view key);
   void AdvanceQuery();
+  // Returns whether the join answers `query`, and otherwise outputs what remains of it.
+  bool AdmitQuery(const StoredQuery& query) {
+    return query.stamp >= horizon_ && (filter_ == nullptr || ApplyFilter(query)) &&
+           IsUnaffectedByDrops(query);
+  }
+  bool ApplyFilter(const StoredQuery& query);
+  // Returns the first key that the active range `index` has yet to read.
+  std::string GetResumeKey(size_t index) const;
   bool IsUnaffectedByDrops(const StoredQuery& query);
   void ActivateRange(const StoredQuery& query);
   // Returns false if the value cannot be read.
@@ -102,8 +116,10 @@ class QueryJoin {
 
   const std::vector<RangeSet> dropped_ranges_;
   const Stamp horizon_;
+  const Stamp min_stamp_;
   const size_t max_output_bytes_;
   const size_t max_active_bytes_;
+  std::shared_ptr<const QueryFilter> filter_;
   MergingCursor queries_;
   bool has_query_ = false;
 

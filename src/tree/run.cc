@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string>
 
+#include "base/check.h"
+
 namespace buftree::tree {
 
 std::span<const ExtentPtr> Run::Select(std::string_view lower, std::string_view upper) const {
@@ -13,6 +15,13 @@ std::span<const ExtentPtr> Run::Select(std::string_view lower, std::string_view 
     return extent->range().lower < upper;
   });
   return {first, end};
+}
+
+Run Run::Clip(const KeyRange& range) const {
+  Run run(Copy(range));
+  run.Remove({"", range.lower});
+  run.Remove({range.upper});
+  return run;
 }
 
 ExtentSummary Run::Summarize(const KeyRange& range) const {
@@ -53,7 +62,8 @@ ExtentList::const_iterator Run::FindInsertPosition(const Extent& first) const {
 bool Run::CanInsert(const ExtentList& extents) const {
   if (extents.empty()) return true;
   const auto overlaps = [](const ExtentPtr& left, const ExtentPtr& right) {
-    return left->range().upper > GetSuccessor(right->range().lower);
+    return left->range().upper > right->range().lower &&
+           left->range().upper > GetSuccessor(right->range().lower);
   };
   const auto position = FindInsertPosition(*extents.front());
   return std::ranges::adjacent_find(extents, overlaps) == extents.end() &&
@@ -63,6 +73,7 @@ bool Run::CanInsert(const ExtentList& extents) const {
 
 void Run::Insert(const ExtentList& extents) {
   if (extents.empty()) return;
+  BUFTREE_CHECK(CanInsert(extents));
   extents_.insert_range(FindInsertPosition(*extents.front()), extents);
   for (const ExtentPtr& extent : extents) bytes_ += extent->summary().bytes;
 }

@@ -28,6 +28,8 @@ class Run {
     return Select(range.lower, range.upper);
   }
   ExtentList Copy(const KeyRange& range) const { return {std::from_range, Select(range)}; }
+  // Returns exactly the keys in `range`.
+  Run Clip(const KeyRange& range) const;
 
   ExtentSummary Summarize(const KeyRange& range) const;
   ExtentSummary Summarize(const RangeSet& ranges) const;
@@ -60,6 +62,13 @@ struct RunEdit {
   std::vector<RunId> source_ids;
   RunId target_id = kLeafRunId;
   ExtentList added_extents;
+  // Whether `range` is also removed from the previous generations.
+  bool removes_generations = false;
+  // If not 0, the edit changes no run. It keeps `range` of the source runs as a generation.
+  Stamp generation_end_stamp = 0;
+  // Whether `range` of the source runs is kept in the SetAsideRuns, or removed from them.
+  bool sets_sources_aside = false;
+  bool releases_set_aside_runs = false;
 };
 
 // Erases runs that become empty. Returns the extents that were removed or replaced.

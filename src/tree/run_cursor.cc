@@ -1,6 +1,7 @@
 #include "tree/run_cursor.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -29,7 +30,10 @@ RunCursor::RunCursor(ExtentList extents, size_t share_bytes, ReadContext& contex
 
 void RunCursor::MoveToGranule(size_t granule_index) {
   entry_count_ = 0;
-  if (decoder_.GetPackedBytes() > context_->max_block_bytes) decoder_ = {};
+  // A large block of several entries is a leaf's, and the next one needs the same memory.
+  if (decoder_.GetPackedBytes() > context_->max_block_bytes && decoder_.GetEntryCount() == 1) {
+    decoder_ = {};
+  }
   if (!IsAtEnd() && granule_index == GetExtent().index().granules.size()) {
     extents_[extent_index_++].reset();
     window_ = {};
@@ -108,11 +112,24 @@ Status RunCursor::DecodeNextBlock() {
 
 Status RunCursor::ReadGranule() {
   const Extent& extent = GetExtent();
-  const size_t end = extent.IsResident() ? extent.index().granules.size() : PlanReadEnd();
+  size_t end = extent.IsResident() ? extent.index().granules.size() : PlanReadEnd();
   window_offset_ = block_offset_;
   if (IsBorrowing()) buffer_ = {};
-  ARROW_ASSIGN_OR_RAISE(window_, extent.Read(block_offset_, extent.index().GetBeginOffset(end),
-                                             context_->priority, buffer_));
+  const auto read_window = [&] {
+    return extent.Read(block_offset_, extent.index().GetBeginOffset(end),
+                       {context_->priority, context_->purpose}, buffer_);
+  };
+  Result<std::string_view> window = read_window();
+  // An error may come from the read-ahead. Only one in this granule makes its keys damaged.
+  while (!window.ok() && end > granule_index_ + 1) {
+    end = std::midpoint(granule_index_, end);
+    window = read_window();
+  }
+  ARROW_ASSIGN_OR_RAISE(window_, window);
+  if (!extent.IsResident()) {
+    ++context_->request_count;
+    context_->read_bytes += window_.size();
+  }
   if (IsBorrowing()) {
     SetHeldBytes(std::max(buffer_.size(), GetReservedBytes()));
     max_read_bytes_ = static_cast<size_t>(kMaxBorrowingFactor * share_bytes_);

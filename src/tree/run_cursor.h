@@ -16,12 +16,17 @@ struct ReadContext {
   // The keys that the reader expects to need, which steer read-ahead. Unset means all.
   std::optional<RangeSet> needed_ranges;
   IoPriority priority = IoPriority::kForeground;
+  IoPurpose purpose = IoPurpose::kQuerySpill;
   // A gap of up to this size between needed granules is read, to save a request.
   size_t seek_bytes = 0;
   // Memory for a block that is larger than this is released after use.
   size_t max_block_bytes = 0;
   // The memory for reads that no cursor holds. A granule is read even if this becomes negative.
   int64_t free_bytes = 0;
+
+  // The reads from the disk so far.
+  uint64_t request_count = 0;
+  uint64_t read_bytes = 0;
 
   // The first error, and the keys of the granule that caused it.
   Status status;
@@ -57,6 +62,7 @@ class RunCursor {
   void Next() {
     if (++entry_index_ < entry_count_) [[likely]] {
       entry_ = decoder_.GetEntry(entry_index_);
+      decoder_.PrefetchAfter(entry_index_);
     } else {
       LoadBlock({});
     }

@@ -83,6 +83,7 @@ void RunWriter::MakeRoom(const Entry& entry) {
   const size_t size = GetPackedSize(entry);
   const bool is_oversized = size > max_block_bytes;
   bool starts_granule = true;
+  std::string separator;
   bool continues_key = false;
   if (block_size_ != 0) {
     continues_key = entry.key == GetLastKey();
@@ -94,12 +95,17 @@ void RunWriter::MakeRoom(const Entry& entry) {
     // The next block is assumed to be little larger than this one, which fills the last page.
     if (extent_size + ((extent_size - previous_size) * 9 / 8) > layout_.extent_bytes) {
       FinishExtent(continues_key);
+      if (layout_.shortens_bounds && !continues_key && !is_oversized) {
+        separator = FindShortestSeparator(GetLastKey(), entry.key);
+        std::string(separator).swap(extents_.back().index.range.upper);
+      }
     } else if (!is_oversized && !was_oversized) {
       const uint32_t begin = extent_.index.GetBeginOffset(extent_.index.granules.size() - 1);
       starts_granule = extent_size - begin >= layout_.granule_bytes;
     }
   }
   if (starts_granule) StartGranule(entry, continues_key, is_oversized);
+  if (!separator.empty()) extent_.index.range.lower.swap(separator);
   entries_.clear();
   block_.resize(std::max(max_block_bytes, size));
 }

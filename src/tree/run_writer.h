@@ -6,9 +6,11 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "record/block.h"
 #include "record/entry.h"
 #include "tree/extent.h"
+#include "tree/key_prefix.h"
 
 namespace buftree::tree {
 
@@ -16,6 +18,8 @@ struct RunLayout {
   size_t block_bytes = 0;    // Packed.
   size_t granule_bytes = 0;  // Compressed; 0 indexes every block.
   size_t extent_bytes = 0;   // Compressed.
+  // Whether neighboring extents meet at a short separator, instead of ending at their own keys.
+  bool shortens_bounds = false;
 };
 
 // An extent that has no location yet.
@@ -53,8 +57,15 @@ class RunWriter {
  private:
   std::string_view GetLastKey() const { return ReadEntry(entries_.back()).key; }
 
+  bool FollowsLastEntry(const Entry& entry) const {
+    const Entry last = ReadEntry(entries_.back());
+    const int order = CompareKeys(last.key, entry.key);
+    return order < 0 || (order == 0 && last.stamp >= entry.stamp);
+  }
+
   // Returns the entry's offset in the block.
   size_t ReserveEntry(const Entry& entry, bool is_obsolete) {
+    BUFTREE_CHECK(block_size_ == 0 || FollowsLastEntry(entry));
     const size_t size = GetPackedSize(entry);
     if (block_size_ == 0 || block_size_ + size > layout_.block_bytes) MakeRoom(entry);
     ExtentSummary& summary = extent_.index.summary;

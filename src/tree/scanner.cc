@@ -17,7 +17,7 @@ namespace {
 // first read took, which is the cost of replacing it, but at most for kMaxContendedIdleTime.
 constexpr Duration kMaxContendedIdleTime = std::chrono::seconds(2);
 constexpr Duration kReclaimInterval = std::chrono::milliseconds(10);
-// It also loses the reader once it has returned this many times `scan_read_bytes`.
+// It also loses the reader once it has returned this many times `reader_bytes_`.
 constexpr size_t kTurnLengthFactor = 32;
 
 // Appends versions to `packed` and advances `request` past them. Returns false at the cursor's end.
@@ -40,6 +40,16 @@ bool ReadVersions(MergingCursor& cursor, ScanRequest& request, size_t byte_limit
     cursor.Next();
   }
   return false;
+}
+
+// Leaves out the extents that have no version below `end_stamp`.
+std::vector<ExtentList> RemoveLaterExtents(std::vector<ExtentList> sources, Stamp end_stamp) {
+  for (ExtentList& source : sources) {
+    std::erase_if(
+        source, [&](const ExtentPtr& extent) { return extent->summary().min_stamp >= end_stamp; });
+  }
+  std::erase_if(sources, [](const ExtentList& source) { return source.empty(); });
+  return sources;
 }
 
 }  // namespace
@@ -77,9 +87,13 @@ class Scanner::Handle final : public TreeScan {
   std::shared_ptr<Scan> scan_;
 };
 
-Scanner::Scanner(TreeContext& context, VersionStore& store)
+Scanner::Scanner(TreeContext& context, VersionStore& store, bool serves_repairs)
     : context_(context),
       store_(store),
+      serves_repairs_(serves_repairs),
+      reader_count_(serves_repairs ? 1 : context.limits.scan_reader_count),
+      reader_bytes_(serves_repairs ? context.GetRepairReadBytes() : context.limits.scan_read_bytes),
+      has_open_scans_(serves_repairs ? context.has_open_repairs : context.has_open_scans),
       reader_released_(context.runtime),
       read_ended_(context.runtime),
       scope_(context.runtime) {}
@@ -89,7 +103,7 @@ Scanner::~Scanner() = default;
 std::unique_ptr<TreeScan> Scanner::OpenScan(ScanRequest request) {
   auto scan = std::make_shared<Scan>(std::move(request));
   scans_.emplace(next_scan_id_++, scan);
-  context_.has_open_scans = true;
+  has_open_scans_ = true;
   return std::make_unique<Handle>(*this, std::move(scan));
 }
 
@@ -100,10 +114,10 @@ void Scanner::DropRange(const KeyRange& range) {
 }
 
 void Scanner::ReleaseIdleReaders(Duration idle_time) {
-  context_.has_open_scans = false;
+  has_open_scans_ = false;
   for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
     const std::shared_ptr<Scan> scan = item.lock();
-    context_.has_open_scans |= scan != nullptr;
+    has_open_scans_ |= scan != nullptr;
     if (scan && scan->idle_since && context_.runtime.GetTime() - *scan->idle_since >= idle_time) {
       scan->reader.reset();
     }
@@ -112,18 +126,18 @@ void Scanner::ReleaseIdleReaders(Duration idle_time) {
 
 size_t Scanner::ChooseReaderBytes(const Scan& scan) const {
   const TreeLimits& limits = context_.limits;
-  const size_t equal_bytes = limits.scan_reader_count * limits.scan_read_bytes / scans_.size();
+  const size_t equal_bytes = reader_count_ * reader_bytes_ / scans_.size();
   if (scan.request.range.IsEmpty()) return 0;
   if (scans_.size() == 1) return equal_bytes;
   const KeyRange range =
       scan.request.range.Intersect(store_.nodes().FindLeafParent(scan.request.range.lower).range);
   const size_t run_count = store_.nodes().CollectRunIds(range).size() + 1;
   const size_t efficient_bytes = run_count * 2 * (limits.seek_bytes + limits.run_block_bytes);
-  return std::min(std::max(equal_bytes, efficient_bytes), limits.scan_read_bytes);
+  return std::min(std::max(equal_bytes, efficient_bytes), reader_bytes_);
 }
 
 bool Scanner::ReclaimMemory(size_t byte_count) {
-  size_t remaining_bytes = context_.limits.scan_reader_count * context_.limits.scan_read_bytes;
+  size_t remaining_bytes = reader_count_ * reader_bytes_;
   std::vector<std::shared_ptr<Scan>> idle_scans;
   for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
     const std::shared_ptr<Scan> scan = item.lock();
@@ -171,8 +185,9 @@ Task<size_t> Scanner::AwaitTurn(const Scan& scan) {
 
 Status Scanner::CheckReadable(const Scan& scan) const {
   const KeyRange& range = scan.request.range;
-  if (store_.horizon() > scan.request.end_stamp) {
-    return Status::Invalid("the horizon ", store_.horizon(), " has passed the scan's end_stamp ",
+  if (const Stamp horizon = store_.horizon().GetMaxStamp(range);
+      !range.IsEmpty() && horizon > scan.request.end_stamp) {
+    return Status::Invalid("the horizon ", horizon, " has passed the scan's end_stamp ",
                            scan.request.end_stamp);
   }
   if (scan.dropped_ranges.Overlaps(range.lower, range.upper)) {
@@ -184,6 +199,12 @@ Status Scanner::CheckReadable(const Scan& scan) const {
   return Status::OK();
 }
 
+IoPriority Scanner::ChoosePriority() const {
+  if (serves_repairs_) return IoPriority::kRepair;
+  return context_.is_sweep_late || context_.has_open_repairs ? IoPriority::kBackground
+                                                             : IoPriority::kForeground;
+}
+
 Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
   const TreeLimits& limits = context_.limits;
   ScanRequest& request = scan.request;
@@ -193,24 +214,28 @@ Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
   if (!scan.reader) {
     const KeyRange range =
         request.range.Intersect(store_.nodes().FindLeafParent(request.range.lower).range);
+    // A copy must serve every reader that this tree can.
+    const Stamp read_stamp =
+        request.includes_history ? store_.GetHorizon(range) : request.end_stamp;
     scan.reader = std::make_unique<Reader>(range, memory_bytes, store_.GetDropCount(),
-                                           store_.TakeSnapshot(range));
+                                           store_.TakeSnapshot(range, read_stamp));
   }
   Reader& reader = *scan.reader;
   // Each read blocks a worker.
-  while (running_read_count_ >= limits.scan_reader_count) co_await read_ended_.Wait();
+  while (running_read_count_ >= reader_count_) co_await read_ended_.Wait();
   ++running_read_count_;
   const Time start_time = context_.runtime.GetTime();
   ScanChunk chunk;
-  const IoPriority priority = context_.IsSweepLate() && !request.is_urgent
-                                  ? IoPriority::kBackground
-                                  : IoPriority::kForeground;
+  const IoPriority priority = ChoosePriority();
   const bool has_more = co_await Offload(context_.runtime, [&] {
     if (!reader.cursor) {
-      reader.cursor.emplace(reader.snapshot.TakeSources(limits), reader.range, memory_bytes,
-                            limits);
+      reader.cursor.emplace(
+          RemoveLaterExtents(reader.snapshot.TakeSources(limits), request.end_stamp), reader.range,
+          memory_bytes, limits);
     }
     reader.cursor->context().priority = priority;
+    reader.cursor->context().purpose =
+        request.includes_history ? IoPurpose::kBackfill : IoPurpose::kExport;
     return ReadVersions(*reader.cursor, request, std::max<size_t>(byte_limit, 1), chunk.packed);
   });
   --running_read_count_;
@@ -227,9 +252,9 @@ Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
     request.resume_stamp.reset();
   }
   reader.returned_bytes += chunk.packed.size();
-  const bool is_turn_over = next_ticket_ != served_ticket_ &&
-                            (memory_bytes > limits.scan_read_bytes ||
-                             reader.returned_bytes >= kTurnLengthFactor * limits.scan_read_bytes);
+  const bool is_turn_over =
+      next_ticket_ != served_ticket_ &&
+      (memory_bytes > reader_bytes_ || reader.returned_bytes >= kTurnLengthFactor * reader_bytes_);
   if (!has_more || is_turn_over) scan.reader.reset();
   chunk.is_last = request.range.IsEmpty();
   co_return chunk;

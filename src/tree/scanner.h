@@ -12,10 +12,11 @@ namespace buftree::tree {
 
 // Serves scans. A scan is only a position until it gets a reader, which holds the read-ahead for
 // one leaf-parent. The readers divide the scans' memory as long as their reads stay large. Further
-// scans take turns, in order of arrival.
+// scans take turns, in order of arrival. Repairs have a Scanner of their own, with the memory of
+// one reader.
 class Scanner {
  public:
-  Scanner(TreeContext& context, VersionStore& store);
+  Scanner(TreeContext& context, VersionStore& store, bool serves_repairs);
   ~Scanner();
 
   std::unique_ptr<TreeScan> OpenScan(ScanRequest request);
@@ -39,9 +40,16 @@ class Scanner {
   // Returns whether `byte_count` bytes are free, after releasing idle readers if necessary.
   bool ReclaimMemory(size_t byte_count);
   Status CheckReadable(const Scan& scan) const;
+  IoPriority ChoosePriority() const;
 
   TreeContext& context_;
   VersionStore& store_;
+  const bool serves_repairs_;
+  // The memory is that of this many readers of this size.
+  const size_t reader_count_;
+  const size_t reader_bytes_;
+  // In `context_`.
+  bool& has_open_scans_;
   std::map<uint64_t, std::weak_ptr<Scan>> scans_;
   uint64_t next_scan_id_ = 0;
   uint64_t next_ticket_ = 0;

@@ -10,6 +10,8 @@
 namespace buftree::tree {
 namespace {
 
+// Stands for the extents of all previous generations, which follow the last run.
+constexpr RunId kGenerationsRunId = UINT64_MAX;
 constexpr int kStepsPerInterval = 64;
 constexpr Duration kMaxStepInterval = std::chrono::seconds(10);
 
@@ -30,17 +32,34 @@ Status VerifyGranule(std::string_view bytes) {
 std::vector<Damage> FindDamage(const Extent& extent) {
   const ExtentIndex& index = extent.index();
   AlignedBuffer buffer;
-  const Result<std::string_view> bytes =
-      extent.Read(0, index.summary.bytes, IoPriority::kBackground, buffer);
-  if (!bytes.ok()) return {{index.range, bytes.status()}};
+  const Result<std::string_view> bytes = extent.ReadFromDisk(
+      0, index.summary.bytes, {IoPriority::kBackground, IoPurpose::kScrub}, buffer);
   std::vector<Damage> damage;
   for (size_t granule = 0; granule < index.granules.size(); ++granule) {
     const uint32_t begin = index.GetBeginOffset(granule);
+    const uint32_t end = index.granules[granule].end_offset;
+    // After a failed read of the extent, single reads tell which granules are affected.
+    const Result<std::string_view> granule_bytes =
+        bytes.ok()
+            ? bytes->substr(begin, end - begin)
+            : extent.ReadFromDisk(begin, end, {IoPriority::kBackground, IoPurpose::kScrub}, buffer);
     const Status status =
-        VerifyGranule(bytes->substr(begin, index.granules[granule].end_offset - begin));
+        granule_bytes.ok() ? VerifyGranule(*granule_bytes) : granule_bytes.status();
     if (!status.ok()) damage.push_back({index.GetGranuleRange(granule), status});
   }
   return damage;
+}
+
+ExtentPtr FindExtent(const VersionStore& store, RunId run_id, size_t index) {
+  if (run_id == kGenerationsRunId) return store.generations().FindExtent(index);
+  const ExtentList& extents = GetRun(store.runs(), run_id).extents();
+  return index < extents.size() ? extents[index] : nullptr;
+}
+
+RunId FindNextRunId(const VersionStore& store, RunId run_id) {
+  if (run_id == kGenerationsRunId) return kLeafRunId;
+  const auto next_run = store.runs().upper_bound(run_id);
+  return next_run == store.runs().end() ? kGenerationsRunId : next_run->first;
 }
 
 }  // namespace
@@ -55,20 +74,18 @@ Task<> RunScrubber(TreeContext& context, VersionStore& store) {
   double credit_bytes = 0;
   while (true) {
     co_await Sleep(context.runtime, step_interval);
-    for (const Run& run : store.runs() | std::views::values) {
-      credit_bytes +=
-          static_cast<double>(run.GetBytes()) * step_interval.count() / interval.count();
-    }
-    while (!store.runs().empty()) {
-      const ExtentList& extents = GetRun(store.runs(), run_id).extents();
-      if (extent_index >= extents.size()) {
-        const auto next_run = store.runs().upper_bound(run_id);
-        run_id = (next_run == store.runs().end() ? store.runs().begin() : next_run)->first;
+    if (context.has_open_repairs) continue;
+    uint64_t stored_bytes = store.generations().GetBytes();
+    for (const Run& run : store.runs() | std::views::values) stored_bytes += run.GetBytes();
+    credit_bytes += static_cast<double>(stored_bytes) * step_interval.count() / interval.count();
+    while (!store.runs().empty() || store.generations().GetBytes() != 0) {
+      const ExtentPtr extent = FindExtent(store, run_id, extent_index);
+      if (extent == nullptr) {
+        run_id = FindNextRunId(store, run_id);
         extent_index = 0;
         continue;
       }
-      const ExtentPtr extent = extents[extent_index];
-      if (credit_bytes < extent->summary().bytes) break;
+      if (credit_bytes < extent->summary().bytes || context.has_open_repairs) break;
       credit_bytes -= extent->summary().bytes;
       ++extent_index;
       const uint64_t drop_count = store.GetDropCount();

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/key_range.h"
 #include "record/entry.h"
 
 namespace buftree::tree {
@@ -25,6 +28,17 @@ struct StoredQuery {
     uint64_t remaining_count;  // Less than the limit if rows below `key` have been returned.
   } limits{};
   std::string_view upper;
+
+  // Takes a kLookup or kRange entry. Returns nothing for a range that can have no rows.
+  static std::optional<StoredQuery> FromRequest(const Entry& entry, Origin origin) {
+    StoredQuery query{entry.key, entry.stamp, entry.kind == EntryKind::kRange, origin};
+    if (!query.is_range) return query;
+    const RangeValue range = DecodeRangeValue(entry.value);
+    query.upper = std::min(range.upper, kEndKey);
+    query.limits = {range.limit, range.limit};
+    if (range.limit == 0 || query.upper <= query.key) return std::nullopt;
+    return query;
+  }
 
   // REQUIRES: `entry` was written by AppendTo.
   static StoredQuery FromEntry(const Entry& entry) {

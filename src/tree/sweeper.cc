@@ -47,8 +47,8 @@ Run FindLargestRun(const VersionStore& store, const KeyRange& range) {
 // Returns the part of a pass's memory that is for reading its queries.
 size_t ComputeQueryReadBytes(const QueryBatch& batch, const RangeSnapshot& snapshot,
                              size_t pass_read_bytes) {
-  // A run of versions holds several times as many bytes as a run of queries.
-  constexpr size_t kVersionRunWeight = 3;
+  // A run of versions holds about four times the bytes of a run of queries; see DivideMemory.
+  constexpr size_t kVersionRunWeight = 2;
   const size_t query_weight = batch.sources.size();
   const size_t version_weight = kVersionRunWeight * (snapshot.run_ids.size() + 1);
   return pass_read_bytes * query_weight / std::max(query_weight + version_weight, 2 * query_weight);
@@ -56,15 +56,14 @@ size_t ComputeQueryReadBytes(const QueryBatch& batch, const RangeSnapshot& snaps
 
 }  // namespace
 
-Sweeper::Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries)
+Sweeper::Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries,
+                 BeginMerge begin_merge)
     : context_(context),
       store_(store),
       merger_(merger),
       queries_(queries),
-      pacer_(context, queries),
-      scope_(context.runtime) {
-  scope_.Spawn(StartPasses());
-}
+      begin_merge_(std::move(begin_merge)),
+      scope_(context.runtime) {}
 
 void Sweeper::DropRange(const KeyRange& range) {
   for (Pass& pass : passes_) pass.dropped_ranges.Add(range);
@@ -93,6 +92,10 @@ uint64_t Sweeper::EstimateQueryCount() const {
   return count;
 }
 
+void Sweeper::SetFilter(QueryFilter filter) {
+  filter_ = filter == QueryFilter() ? nullptr : std::make_shared<QueryFilter>(std::move(filter));
+}
+
 std::optional<ResultChunk> Sweeper::TakeResults() {
   if (results_.empty()) return std::nullopt;
   ResultChunk chunk = std::move(results_.front().chunk);
@@ -102,36 +105,35 @@ std::optional<ResultChunk> Sweeper::TakeResults() {
   return chunk;
 }
 
-Task<> Sweeper::StartPasses() {
-  while (true) {
-    if (!pacer_.CanStartPass()) {
-      co_await context_.changed.Wait(pacer_.GetTimeout());
-    } else if (const std::optional<std::string> key = queries_.FindNextKey(position_)) {
-      KeyRange range = FindPassRange(*key);
-      position_ = range.upper;
-      scope_.Spawn(RunPass(std::move(range)));
-    } else if (!position_.empty()) {
-      position_.clear();
-      pacer_.EndCycle();
-    } else {
-      pacer_.RecordIdleSweep();
-      co_await context_.changed.Wait();
-    }
+bool Sweeper::StartPass() {
+  std::optional<std::string> key = queries_.FindNextKey(position_);
+  if (!key && !position_.empty()) {
+    position_.clear();
+    meter_.EndCycle();
+    key = queries_.FindNextKey(position_);
   }
+  if (!key) {
+    if (meter_.running_count() == 0) meter_.Reset();
+    return false;
+  }
+  KeyRange range = FindPassRange(*key);
+  position_ = range.upper;
+  scope_.Spawn(RunPass(std::move(range)));
+  return true;
 }
 
 Task<> Sweeper::RunPass(KeyRange range) {
-  pacer_.BeginPass();
-  std::optional<std::string> overflow_key = co_await SweepRange(range, false);
+  SweepMeter::PassRecord record = meter_.BeginPass(range.lower, context_.runtime.GetTime());
+  std::optional<std::string> overflow_key = co_await SweepRange(range, false, record);
   for (int count = 0; overflow_key && count < kMaxRepeatedPassCount; ++count) {
-    overflow_key = co_await SweepRange(FindPassRange(*overflow_key).Intersect(range), true);
+    overflow_key = co_await SweepRange(FindPassRange(*overflow_key).Intersect(range), true, record);
   }
   // Ranges that continue into a pass that has started without them must not wait for a cycle.
   while (position_ != range.upper && queries_.HasReturnedQueries(range.upper)) {
     range = FindPassRange(range.upper);
-    co_await SweepRange(range, true);
+    co_await SweepRange(range, true, record);
   }
-  pacer_.EndPass();
+  meter_.EndPass(std::move(record), context_.runtime.GetTime());
   context_.NotifyChange();
 }
 
@@ -143,12 +145,16 @@ KeyRange Sweeper::FindPassRange(const std::string& key) const {
   return *std::ranges::find_if(ranges, [&](const KeyRange& range) { return range.Contains(key); });
 }
 
-Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_only_returned) {
+Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_only_returned,
+                                                     SweepMeter::PassRecord& record) {
   QueryBatch batch = queries_.TakeQueries(range, takes_only_returned);
   Pass& pass = passes_.emplace_back(batch.min_round, batch.arrival_time, batch.query_count,
                                     RangeSet(), store_.damaged_ranges().Contains(range.lower));
   context_.NotifyChange();
   Run data = FindLargestRun(store_, range);
+  // Any query is dense in a few extents, which says nothing about the keys that follow.
+  const bool is_tree_small =
+      range == KeyRange() && data.extents().size() < context_.limits.min_separated_leaf_count;
   Result<ReadPlan> plan =
       co_await Offload(context_.runtime, [&] { return PlanReads(batch, data, context_.limits); });
   data = {};
@@ -160,12 +166,17 @@ Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_
   std::optional<std::string> overflow_key;
   if (plan->has_queries) {
     if (pass.is_damaged) plan->dense_ranges = {};
-    if (!takes_only_returned) store_.RecordSweep(range, plan->dense_ranges);
+    if (!takes_only_returned) {
+      for (const KeyRange& dense : plan->dense_ranges)
+        record.dense_bytes += store_.EstimateBytes(dense);
+      if (!is_tree_small) record.dense_ranges = plan->dense_ranges;
+      store_.RecordSweep(range, record.dense_ranges);
+    }
     // The versions in a dropped range are gone, so its queries must not be answered from them.
     for (RangeSet& dropped : batch.dropped_ranges) dropped.Add(pass.dropped_ranges);
     pass.dropped_ranges = {};
     const bool is_dense = plan->dense_ranges == RangeSet(range);
-    Merge* merge = is_dense ? merger_.BeginSweepMerge(range) : nullptr;
+    Merge* merge = is_dense ? begin_merge_(range) : nullptr;
     overflow_key = co_await JoinQueries(pass, std::move(batch), std::move(*plan), merge);
   }
   passes_.remove_if([&](const Pass& other) { return &other == &pass; });
@@ -178,11 +189,13 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
   const TreeLimits& limits = context_.limits;
   const KeyRange range = batch.range;
   const size_t read_bytes = context_.GetPassReadBytes();
-  const Stamp horizon = store_.horizon();
+  const Stamp horizon = store_.GetHorizon(range);
   const uint64_t drop_count = store_.GetDropCount();
   // A pass over damage reads no versions. It only sets aside the queries that start there.
   const bool is_damaged = pass.is_damaged;
-  RangeSnapshot snapshot = is_damaged ? RangeSnapshot() : store_.TakeSnapshot(range);
+  const Stamp read_stamp = std::clamp(batch.min_stamp, horizon,
+                                      merge != nullptr ? merge->GetReadStamp(horizon) : kMaxStamp);
+  RangeSnapshot snapshot = is_damaged ? RangeSnapshot() : store_.TakeSnapshot(range, read_stamp);
   std::optional<MergeOutput> output;
   if (merge != nullptr) output.emplace(context_, store_, merger_, *merge, range, snapshot);
 
@@ -190,13 +203,16 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
   std::optional<QueryJoin> join;
   for (bool has_more = true; has_more && (output || !pass.is_discarded);) {
     MergeOutput* active_output = output && !merge->is_cancelled ? &*output : nullptr;
+    const std::shared_ptr<const QueryFilter> filter = filter_;
     has_more = co_await Offload(context_.runtime, [&] {
       if (!join) {
         const size_t query_bytes = ComputeQueryReadBytes(batch, snapshot, read_bytes);
         join.emplace(std::move(batch), query_bytes, horizon, limits);
         versions.emplace(snapshot.TakeSources(limits), range, read_bytes - query_bytes, limits);
+        versions->context().purpose = IoPurpose::kSweep;
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);
       }
+      join->SetFilter(filter);
       return is_damaged ? !join->FinishQueries(false) : RunStep(*versions, *join, active_output);
     });
     if (!join->status().ok()) {
@@ -208,8 +224,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
       merge->is_cancelled |= !versions->status().ok();
       co_await output->WriteExtents(IoPriority::kForeground);
       if (!HasOutputSpace()) {
-        const bool has_space = co_await context_.changed.WaitUntil(
-            [this] { return HasOutputSpace(); }, kMergeStallTimeout);
+        const bool has_space = co_await WaitForOutputSpace(kMergeStallTimeout);
         merge->is_cancelled |= !has_space;
       }
       if (merge->is_cancelled || !has_more) {
@@ -218,7 +233,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
         merger_.EndMerge(*merge);
       }
     }
-    co_await context_.changed.WaitUntil([this] { return HasOutputSpace(); });
+    if (!HasOutputSpace()) co_await WaitForOutputSpace(Notifier::kNoTimeout);
   }
   if (versions && !versions->status().ok()) {
     store_.AddDamage(versions->context().damaged_range, versions->status(), drop_count);
@@ -228,13 +243,25 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
 
 void Sweeper::PublishOutput(const Pass& pass, QueryJoin::Output output) {
   if (pass.is_discarded) return;
-  for (auto& [stream_id, packed] : output.rows_by_stream) {
-    result_bytes_ += packed.capacity() + sizeof(PendingResult);
-    results_.push_back({{stream_id, std::move(packed)}, pass.round});
+  const size_t previous_count = results_.size();
+  for (const bool holds_queries : {false, true}) {
+    for (auto& [stream_id, packed] :
+         holds_queries ? output.suspended_by_stream : output.rows_by_stream) {
+      result_bytes_ += packed.capacity() + sizeof(PendingResult);
+      results_.push_back({{stream_id, std::move(packed), holds_queries}, pass.round});
+    }
   }
   queries_.ReturnQueries(output.deferred_queries, pass.arrival_time, pass.dropped_ranges,
                          pass.is_damaged);
-  if (!output.rows_by_stream.empty()) context_.NotifyChange();
+  if (results_.size() != previous_count) context_.NotifyChange();
+}
+
+Task<bool> Sweeper::WaitForOutputSpace(Duration timeout) {
+  output_wait_timer_.BeginInterval(context_.runtime.GetTime());
+  const bool has_space =
+      co_await context_.changed.WaitUntil([this] { return HasOutputSpace(); }, timeout);
+  output_wait_timer_.EndInterval(context_.runtime.GetTime());
+  co_return has_space;
 }
 
 bool Sweeper::HasOutputSpace() const {

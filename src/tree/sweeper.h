@@ -2,15 +2,18 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <list>
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "base/busy_timer.h"
 #include "base/task.h"
 #include "tree/merger.h"
 #include "tree/query_buffer.h"
 #include "tree/query_join.h"
-#include "tree/sweep_pacer.h"
+#include "tree/sweep_meter.h"
 #include "tree/version_store.h"
 
 namespace buftree::tree {
@@ -20,7 +23,18 @@ namespace buftree::tree {
 // Passes start in key order, and several may run at once.
 class Sweeper {
  public:
-  Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries);
+  // Returns a merge for a pass that reads the whole of a range to carry out, or null.
+  using BeginMerge = std::function<Merge*(const KeyRange&)>;
+
+  Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries,
+          BeginMerge begin_merge);
+
+  // Starts the next pass. Returns false if no query waits for one.
+  bool StartPass();
+
+  const SweepMeter& meter() const { return meter_; }
+  void RecordUpdates(size_t update_count) { meter_.RecordUpdates(update_count); }
+  const BusyTimer& output_wait_timer() const { return output_wait_timer_; }
 
   // These cover the queries that the sweep has taken, and their results.
   void DropRange(const KeyRange& range);
@@ -28,6 +42,7 @@ class Sweeper {
   std::optional<uint64_t> GetOldestRound() const;
   uint64_t EstimateQueryCount() const;
 
+  void SetFilter(QueryFilter filter);
   std::optional<ResultChunk> TakeResults();
 
  private:
@@ -45,27 +60,32 @@ class Sweeper {
     uint64_t round;
   };
 
-  Task<> StartPasses();
   KeyRange FindPassRange(const std::string& key) const;
   Task<> RunPass(KeyRange range);
   // These two return QueryJoin::overflow_key.
-  Task<std::optional<std::string>> SweepRange(KeyRange range, bool takes_only_returned);
+  Task<std::optional<std::string>> SweepRange(KeyRange range, bool takes_only_returned,
+                                              SweepMeter::PassRecord& record);
   // Ends `merge`, which may be null.
   Task<std::optional<std::string>> JoinQueries(const Pass& pass, QueryBatch batch, ReadPlan plan,
                                                Merge* merge);
   void PublishOutput(const Pass& pass, QueryJoin::Output output);
   bool HasOutputSpace() const;
+  Task<bool> WaitForOutputSpace(Duration timeout);
 
   TreeContext& context_;
   VersionStore& store_;
   Merger& merger_;
   QueryBuffer& queries_;
-  SweepPacer pacer_;
+  BeginMerge begin_merge_;
+  SweepMeter meter_;
   // Where the latest pass that has started ends.
   std::string position_;
+  // Null if it is empty. Workers share it.
+  std::shared_ptr<const QueryFilter> filter_;
   std::list<Pass> passes_;
   std::deque<PendingResult> results_;
   size_t result_bytes_ = 0;
+  BusyTimer output_wait_timer_;
   TaskScope scope_;
 };
 

@@ -3,12 +3,14 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/runtime.h"
 #include "base/task.h"
 #include "tree/buffer_tree.h"
 #include "tree/data_file.h"
+#include "tree/extent_cache.h"
 #include "tree/tree_limits.h"
 
 namespace buftree::tree {
@@ -18,11 +20,13 @@ constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
 // What all parts of one tree share. Used on the event loop; workers may read the constants.
 class TreeContext {
  public:
-  TreeContext(Runtime& tree_runtime, const TreeOptions& tree_options,
-              std::shared_ptr<DataFile> file, std::function<void()> on_change)
+  TreeContext(Runtime& tree_runtime, FileSystem& tree_file_system, const TreeOptions& tree_options,
+              std::shared_ptr<DataFile> file, std::function<void()> on_change,
+              const std::optional<TreeLimits>& other_limits = {})
       : runtime(tree_runtime),
+        file_system(tree_file_system),
         options(tree_options),
-        limits(tree_options),
+        limits(other_limits.value_or(TreeLimits(tree_options))),
         data_file(std::move(file)),
         changed(tree_runtime),
         on_change_(std::move(on_change)) {}
@@ -43,38 +47,46 @@ class TreeContext {
     co_await Sleep(runtime, kDiskFullRetryDelay);
   }
 
-  bool IsSweepLate() const { return expected_result_delay > options.result_deadline; }
-  bool CanStartPass() const { return sweep_pass_count + merge_pass_count < limits.pass_count; }
-
+  size_t GetUpdateBytes() const { return ScaleToWorkingMemory(limits.update_bytes); }
   // Returns the memory for the cursors of a pass that starts now.
   size_t GetPassReadBytes() const {
-    return limits.pass_read_bytes + (has_open_scans ? 0 : limits.scan_read_bytes);
+    return (has_open_repairs ? GetRepairReadBytes()
+                             : ScaleToWorkingMemory(limits.pass_read_bytes)) +
+           (has_open_scans ? 0 : limits.scan_read_bytes);
+  }
+  // A repair's scan divides the passes' memory with them equally, so its reads are as large.
+  size_t GetRepairReadBytes() const {
+    return ScaleToWorkingMemory(limits.pass_read_bytes) * limits.pass_count /
+           (limits.pass_count + 1);
   }
 
   Runtime& runtime;
+  FileSystem& file_system;
   const TreeOptions options;
   const TreeLimits limits;
   const std::shared_ptr<DataFile> data_file;
   Notifier changed;
+  // Workers may use it too.
+  ExtentCache cache;
+
+  // The MemoryDivider sets these: the part of their limits that updates and passes may use, and
+  // the factor by which the flush interval is longer while updates arrive.
+  double working_fraction = 1;
+  double flush_interval_factor = 1;
 
   // Whether few updates have arrived recently, so that the disk has room for optional work.
   bool is_idle = false;
-  // May stay set for a tick after the last scan has ended.
+  // These may stay set for a tick after the last scan of their kind has ended.
   bool has_open_scans = false;
-  // The longest delay that the sweep expects for a waiting query if it does not pause.
-  Duration expected_result_delay{0};
-  // When the sweep's current cycle began, and how long the previous one took, with its pauses.
-  Time cycle_start_time{};
-  Duration previous_cycle_time{0};
-  // Whether the sweep has no time left for pauses.
-  bool is_sweep_behind = false;
-  // The running passes, which `limits.pass_count` bounds. The sweep's include those that merge.
-  size_t sweep_pass_count = 0;
-  size_t merge_pass_count = 0;
-  // Whether a merge that is due waits for a pass of the sweep to end.
-  bool is_merge_waiting = false;
+  bool has_open_repairs = false;
+  // Whether the sweep expects to miss the result deadline.
+  bool is_sweep_late = false;
 
  private:
+  size_t ScaleToWorkingMemory(size_t bytes) const {
+    return static_cast<size_t>(working_fraction * bytes);
+  }
+
   std::function<void()> on_change_;
   bool is_change_posted_ = false;
 };

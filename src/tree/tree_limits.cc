@@ -36,10 +36,15 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   query_staging_bytes = std::min(query_bytes / 5, staging_bytes);
   extent_bytes = std::clamp(std::bit_floor(memory / 96), 16 * kKiB,
                             memory >= 4 * kGiB ? 4 * kMiB : kMaxIoRequestBytes);
+  min_working_bytes = std::max({256 * kMiB, pass_count * 32 * kMiB, 32 * staging_bytes});
+  // Each range has its own cursors and extents.
+  flush_count = std::max<size_t>(1, std::min(seal_count, memory / (128 * extent_bytes)));
   seek_bytes = std::max(
       kIoAlignment, std::min({ComputeSeekBytes(options), extent_bytes / 2, pass_read_bytes / 32}));
   run_block_bytes = std::clamp(std::bit_floor(memory / 1024), kKiB, 16 * kKiB);
-  leaf_block_bytes = (seek_bytes >= 64 * kKiB ? 4 : 2) * run_block_bytes;
+  // Text compresses far better in large blocks, and a pass decodes only one block of leaves at
+  // once.
+  leaf_block_bytes = (seek_bytes >= 64 * kKiB ? 16 : 2) * run_block_bytes;
 
   // The leaves are read in large requests, and a cursor reads more than its share of the memory,
   // so the average request of a merge is about seek_bytes even if the buffer is full.
@@ -50,6 +55,7 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   max_fan_out = std::min<size_t>(leaf_parent_slice_count, 128);
   min_fan_out = std::max<size_t>(3, max_fan_out / 4);
   min_separated_leaf_count = std::max<size_t>(2, min_fan_out / 4);
+  min_record_count = memory / 16;
   query_run_count = std::clamp<size_t>(pass_read_bytes / (12 * run_block_bytes), 4, 1024);
 }
 

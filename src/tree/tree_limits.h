@@ -18,6 +18,8 @@ struct TreeLimits {
   size_t index_bytes;         // The metadata of all extents.
   size_t result_bytes;        // Results that have not been taken.
   size_t active_range_bytes;  // Range queries that one pass has started and not finished.
+  // Memory up to this is never spare. Above it, updates and passes yield to the extent cache.
+  size_t min_working_bytes;
 
   // Uncompressed entries are sorted and compressed in batches of this size: updates, and queries.
   size_t staging_bytes;
@@ -39,12 +41,26 @@ struct TreeLimits {
   size_t leaf_parent_slice_count;
   size_t internal_slice_count;
 
+  // For its limit on updates, a small tree counts as having this many records.
+  size_t min_record_count;
+
   size_t query_run_count;
+  // A pass plans its reads from a sample of this many queries per leaf.
+  size_t sampled_queries_per_extent = 256;
   // The passes that may run at once. One of them is reserved for the sweep.
   size_t pass_count;
   size_t scan_reader_count;
   // The workers that sort and compress new updates, beside the event loop. As many do for queries.
   size_t seal_count;
+  // The key ranges that a large flush writes at once.
+  size_t flush_count;
+  // For benchmarks/tree_model, whose index keeps its size while the updates are scaled down.
+  size_t index_bytes_per_update_byte = 1;
 };
+
+// BufferTree::Open with other limits than those of `options`, for benchmarks/tree_model.
+Result<std::unique_ptr<BufferTree>> OpenTree(Runtime& runtime, FileSystem& file_system,
+                                             const TreeOptions& options, const TreeLimits& limits,
+                                             std::function<void()> on_change);
 
 }  // namespace buftree::tree

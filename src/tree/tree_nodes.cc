@@ -9,6 +9,8 @@
 namespace buftree::tree {
 namespace {
 
+constexpr size_t kSeeksPerSlice = 6;
+
 // Returns the children that overlap [lower, upper).
 template <typename Node>
 std::span<Node> SelectChildren(Node& node, std::string_view lower, std::string_view upper) {
@@ -30,8 +32,11 @@ void VisitRange(const TreeNode& node, const KeyRange& range,
 }  // namespace
 
 void TreeNodes::Refresh(const KeyRange& range) {
+  if (root_.IsLeafParent() && FindHorizonBoundary(root_.range)) {
+    root_ = {.children = {std::move(root_)}};
+  }
   RefreshNode(root_, range);
-  while (root_.GetFanOut() > limits_.max_fan_out) {
+  while (root_.GetFanOut() > GetMaxFanOut(root_)) {
     TreeNode parent;
     parent.children = SplitNode(std::move(root_));
     root_ = std::move(parent);
@@ -46,6 +51,24 @@ void TreeNodes::Refresh(const KeyRange& range) {
   VisitNodes([&](const TreeNode& node) { leaves.Add(node.leaves); });
   leaf_bytes_per_entry_ =
       static_cast<double>(leaves.bytes) / std::max<uint64_t>(leaves.entry_count, 1);
+}
+
+// A pass pays for a partial request and a partial granule at each end of each slice. Leaf-parents
+// therefore grow with the tree, so that a flush gives each of them several requests' worth.
+size_t TreeNodes::GetMaxFanOut(const TreeNode& node) const {
+  if (!node.IsLeafParent()) return limits_.max_fan_out;
+  const size_t leaf_count = GetRun(runs_, kLeafRunId).extents().size();
+  return std::clamp(leaf_count * kSeeksPerSlice * limits_.seek_bytes / limits_.update_bytes,
+                    limits_.max_fan_out, limits_.leaf_parent_slice_count);
+}
+
+void TreeNodes::SplitAtHorizonSteps() {
+  KeyRange range{.upper = ""};
+  for (const RangeHorizon& step : horizon_.SelectSteps().subspan(1)) {
+    if (range.lower < step.range.lower && step.range.lower < range.upper) continue;
+    range = FindLeafParent(step.range.lower).range;
+    if (range.lower != step.range.lower && FindHorizonBoundary(range)) Refresh(range);
+  }
 }
 
 size_t TreeNodes::GetHeight() const {
@@ -99,7 +122,7 @@ void TreeNodes::AddSlice(TreeNode& node, RunId id) {
 
 void TreeNodes::RefreshNode(TreeNode& node, const KeyRange& range) {
   for (TreeNode& child : SelectChildren(node, range.lower, range.upper)) RefreshNode(child, range);
-  SplitAtSweepBoundaries(node, range);
+  SplitAtBoundaries(node, range);
   FuseUnderfullChildren(node);
   SplitOverfullChildren(node);
   RefreshContents(node);
@@ -129,9 +152,10 @@ void TreeNodes::FuseUnderfullChildren(TreeNode& parent) {
   for (size_t index = 0; index + 1 < children.size();) {
     TreeNode& left = children[index];
     TreeNode& right = children[index + 1];
+    const KeyRange range{left.range.lower, right.range.upper};
     if (std::min(left.GetFanOut(), right.GetFanOut()) >= limits_.min_fan_out ||
         (left.IsLeafParent() &&
-         FindSweepBoundary({left.range.lower, right.range.upper}) == right.range.lower)) {
+         (FindSweepBoundary(range) == right.range.lower || FindHorizonBoundary(range)))) {
       ++index;
       continue;
     }
@@ -147,7 +171,7 @@ void TreeNodes::FuseUnderfullChildren(TreeNode& parent) {
 
 void TreeNodes::SplitOverfullChildren(TreeNode& parent) {
   const auto is_overfull = [this](const TreeNode& node) {
-    return node.GetFanOut() > limits_.max_fan_out;
+    return node.GetFanOut() > GetMaxFanOut(node);
   };
   if (std::ranges::none_of(parent.children, is_overfull)) return;
   for (TreeNode& child : std::exchange(parent.children, {})) {
@@ -173,11 +197,26 @@ std::optional<std::string> TreeNodes::FindSweepBoundary(const KeyRange& range) c
   return std::nullopt;
 }
 
-void TreeNodes::SplitAtSweepBoundaries(TreeNode& parent, const KeyRange& range) {
+// Returns a bound of the first step that has stored keys and is not the lowest one in `range`.
+std::optional<std::string> TreeNodes::FindHorizonBoundary(const KeyRange& range) const {
+  const Stamp min_stamp = horizon_.GetMinStamp(range);
+  for (const RangeHorizon& step : horizon_.SelectSteps(range)) {
+    if (step.stamp == min_stamp) continue;
+    const KeyRange part = step.range.Intersect(range);
+    if (std::ranges::any_of(runs_ | std::views::values,
+                            [&](const Run& run) { return !run.Select(part).empty(); })) {
+      return part.lower != range.lower ? part.lower : part.upper;
+    }
+  }
+  return std::nullopt;
+}
+
+void TreeNodes::SplitAtBoundaries(TreeNode& parent, const KeyRange& range) {
   std::vector<TreeNode>& children = parent.children;
   for (auto child = children.begin(); child != children.end(); ++child) {
     if (!child->IsLeafParent() || child->range.Intersect(range).IsEmpty()) continue;
-    const std::optional<std::string> key = FindSweepBoundary(child->range);
+    std::optional<std::string> key = FindHorizonBoundary(child->range);
+    if (!key) key = FindSweepBoundary(child->range);
     if (!key) continue;
     TreeNode left{.range = {std::exchange(child->range.lower, *key), *key},
                   .buffer = child->buffer};
@@ -201,7 +240,7 @@ std::vector<TreeNode> TreeNodes::SplitNode(TreeNode node) {
   const size_t count = lower_keys.size();
   lower_keys.front() = node.range.lower;
   lower_keys.push_back(node.range.upper);
-  std::vector<TreeNode> parts(std::max<size_t>(1, count / (limits_.max_fan_out / 2)));
+  std::vector<TreeNode> parts(std::max<size_t>(1, count / (GetMaxFanOut(node) / 2)));
   for (size_t index = 0; index < parts.size(); ++index) {
     const size_t begin = index * count / parts.size();
     const size_t end = (index + 1) * count / parts.size();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "tree/horizon.h"
 #include "tree/run.h"
 #include "tree/tree_limits.h"
 
@@ -39,17 +40,19 @@ struct TreeNode {
 // The (a,b)-tree over the leaves, and the assignment of slices to its buffers. Emptying a buffer,
 // splitting, fusing and sharing move no data, so they happen at once. The structure follows from
 // the runs and is rebuilt on recovery. Leaf-parents also end where the swept keys do, because
-// those are merged on another schedule.
+// those are merged on another schedule, and where keys with a lower horizon would hold back the
+// merges of stored ones.
 //
 // Invariant: if an added run has an entry with some key, a buffer on that key's path lists it.
 class TreeNodes {
  public:
   // Keeps the references.
   TreeNodes(const RunMap& runs, const RangeSet& damaged_ranges, const RangeSet& swept_ranges,
-            const TreeLimits& limits)
+            const Horizon& horizon, const TreeLimits& limits)
       : runs_(runs),
         damaged_ranges_(damaged_ranges),
         swept_ranges_(swept_ranges),
+        horizon_(horizon),
         limits_(limits) {}
 
   // Puts a complete run into the root's buffer, from where it descends as far as its size pays.
@@ -58,6 +61,9 @@ class TreeNodes {
   // Restores the summaries and the balance after a change of the runs, the damage or the swept
   // keys in `range`.
   void Refresh(const KeyRange& range);
+
+  // Follows a change of the horizon, and a new run.
+  void SplitAtHorizonSteps();
 
   const TreeNode& root() const { return root_; }
   size_t GetHeight() const;
@@ -70,6 +76,7 @@ class TreeNodes {
   void VisitNodes(const std::function<void(const TreeNode&)>& visit) const;
 
  private:
+  size_t GetMaxFanOut(const TreeNode& node) const;
   ExtentSummary Summarize(const Run& run, const KeyRange& range) const;
   void AddSlice(TreeNode& node, RunId id);
   void RefreshNode(TreeNode& node, const KeyRange& range);
@@ -77,12 +84,14 @@ class TreeNodes {
   void FuseUnderfullChildren(TreeNode& parent);
   void SplitOverfullChildren(TreeNode& parent);
   std::optional<std::string> FindSweepBoundary(const KeyRange& range) const;
-  void SplitAtSweepBoundaries(TreeNode& parent, const KeyRange& range);
+  std::optional<std::string> FindHorizonBoundary(const KeyRange& range) const;
+  void SplitAtBoundaries(TreeNode& parent, const KeyRange& range);
   std::vector<TreeNode> SplitNode(TreeNode node);
 
   const RunMap& runs_;
   const RangeSet& damaged_ranges_;
   const RangeSet& swept_ranges_;
+  const Horizon& horizon_;
   const TreeLimits& limits_;
   TreeNode root_;
   double leaf_bytes_per_entry_ = 0;

@@ -1,14 +1,23 @@
 #include "tree/version_store.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <utility>
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "tree/run_writer.h"
 
 namespace buftree::tree {
+namespace {
+
+// With a merge in every cycle of the sweep, the horizon passes one generation at about the time of
+// the next merge, so a limit of 1 would often skip it. Each generation costs a copy of the leaves.
+constexpr size_t kMaxGenerationDepth = 2;
+
+}  // namespace
 
 std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
   if (!unsealed_entries.empty()) {
@@ -18,30 +27,117 @@ std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
   return std::move(sources);
 }
 
-VersionStore::VersionStore(TreeContext& context, RunMap runs, Stamp horizon)
+VersionStore::VersionStore(TreeContext& context, RunMap runs, Horizon horizon,
+                           Generations generations, SetAsideRuns set_aside_runs)
     : context_(context),
       memory_(context),
       runs_(std::move(runs)),
+      generations_(std::move(generations)),
+      set_aside_runs_(std::move(set_aside_runs)),
       last_run_id_(runs_.empty() ? kLeafRunId : runs_.rbegin()->first),
-      nodes_(runs_, damaged_ranges_, swept_ranges_, context.limits),
-      horizon_(horizon) {
+      horizon_(std::move(horizon)),
+      nodes_(runs_, damaged_ranges_, swept_ranges_, horizon_, context.limits) {
   nodes_.Refresh({});
   for (const RunId id : runs_ | std::views::keys) {
     if (id != kLeafRunId) nodes_.AddRun(id);
   }
 }
 
-void VersionStore::AdvanceHorizon(Stamp horizon) {
-  if (horizon <= horizon_) return;
-  horizon_ = horizon;
+void VersionStore::AddEntries(std::string_view packed) {
+  memory_.AddEntries(packed);
+  if (memory_.GetMinStamp() >= complete_stamp_) return;
+  for (const Entry entry : EntryRange(packed)) {
+    BUFTREE_CHECK(entry.stamp == 0 || entry.stamp >= complete_stamp_ ||
+                  incomplete_ranges_.Contains(entry.key));
+  }
+}
+
+void VersionStore::AdvanceHorizon(const Horizon& horizon) {
+  Horizon raised = horizon_.Raise(horizon);
+  if (raised == horizon_) return;
+  horizon_ = std::move(raised);
+  nodes_.SplitAtHorizonSteps();
+  // The commit that releases their pages records this horizon, so recovery expires them too.
+  uncommitted_.removed_extents.append_range(generations_.Expire(horizon_));
   RecordChange();
 }
 
+void VersionStore::SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges) {
+  if (stamp == complete_stamp_ && incomplete_ranges == incomplete_ranges_) return;
+  complete_stamp_ = stamp;
+  incomplete_ranges_ = std::move(incomplete_ranges);
+  RecordChange();
+}
+
+void VersionStore::SetHasSpaceForGenerations(bool has_space) {
+  if (std::exchange(has_space_for_generations_, has_space) != has_space) RecordChange();
+}
+
+Stamp VersionStore::GetMergeStamp(const KeyRange& range) const {
+  const Stamp horizon = GetHorizon(range);
+  const bool can_pass_horizon = complete_stamp_ > horizon && has_space_for_generations_ &&
+                                !incomplete_ranges_.Overlaps(range.lower, range.upper) &&
+                                generations_.GetDepth(range) < kMaxGenerationDepth;
+  return can_pass_horizon ? complete_stamp_ : horizon;
+}
+
+void VersionStore::KeepGeneration(const KeyRange& range, const std::vector<RunId>& source_ids,
+                                  Stamp end_stamp) {
+  // The readers of an earlier generation need these slices too.
+  end_stamp = std::max(end_stamp, generations_.GetEndStamp(range));
+  for (const KeyRange& part : horizon_.GetRangesBelow(end_stamp, range)) {
+    ++generation_counts_.created_count;
+    InstallEdit({.range = part, .source_ids = source_ids, .generation_end_stamp = end_stamp});
+  }
+}
+
+void VersionStore::RestoreGenerations(const KeyRange& range) {
+  ++generation_counts_.restored_count;
+  const GenerationView view =
+      generations_.BuildView(range, GetHorizon(range), GetRun(runs_, kLeafRunId));
+  InstallEdit({.range = range,
+               .source_ids = {kLeafRunId},
+               .added_extents = view.leaves.Clip(range).extents(),
+               .removes_generations = true});
+  for (const Run& slice : view.slices) AddSlice(slice, range);
+}
+
+void VersionStore::AddSlice(const Run& run, const KeyRange& range) {
+  const RunId id = OpenRun();
+  InstallEdit({.target_id = id, .added_extents = run.Clip(range).extents()});
+  CloseRun(id);
+}
+
 void VersionStore::DropRange(const KeyRange& range) {
-  ++drop_count_;
   memory_.DropRange(range);
+  RemoveFromRuns(range, /*sets_aside=*/false);
+}
+
+void VersionStore::SetRangeAside(const KeyRange& range) {
+  RemoveFromRuns(range, /*sets_aside=*/true);
+}
+
+void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
+  ++drop_count_;
   damaged_ranges_ = damaged_ranges_.Subtract(RangeSet(range));
-  InstallEdit({.range = range, .source_ids = {std::from_range, runs_ | std::views::keys}});
+  incomplete_ranges_.Add(range);
+  InstallEdit({.range = range,
+               .source_ids = {std::from_range, runs_ | std::views::keys},
+               .removes_generations = true,
+               .sets_sources_aside = sets_aside});
+}
+
+void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
+  const auto overlaps = [&](const Run& run) { return !run.Select(range).empty(); };
+  if (std::ranges::any_of(set_aside_runs_.runs(), overlaps)) {
+    InstallEdit({.range = range, .releases_set_aside_runs = true});
+  }
+}
+
+void VersionStore::RestoreSetAsideVersions(const KeyRange& range) {
+  for (const Run& run : set_aside_runs_.runs()) {
+    if (!run.Select(range).empty()) AddSlice(run, range);
+  }
 }
 
 void VersionStore::AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count) {
@@ -80,11 +176,13 @@ RunId VersionStore::OpenRun() {
 void VersionStore::CloseRun(RunId id) {
   open_run_ids_.erase(id);
   nodes_.AddRun(id);
+  nodes_.SplitAtHorizonSteps();
   RecordChange();
 }
 
 void VersionStore::InstallEdit(RunEdit edit) {
-  uncommitted_.removed_extents.append_range(ApplyEdit(edit, runs_));
+  uncommitted_.removed_extents.append_range(set_aside_runs_.ApplyEdit(edit, runs_));
+  uncommitted_.removed_extents.append_range(ApplyEdit(edit, runs_, generations_));
   if (!edit.source_ids.empty() || edit.target_id == kLeafRunId) nodes_.Refresh(edit.range);
   uncommitted_.edits.push_back(std::move(edit));
   RecordChange();
@@ -95,10 +193,18 @@ void VersionStore::RecordChange() {
   context_.NotifyChange();
 }
 
-RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range) const {
+void VersionStore::CheckPurge(const KeyRange& range, Stamp stamp) const {
+  RangeSet uncovered_ranges = horizon_.GetRangesBelow(stamp, range);
+  for (const Generation* generation : generations_.Select(range)) {
+    if (generation->end_stamp >= stamp) uncovered_ranges.Remove(generation->range);
+  }
+  BUFTREE_CHECK(uncovered_ranges.IsEmpty());
+}
+
+RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range, Stamp min_read_stamp) {
+  BUFTREE_CHECK(min_read_stamp >= GetHorizon(range));
   std::vector<RunId> ids = nodes_.CollectRunIds(range);
   ids.append_range(open_run_ids_);
-  ids.push_back(kLeafRunId);
   RangeSnapshot snapshot{.unsealed_entries = memory_.CopyUnsealedEntries(range)};
   const auto add_source = [&](const Run& run) {
     ExtentList extents = run.Copy(range);
@@ -109,12 +215,19 @@ RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range) const {
   for (const RunId id : ids) {
     if (add_source(GetRun(runs_, id))) snapshot.run_ids.push_back(id);
   }
+  const GenerationView view =
+      generations_.BuildView(range, min_read_stamp, GetRun(runs_, kLeafRunId));
+  if (min_read_stamp < generations_.GetEndStamp(range)) ++generation_counts_.read_count;
+  for (const Run& slice : view.slices) {
+    if (add_source(slice)) snapshot.run_ids.push_back(kLeafRunId);
+  }
+  if (add_source(view.leaves)) snapshot.run_ids.push_back(kLeafRunId);
   for (const Run& run : memory_.runs() | std::views::values) add_source(run);
   return snapshot;
 }
 
-Stamp VersionStore::GetSettledHorizon() const {
-  Stamp stamp = std::min(horizon_, memory_.GetMinStamp());
+Stamp VersionStore::GetMinUnbufferedStamp() const {
+  Stamp stamp = memory_.GetMinStamp();
   for (const RunId id : open_run_ids_) {
     for (const ExtentPtr& extent : GetRun(runs_, id).extents()) {
       stamp = std::min(stamp, extent->summary().min_stamp);
@@ -125,7 +238,9 @@ Stamp VersionStore::GetSettledHorizon() const {
 
 uint64_t VersionStore::EstimateBytes(const KeyRange& range) const {
   uint64_t bytes = 0;
-  for (const Run& run : runs_ | std::views::values) bytes += run.Summarize(range).bytes;
+  for (const RunMap* runs : {&runs_, &memory_.runs()}) {
+    for (const Run& run : *runs | std::views::values) bytes += run.Summarize(range).bytes;
+  }
   return bytes;
 }
 
@@ -134,9 +249,10 @@ std::optional<std::string> VersionStore::FindSplitKey(const KeyRange& range,
   // Narrows the range around the target by bisection: first over the bounds of the extents, then
   // over those of the granules that remain.
   KeyRange bounds = range;
+  const std::array run_maps = {std::views::all(runs_), std::views::all(memory_.runs())};
   for (const bool uses_granules : {false, true}) {
     std::vector<std::string_view> keys;
-    for (const Run& run : runs_ | std::views::values) {
+    for (const Run& run : run_maps | std::views::join | std::views::values) {
       for (const ExtentPtr& extent : run.Select(bounds)) {
         const ExtentIndex& index = extent->index();
         for (size_t granule = 0; granule < (uses_granules ? index.granules.size() : 1); ++granule) {

@@ -13,11 +13,13 @@ constexpr size_t kMaxStepEntryCount = size_t{1} << 18;
 // Writes the versions of a merge that a reader can still see. Not thread-safe.
 class VersionWriter : public RunWriter {
  public:
-  // Drops a version that a newer one below `horizon` hides. Below `purge_stamp`, also drops
+  // Drops a version that a newer one below `end_stamp` hides. Below `purge_stamp`, also drops
   // tombstones and replaces stamps with 0.
-  // REQUIRES: `purge_stamp` is at most `horizon`, and the input has every version below it.
-  VersionWriter(const RunLayout& layout, Stamp horizon, Stamp purge_stamp)
-      : RunWriter(layout), horizon_(horizon), purge_stamp_(purge_stamp) {}
+  // REQUIRES: `purge_stamp` is at most `end_stamp`, and the input has every version below it.
+  VersionWriter(const RunLayout& layout, Stamp end_stamp, Stamp purge_stamp)
+      : RunWriter(layout), end_stamp_(end_stamp), purge_stamp_(purge_stamp) {}
+
+  Stamp end_stamp() const { return end_stamp_; }
 
   // Takes the cursor's entry, without moving it. REQUIRES: it is valid and at no placeholder.
   void AddVersion(MergingCursor& cursor) {
@@ -25,7 +27,7 @@ class VersionWriter : public RunWriter {
     const bool is_overwritten =
         cursor.GetKeyPrefix() == previous_prefix_ && previous_key_.Equals(entry.key);
     if (is_overwritten) {
-      if (previous_stamp_ < horizon_ || previous_stamp_ == entry.stamp) return;
+      if (previous_stamp_ < end_stamp_ || previous_stamp_ == entry.stamp) return;
     } else {
       previous_key_.Assign(entry.key);
       previous_prefix_ = cursor.GetKeyPrefix();
@@ -52,7 +54,7 @@ class VersionWriter : public RunWriter {
   }
 
  private:
-  const Stamp horizon_;
+  const Stamp end_stamp_;
   const Stamp purge_stamp_;
   KeyPrefix previous_prefix_{kEndKey};
   KeyBuffer previous_key_;

@@ -14,12 +14,13 @@ namespace {
 double SearchQueue(double capacity, double queue_seconds, int search_seconds) {
   const double burst_rate = 4 * capacity;
   const double queue_limit = queue_seconds * capacity;
-  RateSearch search(16'000);
+  RateSearch search(16'000, 200);
   double queue = 0;
   for (int second = 0; second < search_seconds; ++second) {
     const double accepted = std::min({search.rate(), burst_rate, queue_limit - queue + capacity});
     queue = std::max(0.0, queue + accepted - capacity);
-    search.AddSecond(accepted, accepted < search.rate() || queue > 0.3 * queue_limit);
+    search.AddSecond(accepted,
+                     {.has_full_queue = accepted < search.rate() || queue > 0.3 * queue_limit});
   }
   return search.EstimateSustainableRate();
 }
@@ -32,6 +33,39 @@ TEST(RateSearchTest, EndsJustBelowTheCapacityWhateverTheQueueLength) {
       EXPECT_LT(fraction, 1.0) << capacity << " " << queue_seconds;
     }
   }
+}
+
+TEST(RateSearchTest, OneBoundOfLateResultsDoesNotEndNearTheMinimum) {
+  RateSearch search(16'000, 200);
+  while (search.rate() < 1e6) search.AddSecond(search.rate(), {});
+  search.AddSecond(search.rate(), {.has_late_results = true});
+  const double first_rate = search.rate();
+  for (int second = 0; second < 200; ++second) {
+    search.AddSecond(search.rate(), {.has_late_results = true});
+  }
+  EXPECT_NEAR(search.rate() / first_rate, 0.75, 0.05);
+}
+
+// Returns the last rate of trials on a cluster that has capacity to spare below `spare_rate`.
+double RunTrials(double first_rate, double spare_rate, double peak_rate) {
+  using enum RateTrials::Outcome;
+  RateTrials trials(first_rate);
+  while (trials.AddTrial(trials.rate() > peak_rate    ? kOverloaded
+                         : trials.rate() < spare_rate ? kHeldWithSpareCapacity
+                                                      : kHeld)) {
+  }
+  return trials.rate();
+}
+
+TEST(RateTrialsTest, EndsAtTheHighestRateThatWasHeld) {
+  EXPECT_NEAR(RunTrials(100, 120, 150), 125.4, 0.1);
+  EXPECT_NEAR(RunTrials(100, 135, 135), 125.4, 0.1);
+  EXPECT_NEAR(RunTrials(100, 80, 80), 72.3, 0.1);
+}
+
+TEST(RateTrialsTest, NumberOfTrialsIsBounded) {
+  EXPECT_NEAR(RunTrials(100, 1e9, 1e9), 157.4, 0.1);
+  EXPECT_NEAR(RunTrials(100, 0, 0), 61.4, 0.1);
 }
 
 nlohmann::json MakeStatus(int pid, const nlohmann::json& counters) {
@@ -54,6 +88,7 @@ TEST(StatusAccumulatorTest, AccumulatesAcrossRestartsAndStaleReports) {
   EXPECT_EQ(add_report(1, 100), 0);
   EXPECT_EQ(add_report(1, 150), 500);
   EXPECT_EQ(add_report(1, 140), 500);
+  EXPECT_EQ(add_report(1, 20), 500);
   EXPECT_TRUE(accumulator.AddStatus(MakeStatus(1, nlohmann::json::object()), 0).ok());
   EXPECT_EQ(add_report(2, 150), 500);
   EXPECT_EQ(add_report(2, 90), 1400);
@@ -109,6 +144,8 @@ TEST(FloodReportTest, ReportsTheOfferedRateIfResultsArriveInLevelBursts) {
 TEST(FloodReportTest, CountsOnlyDeliveredBatchesIfResultsFallBehind) {
   const Report report = MakeReport(MakeRun([](double time) { return 2 * time; }));
   EXPECT_EQ(report["ops_per_second"], 500);
+  EXPECT_EQ(report["bytes_written_per_operation"], 300);
+  EXPECT_EQ(report["operations_per_cpu_second"], 50'000);
   EXPECT_EQ(report["is_sustained"], false);
   EXPECT_EQ(report["is_within_bounds"], false);
 }
@@ -119,6 +156,16 @@ TEST(FloodReportTest, BatchesThatWereNeverSubmittedCountAsLate) {
   const Report report = MakeReport(run);
   EXPECT_EQ(report["ack_p99_seconds"], 130);
   EXPECT_EQ(report["is_within_bounds"], false);
+}
+
+TEST(FloodReportTest, OverloadHasItsOwnDelaysAndThoseOfTheRecovery) {
+  FloodRun run = MakeRun([](double time) { return time + (time < 420 ? 30.25 : 5); });
+  run.options.tests_overload = true;
+  run.recovered = {450, 490};
+  const Report overload = MakeReport(run)["overload"];
+  EXPECT_EQ(overload["result_after_ack_p99_seconds"], 30);
+  EXPECT_EQ(overload["recovered_ack_p99_seconds"], 0.25);
+  EXPECT_EQ(overload["recovered_result_delay_p99_seconds"], 5);
 }
 
 TEST(FloodReportTest, GrowingBuffersAreNotSustained) {

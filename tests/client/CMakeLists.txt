@@ -1,1 +1,1 @@
-add_buftree_test(client buftree_client)
+add_buftree_test(client buftree_client buftree_console)

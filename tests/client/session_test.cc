@@ -11,9 +11,10 @@
 #include <arrow/util/ubsan.h>
 
 #include "base/bytes.h"
-#include "client/command.h"
-#include "client/test_support.h"
+#include "base/check.h"
+#include "base/status_matchers.h"
 #include "client/upload.h"
+#include "console/command.h"
 
 namespace buftree {
 namespace {

@@ -6,11 +6,13 @@ from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import pytest
+from selenium import webdriver
 
 import buftree
 
-pytest.register_assert_rewrite("local_cluster", "model", "bulk_data")
+pytest.register_assert_rewrite("local_cluster", "model", "bulk_data", "control_loss")
 
+from browser import open_browser  # noqa: E402
 from local_cluster import LocalCluster  # noqa: E402
 
 _CLUSTERS = pytest.StashKey[list[LocalCluster]]()
@@ -118,3 +120,9 @@ def client(cluster: LocalCluster) -> Iterator[buftree.Client]:
 def table() -> str:
     """An unused name for a table or a session."""
     return f"table_{uuid.uuid4().hex}"
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[webdriver.Chrome]:
+    with open_browser() as driver:
+        yield driver

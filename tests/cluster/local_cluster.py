@@ -25,7 +25,8 @@ TIMEOUT_SECONDS = int(os.environ.get("BUFTREE_TEST_TIMEOUT_SECONDS", "300"))
 
 with_and_without_routing = pytest.mark.parametrize("routing", ["direct", "routed"])
 
-_SANITIZER_REPORT = re.compile(r"(?:ERROR|WARNING): \w+Sanitizer|runtime error:")
+# etcd, a Go program, says "panic: runtime error:" on a database that a test has damaged.
+_SANITIZER_REPORT = re.compile(r"(?:ERROR|WARNING): \w+Sanitizer|(?<!panic: )runtime error:")
 _LOG_TAIL_LINE_COUNT = 25
 
 
@@ -159,9 +160,9 @@ class LocalCluster:
         wait_until(read_counters, lambda: counters)
         return [node_counters[name] for node_counters in counters]
 
-    def find_pids(self) -> list[int]:
+    def find_pids(self, name_prefix: str = "") -> list[int]:
         """Returns the processes, etcd included, that have a path in this cluster as an argument."""
-        prefix = os.fsencode(self.directory) + b"/"
+        prefix = os.fsencode(f"{self.directory}/{name_prefix}")
         pids = (int(name) for name in os.listdir("/proc") if name.isdecimal())
         return [pid for pid in pids if prefix in _read_command_line(pid)]
 

@@ -11,6 +11,8 @@ from pathlib import Path
 from local_cluster import BINARY, TIMEOUT_SECONDS
 from prometheus_client.parser import text_string_to_metric_families
 
+_KEY_LABELS = ["process", "table", "state", "le"]
+
 
 @contextlib.contextmanager
 def run_monitor(cluster: object, *options: object) -> Iterator[str]:
@@ -42,10 +44,10 @@ def fetch_text(url: str, credentials: Path | None = None, **headers: str) -> str
 
 
 def fetch_metrics(url: str, credentials: Path | None = None) -> dict[str, dict[str, float]]:
-    """Returns the values by sample name, and then by the label `process` or `le`."""
+    """Returns the values by sample name, and then by the first of _KEY_LABELS."""
     metrics: dict[str, dict[str, float]] = {}
     for family in text_string_to_metric_families(fetch_text(url + "/metrics", credentials)):
         for sample in family.samples:
-            label = sample.labels.get("process", sample.labels.get("le", ""))
+            label = next((sample.labels[name] for name in _KEY_LABELS if name in sample.labels), "")
             metrics.setdefault(sample.name, {})[label] = sample.value
     return metrics

@@ -10,6 +10,7 @@ The existing archives depend on every value here, so the batches must not change
 import json
 import shutil
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -134,8 +135,8 @@ def submit_batches(
     ]
 
 
-def _assign_fixed_ports(cluster: LocalCluster) -> None:
-    cluster.start(NODE_COUNT, "--memory", "64MiB")
+def assign_fixed_ports(cluster: LocalCluster, node_count: int) -> None:
+    cluster.start(node_count, "--memory", "64MiB")
     cluster.stop()
     document = json.loads((cluster.directory / "cluster.json").read_text())
     shutil.rmtree(cluster.directory)
@@ -156,7 +157,7 @@ def _wait_until_durable(client: buftree.Client) -> None:
 
 
 def _write_cluster(cluster: LocalCluster) -> None:
-    _assign_fixed_ports(cluster)
+    assign_fixed_ports(cluster, NODE_COUNT)
     cluster.start(NODE_COUNT, "--flush-interval", "200ms")
     with buftree.connect(cluster.directory) as client:
         client.create_table(DROPPED_TABLE, pa.schema({"id": pa.int64()}), ["id"])
@@ -181,13 +182,13 @@ def _write_cluster(cluster: LocalCluster) -> None:
     cluster.kill_processes(cluster.find_pids())
 
 
-def write_fixture() -> None:
-    name = "cluster-" + run_buftree("--version").stdout.split()[1]
+def write_archive(prefix: str, write_cluster: Callable[[LocalCluster], None]) -> None:
+    name = f"{prefix}-" + run_buftree("--version").stdout.split()[1]
     # The control log stores this path.
     cluster = LocalCluster(Path("/tmp") / f"buftree-{name}")
     assert not cluster.directory.exists(), f"{cluster.directory} exists"
     try:
-        _write_cluster(cluster)
+        write_cluster(cluster)
         shutil.rmtree(cluster.directory / "logs")
         # etcd preallocates 64 MB for each log file.
         for path in cluster.directory.glob("coordinator*/**/wal/*"):
@@ -201,4 +202,4 @@ def write_fixture() -> None:
 
 
 if __name__ == "__main__":
-    write_fixture()
+    write_archive("cluster", _write_cluster)

@@ -84,3 +84,23 @@ def test_processes_share_a_flood_and_later_runs_reuse_its_table(private_cluster)
 
     output = run_buftree(*command, "--mix", "growth", expected_exit_code=2)
     assert "needs --mix steady --clients 4" in output.stderr
+
+
+@pytest.mark.parametrize("table", ["flood", "other"])
+def test_small_batches_are_measured_and_checked(table: str) -> None:
+    command = ("bench", "flood", "--nodes", 2, "--small-batches", table)
+    report = json.loads(run_buftree(*command, *_SHORT_RUN_OPTIONS).stdout)
+    assert report["mismatch_count"] == 0
+    small_batches = report["small_batches"]
+    assert small_batches["count"] > 0
+    assert (
+        0 < small_batches["result_delay_p50_seconds"] <= small_batches["result_delay_max_seconds"]
+    )
+
+
+def test_overload_is_followed_by_a_recovery() -> None:
+    command = ("bench", "flood", "--nodes", 2, "--overload", "--result-delay-bound", "2s")
+    report = json.loads(run_buftree(*command, *_SHORT_RUN_OPTIONS).stdout)
+    assert report["mismatch_count"] == 0
+    assert report["overload"]["offered_ops_per_second"] == 45_000
+    assert report["overload"]["recovered_result_delay_p99_seconds"] > 0

@@ -8,10 +8,12 @@ import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from checked_load import run_checked_load
-from local_cluster import BINARY, REPOSITORY, run_buftree, wait_until
+from control_loss import check_recovered_table, lose_etcd_under_load
+from local_cluster import BINARY, REPOSITORY, LocalCluster, is_running, run_buftree, wait_until
 from monitor_client import fetch_metrics
 
 import buftree
@@ -66,9 +68,9 @@ class Deployment:
         cluster = self.run("gateways").strip()
         return run_buftree(*arguments, "--credentials", credentials, cluster=cluster).stdout
 
-    def connect(self) -> buftree.Client:
+    def connect(self, **options: Any) -> buftree.Client:
         credentials = self.directory / "secrets/clients/writer"
-        return buftree.connect(self.run("gateways").strip(), credentials=credentials)
+        return buftree.connect(self.run("gateways").strip(), credentials=credentials, **options)
 
     def get_processes(self) -> dict[str, dict[str, object]]:
         status = json.loads(self.run_client("status", "--wait", "--json"))
@@ -130,6 +132,37 @@ def test_life_cycle_under_load(deployment: Deployment) -> None:
     assert "(1 of 2)" in error
 
 
+def test_recovery_after_the_loss_of_every_etcd_directory(deployment: Deployment) -> None:
+    machines = deployment.run("machines").split()
+    for machine in machines:
+        deployment.start_machine(machine)
+    wait_until(lambda: len(deployment.get_processes()) == 11, deployment.get_processes)
+    assert "intact" in deployment.run("recover", "--machine", machines[0], expected_exit_code=2)
+    processes = deployment.get_processes()
+
+    def lose_etcd() -> None:
+        for machine in machines:
+            directory = LocalCluster(deployment.directory / machine)
+            directory.kill_processes(directory.find_pids("coordinator"))
+        for path in deployment.directory.glob("*/coordinator[0-2]"):
+            shutil.rmtree(path)
+
+    with deployment.connect(retry_timeout=5) as client:
+        sequences = lose_etcd_under_load(client, lose_etcd)
+    for machine in machines:
+        deployment.run("start", "--machine", machine)
+    recovery = json.loads(deployment.run("recover", "--machine", machines[0], "--json"))
+
+    # As a service manager would, start the nodes and gateways again once they have exited.
+    pids = [int(str(process["pid"])) for process in processes.values()]
+    wait_until(lambda: not any(map(is_running, pids)), lambda: list(filter(is_running, pids)))
+    for machine in machines:
+        deployment.run("start", "--machine", machine)
+    deployment.run_client("status", "--wait")
+    with deployment.connect(retry_timeout=10) as client:
+        check_recovered_table(client, recovery, sequences)
+
+
 def test_start_reports_why_a_process_exits(deployment: Deployment) -> None:
     error = deployment.run("start", "--machine", f"{deployment.subnet}.3", expected_exit_code=1)
     assert "coordinator2 exited while starting" in error
@@ -178,7 +211,7 @@ def test_example_has_1000_nodes(tmp_path: Path) -> None:
         *("--advertise=db100:7102", "--id=402", "--host=db100", f"--memory={12 << 30}"),
         *("--coordinators=db000:7000,db100:7000,db200:7000", "--credentials=/etc/buftree/db100"),
     ]
-    assert "--group-size=32" in units["buftree-coordinator1.service"]["Service"]["ExecStart"]
+    assert "--group-size=25" in units["buftree-coordinator1.service"]["Service"]["ExecStart"]
 
 
 def test_units_follow_the_file(tmp_path: Path) -> None:

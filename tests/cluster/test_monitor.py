@@ -4,7 +4,6 @@ import copy
 import json
 import os
 import re
-import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -13,6 +12,7 @@ from urllib.error import HTTPError
 
 import pyarrow as pa
 import pytest
+from browser import read_texts, wait_for_text
 from checked_load import run_checked_load
 from local_cluster import BINARY, REPOSITORY, LocalCluster, run_buftree, wait_until
 from monitor_client import fetch_metrics, fetch_text, run_monitor
@@ -24,37 +24,11 @@ from selenium.webdriver.common.by import By
 import buftree
 
 MARKUP = '<img src=x onerror="document.title=1">\\\x1b[2J'
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[webdriver.Chrome]:
-    if not (shutil.which("chromium") and shutil.which("chromedriver")):
-        pytest.skip("chromium and chromedriver are not on PATH")
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    options.accept_insecure_certs = True
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    for name in ("gpu", "quic", "background-networking", "component-update", "sync"):
-        options.add_argument(f"--disable-{name}")
-    for argument in ("--headless", "--no-first-run", "--window-size=1300,1200"):
-        options.add_argument(argument)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as driver:
-        yield driver
-
-
-def _read_texts(browser: webdriver.Chrome, selector: str) -> list[str]:
-    """Reads in one step, because the page replaces its elements."""
-    script = "return [...document.querySelectorAll(arguments[0])].map(item => item.innerText)"
-    return browser.execute_script(script, selector)
-
-
-def _wait_for_text(browser: webdriver.Chrome, selector: str, pattern: str) -> None:
-    wait_until(
-        lambda: re.search(pattern, "\n".join(_read_texts(browser, selector))),
-        lambda: _read_texts(browser, "body"),
-    )
+_CERTIFICATE_METRIC = "buftree_process_certificate_lifetime_seconds"
+_TABLE_COUNTERS = [
+    *("shard_count", "operation_count", "unconfirmed_batch_count", "late_batch_count"),
+    "result_delay_microseconds",
+]
 
 
 class LargeClusterMock(flight.FlightServerBase):
@@ -76,7 +50,14 @@ class LargeClusterMock(flight.FlightServerBase):
             "is_ready": False,
             "shard_count": 8000,
             "underreplicated_shard_count": 16,
-            "hot_ranges": [{"id": 3, "table": MARKUP, "stripe_count": 8, "state": "striped"}],
+            "hot_ranges": [
+                {"id": 3, "table": MARKUP, "stripe_count": 8, "state": "striped"}
+                | {"nodes": list(range(20)), "traffic_bytes": 7}
+            ],
+            "tables": [
+                dict.fromkeys(_TABLE_COUNTERS, 0) | {"table": f"t{index}", "stored_bytes": index}
+                for index in range(1000)
+            ],
             "processes": self._nodes + [p for p in status["processes"] if p["role"] != "node"],
         }
 
@@ -107,14 +88,16 @@ def test_metrics_follow_the_cluster(private_cluster: LocalCluster) -> None:
 
     with run_monitor(cluster.directory) as url:
         metrics = fetch_metrics(url)
-        assert metrics["buftree_batches_total"] == {"": 5}
+        assert metrics["buftree_batches_total"] == metrics["buftree_operations_total"] == {"": 5}
+        assert metrics["buftree_table_operations_total"] == {"numbers": 5}
         assert metrics["buftree_process_memory_budget_bytes"]["node2"] == 256 << 20
         assert sum(metrics["buftree_coordinator_active"].values()) == 1
         assert sum(metrics["buftree_coordinator_etcd_voter"].values()) == 3
         round_count = metrics["buftree_round_duration_seconds_count"][""]
         assert metrics["buftree_round_duration_seconds_bucket"]["+Inf"] == round_count > 0
         documented_text = (REPOSITORY / "docs/monitoring.md").read_text()
-        assert set(re.findall(r"buftree_\w+", documented_text)) <= set(metrics)
+        undefined_names = set(re.findall(r"buftree_\w+", documented_text)) - set(metrics)
+        assert undefined_names == {_CERTIFICATE_METRIC}
 
         cluster.kill_processes([cluster.get_processes("node")[1]["pid"]])
         wait_until(lambda: fetch_metrics(url)["buftree_process_up"]["node1"] == 0, lambda: url)
@@ -158,13 +141,21 @@ def test_secure_monitor_needs_a_token(
     options = ["--host-credentials", credentials / "hosts/localhost", "--credentials", reader]
     with run_monitor(secure_cluster.directory, *options) as url:
         assert fetch_metrics(url, reader)["buftree_up"] == {"": 1}
+        secure_cluster.get_node_counters("certificate_lifetime_seconds")
+        wait_until(
+            lambda: (
+                fetch_metrics(url, reader).get(_CERTIFICATE_METRIC, {}).get("node0", 0)
+                > 300 * 86_400
+            ),
+            lambda: url,
+        )
         for path in ("/", "/metrics", "/status.json"):
             for authorization in ("", "Bearer wrong"):
                 with pytest.raises(HTTPError, match="401"):
                     fetch_text(url + path, reader, Authorization=authorization)
         token = (reader / "token").read_text().strip()
         browser.get(url.replace("//", f"//user:{token}@"))
-        _wait_for_text(browser, "#summary", "4 nodes")
+        wait_for_text(browser, "#summary", "4 nodes")
         browser.get("about:blank")
 
 
@@ -177,26 +168,26 @@ def test_page_follows_load_a_failure_and_its_repair(
         browser.get_log("browser")
         browser.get(url)
         with buftree.connect(cluster.directory) as client, run_checked_load(client):
-            _wait_for_text(browser, "#health", "Healthy")
-            _wait_for_text(browser, "#rounds .figure", r"[1-9][\d.]*/s")
-            _wait_for_text(browser, "#rounds dl", r"\d ms")
-            _wait_for_text(browser, "#backlog dl", r"Commits wait above\s+\d+ MiB")
-            _wait_for_text(browser, "#nodes tbody", r"node2\thost2\tup\t\d+%\t\d+ MiB\t.*iB/s")
-            assert len(_read_texts(browser, "#services tbody tr")) == 5
+            wait_for_text(browser, "#health", "Healthy")
+            wait_for_text(browser, "#rounds .figure", r"[1-9][\d.]*/s")
+            wait_for_text(browser, "#rounds dl", r"\d ms")
+            wait_for_text(browser, "#backlog dl", r"Commits wait above\s+\d+ MiB")
+            wait_for_text(browser, "#nodes tbody", r"node2\thost2\tup\t\d+%\t\d+ MiB\t.*iB/s")
+            assert len(read_texts(browser, "#services tbody tr")) == 5
 
             cluster.kill_processes([cluster.get_processes("node")[2]["pid"]])
-            _wait_for_text(browser, "#problems", "down: node2")
-            _wait_for_text(browser, "#repair .figure", r"^\d\d?% replicated")
-            assert _read_texts(browser, "#health") == ["Degraded"]
-            assert _read_texts(browser, "#nodes tbody tr")[0].startswith("node2\thost2\tdown\t")
+            wait_for_text(browser, "#problems", "down: node2")
+            wait_for_text(browser, "#repair .figure", r"^\d\d?% replicated")
+            assert read_texts(browser, "#health") == ["Degraded"]
+            assert read_texts(browser, "#nodes tbody tr")[0].startswith("node2\thost2\tdown\t")
             cluster.run("drain-node", 2)
-            _wait_for_text(browser, "#repair .figure", "All copies exist")
+            wait_for_text(browser, "#repair .figure", "All copies exist")
         assert browser.get_log("browser") == []
 
         cluster.stop()
-        _wait_for_text(browser, "#health", "No status")
+        wait_for_text(browser, "#health", "No status")
         cluster.start(3)
-        _wait_for_text(browser, "#health", "Healthy")
+        wait_for_text(browser, "#health", "Healthy")
         browser.get("about:blank")
 
 
@@ -211,7 +202,7 @@ def test_page_shows_a_hot_range_without_its_keys(
         cards = [card_number if index % 2 else f"{index:016}" for index in range(row_count)]
         client.submit("cards", pa.table([cards, range(row_count)], schema))
         browser.get(url)
-        _wait_for_text(browser, "#hot-ranges tbody", "cards\tstriped")
+        wait_for_text(browser, "#hot-ranges tbody", "cards\tstriped")
         assert fetch_metrics(url)["buftree_hot_ranges"][""] > 0
         assert "in table cards" in cluster.run("status").stdout
         assert card_number[:8] not in fetch_text(url + "/status.json")
@@ -220,20 +211,31 @@ def test_page_shows_a_hot_range_without_its_keys(
 
 def test_page_of_1000_nodes(large_cluster: str, browser: webdriver.Chrome) -> None:
     def read_node_names() -> list[str]:
-        return _read_texts(browser, "#nodes td:first-child")
+        return read_texts(browser, "#nodes td:first-child")
 
     with run_monitor(large_cluster) as url:
         browser.get(url)
-        _wait_for_text(browser, "#summary", "1,000 nodes")
-        assert len(_read_texts(browser, "#load-map span")) == 1000
+        wait_for_text(browser, "#summary", "1,000 nodes")
+        assert len(read_texts(browser, "#load-map span")) == 1000
         assert read_node_names()[:4] == ["node700", "node701", "node702", "node0"]
         assert len(read_node_names()) == 32
-        assert _read_texts(browser, "#hot-ranges td") == ["3", MARKUP, "striped", "8"]
-        assert _read_texts(browser, "#nodes td")[1] == MARKUP
+        wait_for_text(browser, "#hot-ranges td", "cold")
+        node_list = ", ".join(map(str, range(16))) + " and 4 more"
+        assert read_texts(browser, "#hot-ranges td") == [
+            "3",
+            MARKUP,
+            "striped, cold",
+            "8",
+            "0 B/s",
+            node_list,
+        ]
+        assert read_texts(browser, "#nodes td")[1] == MARKUP
         assert not browser.find_elements(By.TAG_NAME, "img")
 
         browser.find_element(By.XPATH, "//button[.='Queries']").click()
         assert read_node_names()[3] == "node923"
+        browser.find_element(By.XPATH, "//button[.='Queries']").click()
+        assert read_node_names()[3] == "node0"
         browser.find_element(By.ID, "filter").send_keys("db249")
         assert read_node_names() == ["node996", "node997", "node998", "node999"]
         browser.get("about:blank")

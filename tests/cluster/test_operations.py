@@ -38,6 +38,18 @@ def test_operations_on_one_key_apply_in_row_order(checked_table: CheckedTable) -
     assert checked_table.check_batch([lookup, whole_table]) == []
 
 
+def test_lookups_between_many_updates_of_one_key(checked_table: CheckedTable) -> None:
+    # Enough queries for several segments, so that some are stored before the updates around them.
+    operations = []
+    for number in range(3000):
+        operations.append(create_operation("insert", 7, 0, 1, note=str(number)))
+        if number % 7 == 0:
+            operations.append(create_operation("lookup", 7, 0, 1))
+        operations.extend([create_operation("lookup", 8, 0, 1)] * 40)
+    assert len(checked_table.check_batch(operations)) == 429
+    checked_table.check_export()
+
+
 def test_many_operations_on_few_keys_in_one_batch(checked_table: CheckedTable) -> None:
     checked_table.check_batch(generate_operations(random.Random(1), 60_000, merchant_count=1))
     checked_table.check_export()

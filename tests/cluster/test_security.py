@@ -187,6 +187,10 @@ def test_read_only_token_reads_and_changes_nothing(
         reader.create_table(table + "_new", _SCHEMA, ["id"])
     with pytest.raises(buftree.AccessDeniedError):
         reader.drop_table(table)
+    with pytest.raises(buftree.AccessDeniedError):
+        reader.list_pins()
+    with pytest.raises(buftree.AccessDeniedError):
+        reader.release_pins(table=table)
     assert_rows_equal(read_export(reader, table), [("a", "first"), ("b", "second")])
 
 
@@ -210,6 +214,8 @@ def test_read_only_token_releases_only_its_own_results_and_exports(
     reader_sequence = reader.submit(table, _LOOKUP).sequence
     with pytest.raises(buftree.AccessDeniedError, match="another token"):
         reader.confirm_results([reader_sequence, writer_sequence])
+    with pytest.raises(buftree.AccessDeniedError, match="another token"):
+        reader.cancel_queries([writer_sequence])
     assert len(writer.read_result(table, writer_sequence)) == 1
     for _ in range(2):
         reader.confirm_results([reader_sequence])
@@ -514,3 +520,17 @@ def test_files_are_private_and_logs_hold_no_record(private_cluster: LocalCluster
             assert secret not in path.read_text(), path
     for path in cluster.directory.rglob("*"):
         assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path
+
+
+def test_a_certificate_that_is_not_yet_valid_allows_a_restart(
+    tmp_path: Path, silent_address: str
+) -> None:
+    """The units restart a server after every exit code but 2."""
+    request = ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=localhost"]
+    dates = ["-not_before", "21000101000000Z", "-not_after", "21010101000000Z"]
+    subprocess.run(
+        [*request, *dates, "-keyout", "key.pem", "-out", "cert.pem"], cwd=tmp_path, check=True
+    )
+    (tmp_path / "ca.pem").write_text((tmp_path / "cert.pem").read_text())
+    options = ("--id=0", "--coordinators", silent_address, "--credentials", tmp_path)
+    assert "not yet valid" in run_buftree("gateway", *options, expected_exit_code=1).stderr

@@ -23,7 +23,10 @@ def _run_flood(*options):
 def test_flood_continues_through_a_pause(role):
     report = _run_flood("--nodes", 4, "--records-per-node", 20_000, "--seconds", 5, "--pause", role)
     assert [pause["process"].rstrip("0123456789") for pause in report["pauses"]] == [role]
-    assert report["balance"]["tree_disk_bytes"]["max_to_mean"] < 2
+    # Unlike the bytes on disk, these do not depend on which nodes have flushed.
+    stored_bytes = report["balance"]["stored_bytes"]
+    assert min(stored_bytes["by_node"]) > MIB
+    assert stored_bytes["max_to_mean"] < 1.5
     assert report["peak_memory_bytes"] <= 256 * MIB
 
 

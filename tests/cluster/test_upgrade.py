@@ -1,11 +1,13 @@
 """Cluster directories that released binaries have written open whole."""
 
 import fcntl
+import json
 import re
 import shutil
 import tarfile
 from collections.abc import Iterator
 
+import loaded_fixture
 import pytest
 import release_fixture
 from local_cluster import LocalCluster
@@ -22,18 +24,28 @@ def port_lock() -> Iterator[None]:
         yield
 
 
+def _extract_archive(name: str, cluster: LocalCluster) -> None:
+    with tarfile.open(release_fixture.FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
+        archive.extractall(cluster.directory, filter="tar")
+
+
+def _assert_no_node_was_reset(cluster: LocalCluster) -> None:
+    """A node that discarded its files would have been refilled from the other copy."""
+    for path in cluster.directory.glob("logs/node*"):
+        assert not re.search("Z error |with an empty tree", path.read_text())
+
+
 def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
     for name, model in models.items():
         assert_rows_equal(read_export(client, name), model.get_records())
 
 
-@pytest.mark.parametrize("version", ["0.1.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
 def test_released_directory_opens_whole(
     port_lock: None, private_cluster: LocalCluster, version: str
 ) -> None:
     cluster, node_count = private_cluster, release_fixture.NODE_COUNT
-    with tarfile.open(release_fixture.FIXTURE_DIRECTORY / f"cluster-{version}.tar.xz") as archive:
-        archive.extractall(cluster.directory, filter="tar")
+    _extract_archive(f"cluster-{version}", cluster)
     cluster.start(node_count, "--flush-interval", "200ms")
     models = release_fixture.create_models()
     batches = release_fixture.create_tree_batches() + release_fixture.create_log_batches()
@@ -61,9 +73,7 @@ def test_released_directory_opens_whole(
             model = models[batch.table]
             result = client.execute(batch.table, model.create_batch(batch.operations))
             assert_rows_equal(result, model.apply_batch(batch.operations))
-    # A node that discarded its files would have been refilled from the other copy.
-    for path in cluster.directory.glob("logs/node*"):
-        assert not re.search("Z error |with an empty tree", path.read_text())
+    _assert_no_node_was_reset(cluster)
 
     cluster.stop()
     shutil.rmtree(cluster.directory / "node0")
@@ -71,3 +81,32 @@ def test_released_directory_opens_whole(
     cluster.wait_for_status(lambda status: status["underreplicated_shard_count"] == 0)
     with buftree.connect(cluster.directory) as client:
         _check_exports(client, models)
+
+
+@pytest.mark.parametrize("version", ["0.2.0"])
+def test_directory_written_under_load_opens_whole(
+    port_lock: None, private_cluster: LocalCluster, version: str
+) -> None:
+    cluster, table = private_cluster, loaded_fixture.TABLE
+    _extract_archive(f"loaded-{version}", cluster)
+    report = json.loads((cluster.directory / loaded_fixture.REPORT_NAME).read_text())
+    assert report["status"]["hot_ranges"]
+    assert report["status"]["backfilling_shard_count"] > 0
+    sequences = report["sequences"]
+    cluster.start(loaded_fixture.NODE_COUNT)
+    model = loaded_fixture.create_model()
+    # The batches after the acknowledged ones were in flight, or are new.
+    batches = list(map(loaded_fixture.create_operations, range(len(sequences) + 10)))
+
+    with buftree.connect(cluster.directory) as client:
+        assert client.get_status()["sequence"] >= sequences[-1]
+        session = client.open_session(loaded_fixture.SESSION)
+        saved = session.submit_many(table, map(model.create_batch, batches))
+        assert [item.sequence for item in saved[: len(sequences)]] == sequences
+        results = dict(client.read_results(table, (i.sequence for i in saved if i.has_queries)))
+        for operations, item in zip(batches, saved, strict=True):
+            expected_rows = model.apply_batch(operations)
+            if item.has_queries:
+                assert_rows_equal(results[item.sequence], expected_rows)
+        _check_exports(client, {table: model})
+    _assert_no_node_was_reset(cluster)

@@ -142,7 +142,9 @@ void ExpectEqualRows(const TablePointer& actual, const arrow::Table& expected) {
   }
 }
 
-std::vector<std::string> ListStatistics(const Bytes& contents) {
+// Leaves out the bounds of the columns that have NaN in `rows_with_nan`, if that is not null.
+std::vector<std::string> ListStatistics(const Bytes& contents,
+                                        const TablePointer& rows_with_nan = nullptr) {
   const auto file = OpenFile(contents).ValueOrDie();
   const auto row_group = file->parquet_reader()->metadata()->RowGroup(0);
   std::vector<std::string> texts;
@@ -150,6 +152,11 @@ std::vector<std::string> ListStatistics(const Bytes& contents) {
     const auto statistics = row_group->ColumnChunk(index)->statistics();
     texts.push_back(std::to_string(statistics->null_count()));
     if (!statistics->HasMinMax()) continue;
+    // Only NaN differs from itself.
+    if (rows_with_nan != nullptr) {
+      const arrow::Array& column = *rows_with_nan->column(index)->chunk(0);
+      if (!column.Equals(column)) continue;
+    }
     texts.push_back(statistics->EncodeMin());
     texts.push_back(statistics->EncodeMax());
   }
@@ -170,7 +177,7 @@ TEST_P(ParquetValuesTest, LibraryReadsWrittenValuesAndBounds) {
         parquet::WriterProperties::Builder properties;
         if (allows_deltas) properties.enable_store_decimal_as_integer();
         EXPECT_EQ(ListStatistics(contents),
-                  ListStatistics(WriteWithLibrary(*rows, 9999, &properties)));
+                  ListStatistics(WriteWithLibrary(*rows, 9999, &properties), rows));
       }
     }
   }

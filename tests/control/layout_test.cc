@@ -57,9 +57,9 @@ TEST(LayoutTest, RangeQueryReadsEachOfItsKeysOnceAndNoOther) {
       const std::string stored_key = layout.GetStoredKey(key);
       // The node has nothing but this key.
       const RangeSet assigned({stored_key, stored_key + '\0'});
-      const std::string slice = SortedEntries(stored_queries)
-                                    .ExtractSlice(assigned, std::nullopt, kMaxEncodedValueBytes)
-                                    .packed;
+      std::string slice;
+      SortedEntries(stored_queries)
+          .AppendSlice(assigned, std::nullopt, kMaxEncodedValueBytes, slice);
       int match_count = 0;
       for (const Entry entry : EntryRange(slice)) {
         const KeyRange stored{std::string(entry.key),

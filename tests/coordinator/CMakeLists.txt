@@ -1,1 +1,1 @@
-add_buftree_test(coordinator buftree_coordinator buftree_node)
+add_buftree_test(coordinator buftree_coordinator buftree_node buftree_sim_runtime)

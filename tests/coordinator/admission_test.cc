@@ -40,6 +40,19 @@ TEST_F(AdmissionTest, ALargeBatchShutsOutOnlyOtherLargeBatches) {
   EXPECT_TRUE(admission_.AdmitBatch(MakeCommit(kMiB)));
 }
 
+TEST_F(AdmissionTest, OthersCommitAtThreeQuartersOfTheRateAtWhichALargeBatchIsApplied) {
+  state_.cluster.set_planned_round(1);
+  state_.cluster.set_durable_round(1);
+  Advance({});
+  ASSERT_TRUE(admission_.AdmitBatch(MakeCommit(kGiB)));
+  for (uint64_t step = 0; step < 1000; ++step) {
+    state_.cluster.set_committed_bytes(kGiB + (step * 3 * kMiB));
+    state_.cluster.set_durable_bytes(step * 4 * kMiB);
+    Advance(seconds(1));
+    ASSERT_TRUE(admission_.AdmitBatch(MakeCommit(3 * kMiB))) << step;
+  }
+}
+
 TEST_F(AdmissionTest, HalvesTheBacklogOnlyWhileCommitsWaitAndResultsAreLate) {
   limits_.result_deadline = seconds(30);
   state_.cluster.set_planned_round(1);

@@ -55,5 +55,12 @@ TEST_F(RepairPacerTest, SetsNoLimitUnlessARepairProgresses) {
   EXPECT_FALSE(Copy(1));
 }
 
+TEST_F(RepairPacerTest, InsertsStillWaitForSpaceRightAfterTheLastCopy) {
+  EXPECT_TRUE(Copy(1));
+  progress_.unrepaired_bytes = 0;
+  EXPECT_EQ(Copy(1).value_or(RepairLimits()).paced_bytes, UINT64_MAX);
+  EXPECT_FALSE(Copy(1, std::chrono::minutes(1)));
+}
+
 }  // namespace
 }  // namespace buftree

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <csignal>
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -25,11 +27,11 @@ namespace buftree {
 
 // Aborts the test if `is_ready` stays false for longer than any slow machine needs.
 template <typename Predicate>
-void WaitUntil(Predicate is_ready) {
+void WaitUntil(Predicate is_ready, Duration poll_interval = std::chrono::milliseconds(10)) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(3);
   while (!is_ready()) {
     BUFTREE_CHECK(std::chrono::steady_clock::now() < deadline);
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    std::this_thread::sleep_for(poll_interval);
   }
 }
 
@@ -59,7 +61,12 @@ class EtcdCluster {
   }
 
   MemberOptions GetOptions(uint32_t id) const {
-    return {id, addresses_, addresses_[id], GetDirectory(id), *FindEtcdExecutable()};
+    return {.id = id,
+            .coordinator_addresses = addresses_,
+            .listen_address = addresses_[id],
+            .data_directory = GetDirectory(id),
+            .executable = *FindEtcdExecutable(),
+            .key_prefix = "/test/"};
   }
 
   void Start(uint32_t id, EtcdRecovery recovery = EtcdRecovery::kNone) {
@@ -72,10 +79,14 @@ class EtcdCluster {
         MakeEtcdCommand(GetOptions(id), GetDirectory(id) / "etcd", /*has_tls_peer_url=*/false));
   }
 
-  void StartAll() {
+  void StartStoppedMembers() {
     for (uint32_t id = 0; id < kMemberCount; ++id) {
       if (!supervisors_[id]) Start(id);
     }
+  }
+
+  void StartAll() {
+    StartStoppedMembers();
     WaitUntilAllVote();
   }
 
@@ -96,6 +107,8 @@ class EtcdCluster {
     for (uint32_t id = 0; id < kMemberCount; ++id) Kill(id);
   }
 
+  const MemberSupervisor& GetSupervisor(uint32_t id) const { return *supervisors_[id]; }
+
   std::optional<int> GetEtcdPid(uint32_t id) const { return supervisors_[id]->GetEtcdPid(); }
 
   void SignalEtcd(uint32_t id, int signal_number) const {
@@ -104,6 +117,7 @@ class EtcdCluster {
 
   // REQUIRES, for these three: the member is not running.
   void SaveDirectory(uint32_t id) const {
+    std::filesystem::remove_all(GetCopyPath(id));
     std::filesystem::copy(GetDirectory(id), GetCopyPath(id),
                           std::filesystem::copy_options::recursive);
   }
@@ -117,6 +131,20 @@ class EtcdCluster {
 
   std::unique_ptr<ControlStore> CreateStore(const std::string& key_prefix = "/test/") const {
     return CreateEtcdControlStore({.endpoints = GetEndpoints(), .key_prefix = key_prefix});
+  }
+
+  // Asks that member alone.
+  std::unique_ptr<ControlStore> CreateMemberStore(uint32_t id) const {
+    return CreateEtcdControlStore({.endpoints = {GetEndpoints()[id]}, .key_prefix = "/test/"});
+  }
+
+  // A member gets a new Raft id only when it is rebuilt.
+  std::set<uint64_t> GetRaftIds() const {
+    const auto response =
+        CallEtcd<etcd::MemberListResponse>(etcd::kMemberListMethod, etcd::Empty());
+    std::set<uint64_t> ids;
+    for (const etcd::Member& member : response.members()) ids.insert(member.id());
+    return ids;
   }
 
   template <typename Response>
@@ -150,6 +178,21 @@ inline void AppendThrough(ControlStore& store, uint64_t last_index) {
   });
 }
 
+constexpr int kFillerLogCount = 16;
+constexpr uint64_t kFillerEntryCount = 400;
+
+// Fills the logs "0/" to "15/", so that a member that is down needs a snapshot. etcd keeps 5,000
+// entries after a snapshot, and takes one every 1,000.
+inline void AppendUntilLogIsCompacted(const EtcdCluster& cluster) {
+  std::vector<std::jthread> writers;
+  writers.reserve(kFillerLogCount);
+  for (int writer = 0; writer < kFillerLogCount; ++writer) {
+    writers.emplace_back([&, writer] {
+      AppendThrough(*cluster.CreateStore(std::to_string(writer) + "/"), kFillerEntryCount);
+    });
+  }
+}
+
 // Checks that the log is what AppendThrough wrote.
 inline void ExpectEntries(ControlStore& store, uint64_t last_index) {
   ASSERT_EQ(RetryUntilOk([&] { return store.ReadHead(); }).index, last_index);
@@ -159,5 +202,77 @@ inline void ExpectEntries(ControlStore& store, uint64_t last_index) {
     for (const std::string& entry : entries) ASSERT_EQ(entry, MakeEntry(index++));
   }
 }
+
+// Checks every member's log, and that their databases have one hash.
+inline void ExpectEqualMembers(const EtcdCluster& cluster, uint64_t last_index) {
+  for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) {
+    SCOPED_TRACE("member " + std::to_string(id));
+    ExpectEntries(*cluster.CreateMemberStore(id), last_index);
+  }
+  std::set<uint32_t> hashes;
+  // Repeats only if a call fails or a compaction intervenes.
+  WaitUntil([&] {
+    hashes.clear();
+    std::set<int64_t> compact_revisions;
+    etcd::PutRequest put;
+    put.set_key("/hash-marker");
+    cluster.CallEtcd<etcd::Empty>(etcd::kPutMethod, put);
+    etcd::KeyRange range;
+    range.set_key(put.key());
+    etcd::HashRequest request;
+    request.set_revision(
+        cluster.CallEtcd<etcd::RangeResponse>(etcd::kRangeMethod, range).pairs(0).mod_revision());
+    for (const std::string& endpoint : cluster.GetEndpoints()) {
+      const auto response =
+          HedgedClient({endpoint}).Call<etcd::HashResponse>(etcd::kHashMethod, request);
+      if (!response.ok()) return false;
+      hashes.insert(response->hash());
+      compact_revisions.insert(response->compact_revision());
+    }
+    return compact_revisions.size() == 1;
+  });
+  EXPECT_EQ(hashes.size(), 1);
+}
+
+// Appends MakeEntry's entries from a thread, and checks that no acknowledged one disappears.
+class BackgroundWriter {
+ public:
+  explicit BackgroundWriter(const EtcdCluster& cluster)
+      : store_(CreateEtcdControlStore({.endpoints = cluster.GetEndpoints(),
+                                       .key_prefix = "/test/",
+                                       .asks_second_member = true})),
+        thread_([this](const std::stop_token& stop_token) { AppendEntries(stop_token); }) {}
+
+  void WaitForAppends() const {
+    const uint64_t previous_index = acknowledged_index_;
+    WaitUntil([&] { return acknowledged_index_ > previous_index + 1; });
+  }
+
+  // Returns the log's final length, which no unfinished append can change.
+  uint64_t Stop() {
+    thread_.request_stop();
+    thread_.join();
+    const uint64_t head_index = RetryUntilOk([&] { return store_->ReadHead(); }).index;
+    EXPECT_GE(head_index, acknowledged_index_);
+    AppendThrough(*store_, head_index + 2);
+    return head_index + 2;
+  }
+
+ private:
+  void AppendEntries(const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const Result<LogHead> head = store_->ReadHead();
+      if (!head.ok()) continue;
+      EXPECT_GE(head->index, acknowledged_index_);
+      if (store_->CompareAndAppend(*head, 1, MakeEntry(head->index + 1)).ValueOr(false)) {
+        acknowledged_index_ = head->index + 1;
+      }
+    }
+  }
+
+  std::unique_ptr<ControlStore> store_;
+  std::atomic<uint64_t> acknowledged_index_ = 0;
+  std::jthread thread_;
+};
 
 }  // namespace buftree

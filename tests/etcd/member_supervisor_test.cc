@@ -1,6 +1,5 @@
 #include "etcd/member_supervisor.h"
 
-#include <atomic>
 #include <random>
 #include <set>
 
@@ -36,14 +35,6 @@ class MemberSupervisorTest : public testing::Test {
     EXPECT_FALSE(store_->ReadHead().ok());
     EXPECT_EQ(cluster_.GetEtcdPid(1), std::nullopt);
     EXPECT_EQ(cluster_.GetEtcdPid(2), std::nullopt);
-  }
-
-  std::set<uint64_t> GetRaftIds() const {
-    const auto response =
-        cluster_.CallEtcd<etcd::MemberListResponse>(etcd::kMemberListMethod, etcd::Empty());
-    std::set<uint64_t> ids;
-    for (const etcd::Member& member : response.members()) ids.insert(member.id());
-    return ids;
   }
 
   EtcdCluster cluster_;
@@ -83,13 +74,13 @@ TEST_F(MemberSupervisorTest, OldDirectoryDoesNotJoinARunningStaleMember) {
 }
 
 TEST_F(MemberSupervisorTest, ReplacementRejoinsWithANewRaftId) {
-  std::set<uint64_t> all_ids = GetRaftIds();
+  std::set<uint64_t> all_ids = cluster_.GetRaftIds();
   cluster_.Kill(0);
   cluster_.EraseDirectory(0);
   AppendThrough(*store_, 20);
   cluster_.StartAll();
-  EXPECT_EQ(GetRaftIds().size(), 3);
-  all_ids.merge(GetRaftIds());
+  EXPECT_EQ(cluster_.GetRaftIds().size(), 3);
+  all_ids.merge(cluster_.GetRaftIds());
   EXPECT_EQ(all_ids.size(), 4);
 
   cluster_.Kill(1);
@@ -98,25 +89,16 @@ TEST_F(MemberSupervisorTest, ReplacementRejoinsWithANewRaftId) {
 }
 
 TEST_F(MemberSupervisorTest, RejoinsFromASnapshotAndSurvivesAColdStart) {
-  // etcd keeps 5,000 entries after a snapshot, and takes one every 1,000.
-  constexpr int kWriterCount = 16;
-  constexpr uint64_t kEntryCount = 400;
   cluster_.Kill(2);
-  std::vector<std::jthread> writers;
-  writers.reserve(kWriterCount);
-  for (int writer = 0; writer < kWriterCount; ++writer) {
-    writers.emplace_back([&, writer] {
-      AppendThrough(*cluster_.CreateStore(std::to_string(writer) + "/"), kEntryCount);
-    });
-  }
-  writers.clear();
+  AppendUntilLogIsCompacted(cluster_);
   cluster_.StartAll();
   cluster_.KillAll();
-  EXPECT_GT(ReadRaftPosition(cluster_.GetDirectory(2) / "etcd")->index, kWriterCount * kEntryCount);
+  EXPECT_GT(ReadRaftPosition(cluster_.GetDirectory(2) / "etcd")->index,
+            kFillerLogCount * kFillerEntryCount);
 
   cluster_.EraseDirectory(0);
   cluster_.StartAll();
-  ExpectEntries(*cluster_.CreateStore("15/"), kEntryCount);
+  ExpectEntries(*cluster_.CreateStore("15/"), kFillerEntryCount);
 }
 
 TEST_F(MemberSupervisorTest, RestartsEtcdThatDiesAlone) {
@@ -128,6 +110,30 @@ TEST_F(MemberSupervisorTest, RestartsEtcdThatDiesAlone) {
   ExpectEntries(*store_, 10);
 }
 
+TEST_F(MemberSupervisorTest, RestartsEtcdThatStallsWhileTheClusterCommits) {
+  const std::set<uint64_t> ids = cluster_.GetRaftIds();
+  const std::optional<int> old_pid = cluster_.GetEtcdPid(1);
+  cluster_.SignalEtcd(1, SIGSTOP);
+  AppendThrough(*store_, 20);
+  WaitUntil([&] { return cluster_.GetEtcdPid(1).value_or(*old_pid) != old_pid; });
+  cluster_.WaitUntilAllVote();
+  ExpectEqualMembers(cluster_, 20);
+  EXPECT_EQ(cluster_.GetRaftIds(), ids);
+}
+
+// The paused process may hold a vote or an acknowledgement that the others no longer remember.
+TEST_F(MemberSupervisorTest, NoMemberStartsWithoutAQuorumBesideAnOlderProcess) {
+  const std::optional<int> paused_pid = cluster_.GetEtcdPid(0);
+  cluster_.SignalEtcd(0, SIGSTOP);
+  cluster_.Kill(1);
+  cluster_.Kill(2);
+  cluster_.StartStoppedMembers();
+  WaitUntil([&] { return cluster_.GetEtcdPid(1) || cluster_.GetEtcdPid(2); });
+  ASSERT_NE(cluster_.GetEtcdPid(0), paused_pid);
+  cluster_.WaitUntilAllVote();
+  ExpectEqualMembers(cluster_, 10);
+}
+
 TEST_F(MemberSupervisorTest, TrustedDirectoriesFormAQuorumWithoutTheThirdCoordinator) {
   cluster_.KillAll();
   cluster_.Start(0, EtcdRecovery::kTrustDirectory);
@@ -136,9 +142,6 @@ TEST_F(MemberSupervisorTest, TrustedDirectoriesFormAQuorumWithoutTheThirdCoordin
 }
 
 TEST_F(MemberSupervisorTest, TwoLostDirectoriesNeedTheSoleSurvivorOption) {
-  // A follower saves its commit index only with a later entry.
-  AppendThrough(*cluster_.CreateStore("/other/"), 5);
-  cluster_.WaitUntilAllVote();
   cluster_.KillAll();
   cluster_.EraseDirectory(1);
   cluster_.EraseDirectory(2);
@@ -154,23 +157,53 @@ TEST_F(MemberSupervisorTest, TwoLostDirectoriesNeedTheSoleSurvivorOption) {
   ExpectEntries(*store_, 10);
 }
 
+// The survivor has applied the last entry, but its log does not record that entry as committed.
+TEST_F(MemberSupervisorTest, MembersAreEqualAfterSoleSurvivorRecovery) {
+  uint64_t last_index = 10;
+  for (uint32_t survivor_id = 0; survivor_id < 2; ++survivor_id) {
+    AppendThrough(*cluster_.CreateMemberStore(survivor_id), last_index += 5);
+    // etcd commits its database every 100 ms.
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    cluster_.KillAll();
+    cluster_.EraseDirectory(1 - survivor_id);
+    cluster_.EraseDirectory(2);
+    cluster_.Start(survivor_id, EtcdRecovery::kSoleSurvivor);
+    cluster_.StartAll();
+    ExpectEqualMembers(cluster_, last_index);
+  }
+}
+
+TEST_F(MemberSupervisorTest, IntactDirectoryKeepsItsRaftId) {
+  const std::set<uint64_t> ids = cluster_.GetRaftIds();
+  for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) {
+    cluster_.Kill(id);
+    AppendThrough(*store_, 20 + id);
+    cluster_.StartAll();
+    EXPECT_EQ(cluster_.GetSupervisor(id).GetDamageCount(), 0);
+  }
+  EXPECT_EQ(cluster_.GetRaftIds(), ids);
+}
+
+TEST_F(MemberSupervisorTest, KillDuringARestartAndThenALostDirectoryLoseNothing) {
+  cluster_.Kill(0);
+  AppendThrough(*store_, 20);
+  cluster_.Start(0);
+  WaitUntil([&] { return cluster_.GetEtcdPid(0).has_value(); });
+  cluster_.Kill(0);
+  AppendThrough(*store_, 30);
+  cluster_.KillAll();
+  cluster_.EraseDirectory(1);
+  cluster_.StartAll();
+  ExpectEqualMembers(cluster_, 30);
+}
+
 TEST_F(MemberSupervisorTest, RefusesADirectoryInUse) {
   EXPECT_TRUE(IsRefusal(MemberSupervisor::Start(cluster_.GetOptions(0)).status()));
 }
 
 // Each step kills a random subset under load, and may interrupt the previous step's rejoin.
 TEST_F(MemberSupervisorTest, RandomKillsLoseNoAcknowledgedWrite) {
-  std::atomic<uint64_t> acknowledged_index = 10;
-  std::jthread writer([&](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      const Result<LogHead> head = store_->ReadHead();
-      if (!head.ok()) continue;
-      ASSERT_GE(head->index, acknowledged_index);
-      if (store_->CompareAndAppend(*head, 1, MakeEntry(head->index + 1)).ValueOr(false)) {
-        acknowledged_index = head->index + 1;
-      }
-    }
-  });
+  BackgroundWriter writer(cluster_);
   std::mt19937 random(GTEST_FLAG_GET(random_seed));
   for (int step = 0; step < 12; ++step) {
     const bool erases_directory = step % 4 == 3;
@@ -181,15 +214,11 @@ TEST_F(MemberSupervisorTest, RandomKillsLoseNoAcknowledgedWrite) {
     for (const uint32_t id : ids) cluster_.Kill(id);
     if (erases_directory) cluster_.EraseDirectory(ids.front());
     for (const uint32_t id : ids) cluster_.Start(id);
-    const uint64_t previous_index = acknowledged_index;
-    WaitUntil([&] { return acknowledged_index > previous_index + 1; });
+    writer.WaitForAppends();
     std::this_thread::sleep_for(std::chrono::milliseconds(random() % 400));
   }
   cluster_.WaitUntilAllVote();
-  writer.request_stop();
-  writer.join();
-  AppendThrough(*store_, acknowledged_index + 2);
-  ExpectEntries(*store_, acknowledged_index + 2);
+  ExpectEqualMembers(cluster_, writer.Stop());
 }
 
 }  // namespace

@@ -17,11 +17,11 @@ class RaftLogTest : public testing::Test {
       etcd_path_ / "member/wal/0000000000000000-0000000000000000.wal";
 };
 
-TEST_F(RaftLogTest, LogWithoutALeaderIsEmpty) {
+TEST_F(RaftLogTest, LogWithoutALeaderEndsInTheBootstrapTerm) {
   EXPECT_EQ(ReadPosition(), RaftPosition{});
   cluster_.StartUnsupervised(0);
   WaitUntil([&] { return ReadWholeFile(first_file_).ValueOr("").contains("coordinator2"); });
-  EXPECT_EQ(ReadPosition(), RaftPosition{});
+  EXPECT_EQ(ReadPosition().term, kBootstrapTerm);
 }
 
 TEST_F(RaftLogTest, EndsBeforeTheFirstDamagedRecord) {
@@ -46,8 +46,38 @@ TEST_F(RaftLogTest, EndsBeforeTheFirstDamagedRecord) {
     contents[random() % contents.size()] = static_cast<char>(random());
     contents.resize(contents.size() - random() % 32);
     ASSERT_TRUE(ReplaceFile(first_file_, contents).ok());
-    EXPECT_LE(ReadPosition(), damaged_end);
+    EXPECT_LE(ReadRaftPosition(etcd_path_).ValueOr(RaftPosition{}), damaged_end);
   }
+}
+
+TEST_F(RaftLogTest, ExtensionReplacesConflictingEntriesAndRefusesAGap) {
+  cluster_.StartUnsupervised(0);
+  cluster_.StartUnsupervised(1);
+  AppendThrough(*cluster_.CreateStore(), 5);
+  cluster_.KillAll();
+  const RaftPosition end = ReadPosition();
+  const auto make_entry = [&](uint64_t term_offset, uint64_t index_offset) {
+    etcd::WalEntry entry;
+    entry.set_term(end.term + term_offset);
+    entry.set_index(end.index + index_offset);
+    return RaftEntry{{entry.term(), entry.index()}, entry.SerializeAsString()};
+  };
+  const auto read_positions = [&](size_t max_bytes) {
+    const auto entries = ReadRaftEntries(etcd_path_, end.index, max_bytes);
+    std::vector<RaftPosition> positions;
+    for (const RaftEntry& entry : *entries) positions.push_back(entry.position);
+    return positions;
+  };
+  const std::vector first = {make_entry(0, 0), make_entry(0, 1), make_entry(0, 2),
+                             make_entry(0, 3)};
+  ASSERT_TRUE(ExtendRaftLog(etcd_path_, first).ok());
+  ASSERT_TRUE(ExtendRaftLog(etcd_path_, std::span(first).first(2)).ok());
+  EXPECT_EQ(ReadPosition(), first.back().position);
+
+  EXPECT_FALSE(ExtendRaftLog(etcd_path_, std::vector{make_entry(1, 2), make_entry(1, 3)}).ok());
+  ASSERT_TRUE(ExtendRaftLog(etcd_path_, std::vector{make_entry(0, 1), make_entry(1, 2)}).ok());
+  EXPECT_EQ(read_positions(kMiB), (std::vector{end, first[1].position, make_entry(1, 2).position}));
+  EXPECT_EQ(read_positions(0).size(), 2);
 }
 
 }  // namespace

@@ -60,5 +60,43 @@ TEST(StartRuleTest, EmptyDirectoryStartsOnlyIfAllAreEmpty) {
   }
 }
 
+constexpr RaftPosition kStale{3, 5};
+constexpr RaftPosition kFresh{3, 6};
+
+TEST(StartRuleTest, SoleSurvivorTakesTheFreshestRetainedLog) {
+  std::vector<MemberState> states = {
+      {.retained_position = kFresh}, {.position = kStale}, {.retained_position = kStale}};
+  EXPECT_EQ(FindLogForSoleSurvivor(states, 1, false), 0);
+  EXPECT_EQ(FindLogForSoleSurvivor(states, 0, false), std::nullopt);
+  states[0] = {};
+  EXPECT_EQ(FindLogForSoleSurvivor(states, 1, false), 1);
+}
+
+TEST(StartRuleTest, NoSoleSurvivorWhileAnotherMemberCanVote) {
+  for (const MemberState& other :
+       {MemberState{.position = kStale, .is_failing = true}, MemberState{.is_running = true}}) {
+    const std::vector<MemberState> states = {
+        {.retained_position = kFresh}, {.position = kFresh}, other};
+    EXPECT_EQ(FindLogForSoleSurvivor(states, 1, true), std::nullopt);
+  }
+}
+
+TEST(StartRuleTest, NoSoleSurvivorIfAWriteMayBeOnlyInLostLogs) {
+  const std::vector<MemberState> states = {{}, {.position = kFresh}, {}};
+  EXPECT_EQ(FindLogForSoleSurvivor(states, 1, false), std::nullopt);
+  EXPECT_EQ(FindLogForSoleSurvivor(states, 1, true), 1);
+}
+
+TEST(StartRuleTest, FailureIsSharedOnlyByTwoMembersWithLogs) {
+  const MemberState failing{.position = kFresh, .is_failing = true};
+  const MemberState intact{.position = kStale};
+  EXPECT_EQ(FindSurvivorOfSharedFailure(std::vector{failing, intact, failing}, 0), 1);
+  EXPECT_EQ(FindSurvivorOfSharedFailure(std::vector{failing, intact, failing}, 1), std::nullopt);
+  for (const MemberState& third : {intact, MemberState{}}) {
+    EXPECT_EQ(FindSurvivorOfSharedFailure(std::vector{failing, intact, third}, 0), std::nullopt);
+  }
+  EXPECT_EQ(FindSurvivorOfSharedFailure(std::vector(3, failing), 0), std::nullopt);
+}
+
 }  // namespace
 }  // namespace buftree

@@ -5,6 +5,7 @@
 #include <asio/write.hpp>
 
 #include "flight/flight_fixture.h"
+#include "flight/http2_frames.h"
 
 namespace buftree {
 namespace {
@@ -23,7 +24,7 @@ TEST_F(ActionTest, ManagesTablesAndSessions) {
   EXPECT_EQ(*CallAction("status", "{}"), Json({{"is_ready", true}}));
   EXPECT_EQ(*CallAction("drop_table", R"({"table": "notes"})"), Json::object());
   EXPECT_EQ((*CallAction("list_tables", "{}"))["tables"], Json::array());
-  EXPECT_EQ(client_->ListActions()->size(), 11);
+  EXPECT_EQ(client_->ListActions()->size(), 15);
 }
 
 TEST_F(ActionTest, RejectsMalformedRequests) {
@@ -53,12 +54,10 @@ TEST_F(ActionTest, RejectsMalformedRequests) {
 
 TEST_F(ActionTest, ClosesAConnectionWhenTooManyRepliesAreUnread) {
   using namespace std::string_literals;
-  // The SETTINGS frame sets the stream window to 0, so no call can receive its status.
+  // The SETTINGS frame sets the stream window to 0, so no call can receive its reply.
   std::string requests = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\6\4\0\0\0\0\0\0\4\0\0\0\0"s;
   for (int stream_id = 1; stream_id < 2000; stream_id += 2) {
-    // A HEADERS frame for POST http://x/.
-    requests += "\0\0\6\1\5\0\0"s + static_cast<char>(stream_id >> 8) +
-                static_cast<char>(stream_id) + "\x83\x86\x84\1\1x";
+    requests += MakeRequestFrame(stream_id, "ListActions");
   }
   asio::io_context context;
   std::deque<std::pair<asio::ip::tcp::socket, std::string>> clients;

@@ -48,11 +48,17 @@ class FakeGateway final : public Gateway {
     co_return list;
   }
 
-  Task<Result<SessionInfo>> OpenSession(std::string) override {
+  Task<Result<SessionInfo>> OpenSession(std::string, uint64_t) override {
     co_return SessionInfo{.attempt = 3, .next_counter = committed.size()};
   }
 
   Task<Status> CloseSession(std::string) override { co_return Status::OK(); }
+
+  Task<Status> ForgetExpiredSessions(uint64_t) override { co_return Status::OK(); }
+
+  Task<> SetTokenOwners(std::set<uint64_t>) override { co_return; }
+
+  Task<> WaitForUploadTurn(BatchId) override { co_return; }
 
   Task<Result<UploadInfo>> BeginUpload(std::string table_name) override {
     UploadInfo upload{.id = ++last_upload_id,
@@ -93,7 +99,7 @@ class FakeGateway final : public Gateway {
 
   Task<Result<TableInfo>> GetResultTable(uint64_t) override { co_return tables.begin()->second; }
 
-  Task<Result<uint64_t>> OpenResultStream(uint32_t) override {
+  Task<Result<uint64_t>> OpenResultStream(uint32_t, uint64_t) override {
     ++open_stream_count;
     co_return kStreamId;
   }
@@ -155,6 +161,12 @@ class FakeGateway final : public Gateway {
   }
 
   Task<Status> EndExport(uint64_t) override { co_return Status::OK(); }
+
+  Task<Result<std::string>> ListPins() override { co_return std::string("{}"); }
+  Task<Result<uint64_t>> ReleasePins(std::optional<std::string>,
+                                     std::optional<std::string>) override {
+    co_return 0;
+  }
 
   Task<Status> SetNodeMode(uint32_t, NodeMode) override { co_return Status::OK(); }
 

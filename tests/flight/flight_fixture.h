@@ -131,8 +131,7 @@ class FlightFixture : public testing::Test {
     std::string entries;
     for (const Segment& segment :
          RunOnGateway([&] { return gateway_.committed.at(batch_index).segments; })) {
-      CheckOk(DecodeSegment(ViewBytes(segment.contents), 0,
-                            [&](std::string_view packed) { entries += packed; }));
+      CheckOk(DecodeSegment(ViewBytes(segment.contents), 0, entries));
     }
     return entries;
   }

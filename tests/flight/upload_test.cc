@@ -81,6 +81,18 @@ TEST_F(UploadTest, StoresEveryRowOfALargeBatchInOrderedSegments) {
   }
 }
 
+TEST_F(UploadTest, InvalidBatchIsRefusedIfItsTableWasReplaced) {
+  const auto rows = MakeNotes(0, 1);
+  const Upload upload = *BeginUpload(MakeCommand(0), rows->schema());
+  CheckOk(upload.writer->WriteRecordBatch(*rows));
+  WaitUntil([&] { return gateway_.uploads.size() == 1; });
+  RunOnGateway([&] { ++gateway_.tables.at("notes").id; });
+  // Without the commit marker, the batch is invalid.
+  EXPECT_THAT(upload.writer->Close().message(),
+              testing::StartsWith("refused: the table was replaced"));
+  ExpectOnlyAborts(1);
+}
+
 TEST_F(UploadTest, CommitsAnEmptyBatch) {
   EXPECT_EQ((*Submit({MakeNotes(0, 0)}))["operations"], 0);
 }
@@ -89,7 +101,7 @@ TEST_F(UploadTest, AcceptsDictionaryReplacements) {
   const auto make_rows = [](const std::string& op) {
     arrow::StringDictionaryBuilder ops;
     CheckOk(ops.Append(op));
-    return *MakeNotes(1, 1)->AddColumn(0, "op", *ops.Finish());
+    return *(*MakeNotes(1, 1)->SelectColumns({0}))->AddColumn(0, "op", *ops.Finish());
   };
   EXPECT_EQ((*Submit({make_rows("delete"), make_rows("LOOKUP")}))["has_queries"], true);
   std::vector<EntryKind> kinds;

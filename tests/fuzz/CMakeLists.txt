@@ -4,6 +4,8 @@ set(checksummed_sources net/frame_format.cc record/block.cc record/segment.cc lo
 list(TRANSFORM checksummed_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 add_library(fuzz_targets OBJECT fuzz_targets.cc ipc_target.cc ${checksummed_sources})
 target_include_directories(fuzz_targets BEFORE PRIVATE constant_hash)
+target_compile_definitions(fuzz_targets
+                           PRIVATE FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/record/fixtures")
 target_link_libraries(fuzz_targets PUBLIC buftree_flight buftree_log buftree_tree
                                           buftree_sim_runtime)
 

@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <cstring>
 #include <format>
+#include <fstream>
+#include <iterator>
+
+#include <xxhash.h>
 
 #include "base/check.h"
 #include "log/log_file.h"
 #include "net/frame_format.h"
 #include "record/block.h"
+#include "record/payment_entries.h"
 #include "record/segment.h"
 #include "sim_runtime/random.h"
 #include "sim_runtime/simulated_file_system.h"
@@ -23,7 +28,7 @@ constexpr char kManifestName[] = "tree-manifest";
 // Covers the block encodings: constant, increasing and random bytes, of equal and varying sizes.
 Seeds MakePackedEntries() {
   SeededRandom random(1);
-  Seeds seeds;
+  Seeds seeds = {MakePayments(20), MakePayments(200), MakeNumberQueries(100)};
   for (const size_t entry_count : {1, 9, 300}) {
     for (const size_t max_extra_bytes : {0, 20}) {
       std::string updates;
@@ -85,11 +90,15 @@ Status ParseFrame(std::string_view input) {
 Seeds MakeBlocks() {
   Seeds seeds;
   for (const std::string& packed : MakePackedEntries()) {
-    std::vector<const char*> entries;
-    for (const Entry entry : EntryRange(packed)) {
-      entries.push_back(entry.key.data() - sizeof(EntryHeader));
-    }
-    BlockEncoder().EncodeBlock(entries, seeds.emplace_back());
+    BlockEncoder().EncodeBlock(ListEntries(packed), seeds.emplace_back());
+  }
+  // Each fixture is a segment of one block, which needs the constant checksum here.
+  for (const char* name : {"payments", "three_payments", "queries"}) {
+    constexpr size_t kSegmentHeaderBytes = 16;
+    std::ifstream file(std::format("{}/version1_{}.segment", FIXTURE_DIRECTORY, name));
+    const std::string segment(std::istreambuf_iterator<char>(file), {});
+    std::string& block = seeds.emplace_back(segment.substr(kSegmentHeaderBytes));
+    StoreUnaligned(&block[block.size() - sizeof(uint64_t)], XXH3_64bits(nullptr, 0));
   }
   return seeds;
 }
@@ -117,7 +126,12 @@ Seeds MakeSegments() {
   return seeds;
 }
 
-Status ParseSegment(std::string_view input) { return DecodeSegment(input, 7, UseEntries); }
+Status ParseSegment(std::string_view input) {
+  std::string packed;
+  const Status status = DecodeSegment(input, 7, packed);
+  UseEntries(packed);
+  return status;
+}
 
 // Omits the zeros at the end of each page, so that mutations hit the contents. A page is its 2-byte
 // size and that many bytes.
@@ -165,7 +179,7 @@ Status ParseLogFile(std::string_view input) {
   ARROW_RETURN_NOT_OK(WriteCompactFile(file_system, name, input));
   ARROW_ASSIGN_OR_RAISE(const auto file, LogFile::Open(file_system, name));
   ReadWindow window(IoPriority::kLog);
-  ARROW_ASSIGN_OR_RAISE(const auto records, file->ScanRecords(window));
+  const std::vector<LogFile::Record> records = file->ScanRecords(window).records;
   for (const LogFile::Record& record : records) {
     ARROW_ASSIGN_OR_RAISE(const Bytes contents, file->ReadRecord(record, window));
     BUFTREE_CHECK(contents->size() == record.size);
@@ -187,9 +201,11 @@ Seeds MakeManifests() {
   };
   const std::vector<tree::RunEdit> edits = {
       {.target_id = 1, .added_extents = {make_extent("a"), make_extent("b")}},
+      {.range = {"ah", "bh"}, .source_ids = {1}, .generation_end_stamp = 9},
       {.range = {"ah", "bh"}, .source_ids = {1}, .added_extents = {make_extent("c")}},
+      {.range = {"am", "ar"}, .removes_generations = true},
       {.range = {"ch", "cq"}, .source_ids = {0, 1}}};
-  BUFTREE_CHECK(manifest.Append(edits, {"state", 4}).ok());
+  BUFTREE_CHECK(manifest.Append(edits, {"state", Horizon(4)}).ok());
   return {ReadCompactFile(file_system, kManifestName, manifest.GetSize())};
 }
 

@@ -1,30 +1,29 @@
 """A local cluster with a load generator, and the controls that faults need."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from disk_faults import preload_shim
 from load_generator import LoadGenerator
-from local_cluster import BINARY, MIB, LocalCluster, wait_until
+from local_cluster import BINARY, MIB, TIMEOUT_SECONDS, LocalCluster, run_buftree, wait_until
 
 import buftree
 
-_OPTIONS = (
-    "--memory",
-    "64MiB",
-    "--gateways",
-    3,
-    "--flush-interval",
-    "2s",
-    "--result-deadline",
-    "2s",
-)
+_DEFAULT_OPTIONS = {
+    "--memory": "64MiB",
+    "--gateways": 3,
+    "--flush-interval": "2s",
+    "--result-deadline": "2s",
+}
 # A few megabytes of traffic then stripe a range, and a few more unstripe it.
 STRIPING_OPTIONS = (
     "--round-bytes-per-node=512KiB",
@@ -59,6 +58,7 @@ class ClusterUnderTest:
         self.context = load.context
         self._cluster = cluster
         self._node_count = node_count
+        self._command_lines: dict[Path, list[str]] = {}  # by data directory
 
     def get_status(self) -> dict[str, Any]:
         return self._cluster.get_status()
@@ -78,6 +78,42 @@ class ClusterUnderTest:
 
     def kill_processes(self, processes: Sequence[Process]) -> None:
         self._cluster.kill_processes([process.pid for process in processes])
+
+    def kill_directory_owners(self, processes: Sequence[Process]) -> None:
+        """Kills whatever now runs on the directories of `processes`, etcd included.
+
+        Needs no `status`, and saves the command lines for `launch_processes`.
+        """
+        directories = {process.directory for process in processes}
+        while pids := self._find_directory_owners(directories):
+            self._cluster.kill_processes(pids)
+
+    def _find_directory_owners(self, directories: set[Path]) -> list[int]:
+        pids = []
+        for pid in self._cluster.find_pids():
+            with contextlib.suppress(OSError):
+                arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+                for directory in directories:
+                    if f"--dir={directory}" in arguments:
+                        self._command_lines[directory] = arguments
+                        pids.append(pid)
+                    elif any(f"{directory}/" in argument for argument in arguments):
+                        pids.append(pid)
+        return pids
+
+    def launch_processes(self, processes: Sequence[Process], *options: str) -> None:
+        """Starts only `processes`, which `kill_directory_owners` has killed. Does not wait."""
+        for process in processes:
+            command = [*self._command_lines[process.directory], *options]
+            with self._get_log_path(process).open("ab") as log:
+                child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            threading.Thread(target=child.wait, daemon=True).start()
+
+    def count_log_messages(self, process: Process, message: str) -> int:
+        return self._get_log_path(process).read_text(errors="replace").count(message)
+
+    def _get_log_path(self, process: Process) -> Path:
+        return self._cluster.directory / "logs" / f"{process}.log"
 
     @contextlib.contextmanager
     def pause_processes(self, processes: Sequence[Process]) -> Iterator[None]:
@@ -103,6 +139,13 @@ class ClusterUnderTest:
         subprocess.run(command, capture_output=True, check=False)
         wait_until(lambda: self.list_processes("node")[node.id].pid != node.pid, self.get_status)
         return self.list_processes("node")[node.id]
+
+    def recover_control_state(self) -> dict[str, Any]:
+        """Nodes and gateways exit when they learn of it, and the command restarts them."""
+        self._cluster.expect_exits(self._cluster.find_pids())
+        process = run_buftree("cluster", "recover", "--dir", self._cluster.directory, "--json")
+        self.restart_processes()
+        return dict(json.loads(process.stdout))
 
     def drain_node(self, node: Process) -> None:
         self._cluster.run("drain-node", node.id)
@@ -134,6 +177,10 @@ class ClusterUnderTest:
         status = self.get_status()
         return not any(status[name] for name in _REPAIR_COUNTERS)
 
+    def wait_until_healthy(self) -> None:
+        """Unlike `wait_for_repair`, also waits until every coordinator votes in etcd."""
+        self._cluster.run("status", "--wait", f"--timeout={TIMEOUT_SECONDS * 9 // 10}s")
+
     def wait_until_down(self, processes: Sequence[Process]) -> None:
         """Waits until `status` reports exactly `processes` as not up."""
         self._wait_for_status(processes, zero_counters=())
@@ -161,6 +208,10 @@ class ClusterUnderTest:
             return down == expected and not any(status[name] for name in zero_counters)
 
         wait_until(has_expected_status, self.get_status)
+
+    def wait_for_commits(self) -> None:
+        sequence = self.context.max_sequence + _PROGRESS_BATCH_COUNT
+        wait_until(lambda: self.context.max_sequence >= sequence, self.get_status)
 
     def wait_for_progress(self) -> None:
         """Waits until new batches are saved and the result of one has arrived."""
@@ -195,11 +246,16 @@ def run_checked_cluster(
 ) -> Iterator[ClusterUnderTest]:
     """Checks the history at the end. Leaves the history and the server logs in `directory`."""
     cluster = LocalCluster(directory / "cluster")
+    directory.mkdir(parents=True, exist_ok=True)
+    defaults = [
+        f"{name}={value}" for name, value in _DEFAULT_OPTIONS.items() if name not in options
+    ]
     with contextlib.ExitStack() as stack:
+        stack.enter_context(preload_shim(directory))
         stack.callback(cluster.remove_data_directories)
         stack.callback(cluster.destroy)
         try:
-            cluster.start(node_count, *_OPTIONS, *options)
+            cluster.start(node_count, *defaults, *options)
             clients = cluster.directory / "credentials/clients" if "--secure" in options else None
             addresses = cluster.get_gateway_addresses()
             load = LoadGenerator(addresses, directory / "load", BINARY, seed, clients)
@@ -212,7 +268,3 @@ def run_checked_cluster(
         except Exception as error:
             error.add_note(f"The history and logs are in {directory}\n{cluster.format_log_tails()}")
             raise
-
-
-def copy_directory(source: Path, destination: Path) -> None:
-    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)

@@ -109,6 +109,15 @@ class Export:
     sequence: int
     records: Records
     declared_row_count: int | None = None
+    key: int = 0
+    end_key: int = KEY_COUNT
+
+
+@dataclass(frozen=True)
+class Cancellation:
+    """The result need not arrive. If it does, it must be complete and correct."""
+
+    sequence: int
 
 
 @dataclass(frozen=True)
@@ -127,7 +136,7 @@ class Note:
     message: str
 
 
-Event = Batch | Submission | SessionOpened | Result | Export | Anomaly | Note
+Event = Batch | Submission | SessionOpened | Result | Export | Cancellation | Anomaly | Note
 
 
 class HistoryWriter:

@@ -4,17 +4,27 @@ Each fault starts and ends with every process up. Kills and pauses also hit a cl
 repairing, but a fault that destroys data first waits for full replication.
 """
 
-import contextlib
 import functools
-import os
 import random
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from cluster_under_test import ClusterUnderTest, Process, copy_directory
-from local_cluster import TIMEOUT_SECONDS
+from cluster_under_test import ClusterUnderTest, Process
+from coordinator_faults import DAMAGE_KINDS, interrupt_rejoins
+from disk_faults import (
+    BLOCKED_REQUEST_MESSAGE,
+    copy_directory,
+    destroy_sectors,
+    flip_bits,
+    hang_disk,
+    hide_directories,
+    restore_directory,
+)
+from local_cluster import TIMEOUT_SECONDS, wait_until
+
+NO_DISK_CAPS = ("--disk-bandwidth=0", "--disk-iops=0")
 
 # The cluster must go on saving and answering batches without one of these.
 _TOLERATED_TARGETS = ("node", "gateway", "active-coordinator", "etcd", "host")
@@ -22,14 +32,22 @@ _TARGETS = (*_TOLERATED_TARGETS, "subset", "everything")
 _MAX_FAULT_SECONDS = 5
 _MAX_ACTIVITY_WAIT_SECONDS = 15
 _MAX_SLOW_DISK_SECONDS = 25
-_FLIPPED_BITS_PER_FILE = 20
+_MAX_BACKFILL_KILL_COUNT = 3
 
 
 class FaultInjector:
     def __init__(
-        self, cluster: ClusterUnderTest, seed: int, requires_activity: bool = True
+        self,
+        cluster: ClusterUnderTest,
+        seed: int,
+        requires_activity: bool = True,
+        disk_caps: Sequence[str] = NO_DISK_CAPS,
     ) -> None:
-        """Without `requires_activity`, a fault waits only briefly for its activity."""
+        """Without `requires_activity`, a fault waits only briefly for its activity.
+
+        `disk_caps` are the cluster's options, which the end of a slow disk restores.
+        """
+        self._disk_caps = disk_caps
         self._requires_activity = requires_activity
         self._cluster = cluster
         self._random = random.Random(seed)
@@ -47,7 +65,21 @@ class FaultInjector:
             "roll-back-host-during-outage": functools.partial(
                 self._roll_back_hosts, is_outage=True
             ),
-            "flip-bits": self._flip_bits,
+            "flip-bits": functools.partial(self._damage_files, flip_bits),
+            "read-errors": functools.partial(self._damage_files, destroy_sectors),
+            "hang-disk": functools.partial(self._hang_disk, cluster.wait_for_commits),
+            "hang-disk-until-results": functools.partial(
+                self._hang_disk, cluster.wait_for_progress
+            ),
+            "missing-mount": self._omit_mount,
+            "missing-mount-after-host-loss": functools.partial(
+                self._omit_mount, has_host_loss=True
+            ),
+            "interrupt-backfill": self._interrupt_backfill,
+            **{
+                f"rejoin-{kind}": functools.partial(interrupt_rejoins, cluster, self._random, kind)
+                for kind in DAMAGE_KINDS
+            },
             "slow-disk": self._slow_disk,
             "rolling-restart": self._restart_hosts,
         }
@@ -123,7 +155,25 @@ class FaultInjector:
         if any(process.get("is_slow") for process in self._cluster.get_status()["processes"]):
             self._cluster.context.record_note("slow disks detected")
         self._cluster.kill_processes([node])
-        self._cluster.restart_processes("--disk-bandwidth=0", "--disk-iops=0")
+        self._cluster.restart_processes(*self._disk_caps)
+
+    def _hang_disk(self, wait_for_service: Callable[[], None]) -> None:
+        """The node still sends heartbeats. Its blocked requests complete, or it is killed."""
+        cluster = self._cluster
+        (node,) = self._select_processes("node")
+        self._wait_for_activity()
+        self._log("  hangs:", [node])
+        count_blocked_requests = functools.partial(
+            cluster.count_log_messages, node, BLOCKED_REQUEST_MESSAGE
+        )
+        initial_count = count_blocked_requests()
+        with hang_disk(node.directory):
+            wait_until(lambda: count_blocked_requests() > initial_count, cluster.get_status)
+            time.sleep(self._random.uniform(0, _MAX_FAULT_SECONDS))
+            wait_for_service()
+            if self._random.random() < 0.5:
+                cluster.kill_processes([node])
+        cluster.restart_processes()
 
     def _restart_hosts(self) -> None:
         self._wait_for_activity()
@@ -166,32 +216,63 @@ class FaultInjector:
         self._cluster.wait_for_repair()
         self._kill_hosts(self._select_data_loss()[0], is_outage)
         for directory in directories:
-            shutil.rmtree(directory)
-            directory.with_suffix(".old").rename(directory)
+            restore_directory(directory.with_suffix(".old"), directory)
         if not had_damage:
             self._damaged_hosts = []
         self._cluster.restart_processes()
 
-    def _flip_bits(self) -> None:
+    def _interrupt_backfill(self) -> None:
+        """Wipes nodes, and kills them again and again while they are refilled."""
+        nodes = [process for process in self._select_data_loss()[0] if process.role == "node"]
+        self._wait_for_activity()
+        self._log("  loses data, and is killed:", nodes)
+        self._cluster.kill_directory_owners(nodes)
+        for node in nodes:
+            shutil.rmtree(node.directory)
+        self._damaged_hosts = []
+        for _ in range(self._random.randint(1, _MAX_BACKFILL_KILL_COUNT)):
+            self._run_briefly(nodes)
+        self._cluster.restart_processes()
+
+    def _run_briefly(self, nodes: list[Process]) -> None:
+        self._cluster.launch_processes(nodes)
+        time.sleep(self._random.uniform(1, _MAX_FAULT_SECONDS))
+        self._cluster.kill_directory_owners(nodes)
+
+    def _omit_mount(self, has_host_loss: bool = False) -> None:
+        """Starts a host's nodes on empty directories, and then on their own ones again.
+
+        With `has_host_loss`, those directories hold the last copies of some data.
+        """
+        had_damage = bool(self._damaged_hosts)
+        processes, directories = self._select_data_loss()
+        nodes = [process for process in processes if process.role == "node"]
+        if has_host_loss:
+            all_nodes = self._cluster.list_processes("node")
+            others = [node for node in all_nodes if node.host not in self._damaged_hosts]
+            host = self._random.choice(others).host
+            nodes = [node for node in others if node.host == host]
+            self._kill_hosts(processes, is_outage=False)
+            for directory in directories:
+                shutil.rmtree(directory)
+            time.sleep(self._random.uniform(0, _MAX_FAULT_SECONDS))
+        else:
+            self._wait_for_activity()
+        self._log("  starts without its mount:", nodes)
+        self._cluster.kill_directory_owners(nodes)
+        with hide_directories([node.directory for node in nodes]):
+            self._run_briefly(nodes)
+        if has_host_loss or not had_damage:
+            self._damaged_hosts = []
+        self._cluster.restart_processes()
+
+    def _damage_files(self, damage_directory: Callable[[Path, random.Random], None]) -> None:
         """Damages running nodes, and then restarts them, so that recovery reads damage too."""
         nodes = [process for process in self._select_data_loss()[0] if process.role == "node"]
         self._wait_for_activity()
         self._log("  damages:", nodes)
         for node in nodes:
-            flip_bits(node.directory, self._random)
+            damage_directory(node.directory, self._random)
         self._hold_fault("host")
         self._cluster.kill_processes(nodes)
         self._cluster.restart_processes()
-
-
-def flip_bits(directory: Path, generator: random.Random) -> None:
-    """Flips bits in the allocated parts of every file. Files may be removed meanwhile."""
-    for path in directory.rglob("*"):
-        with contextlib.suppress(OSError), path.open("r+b", buffering=0) as file:
-            size = os.fstat(file.fileno()).st_size
-            for _ in range(_FLIPPED_BITS_PER_FILE if size else 0):
-                offset = file.seek(generator.randrange(size), os.SEEK_DATA)
-                if byte := file.read(1):
-                    file.seek(offset)
-                    file.write(bytes([byte[0] ^ (1 << generator.randrange(8))]))
-            os.fsync(file.fileno())

@@ -250,12 +250,12 @@ def run_early_result_reader(context: ClientContext, name: str) -> None:
             for message in reader:
                 parts.append(message.data)
                 if sequence in decode_json(message.app_metadata).get("complete", []):
-                    table = _normalize_result(pa.Table.from_batches(parts))
+                    table = normalize_result(pa.Table.from_batches(parts))
                     context.record_result(decode_result(name, sequence, table))
                     context.record_note("results requested before the acknowledgement")
 
 
-def _normalize_result(table: pa.Table) -> pa.Table:
+def normalize_result(table: pa.Table) -> pa.Table:
     """Sorts, drops duplicates and applies limits, as "Reading results" specifies."""
     rows = np.column_stack([read_integers(table, "op_index"), decode_keys(table)])
     unique_rows, indexes = np.unique(rows, axis=0, return_index=True)

@@ -11,9 +11,11 @@ from pathlib import Path
 
 import numpy as np
 from events import (
+    KEY_COUNT,
     OP_INDEX_BITS,
     Anomaly,
     Batch,
+    Cancellation,
     Event,
     Export,
     Note,
@@ -76,6 +78,7 @@ class _Checker:
         self._saved_batches: dict[int, Batch] = {}
         self._results: list[Result] = []
         self._exports: list[Export] = []
+        self._cancelled_sequences: set[int] = set()
         # Ascending times, and the highest sequence number acknowledged until each.
         self._acknowledgement_times: list[float] = []
         self._max_sequences = [0]
@@ -94,6 +97,8 @@ class _Checker:
                 self._results.append(event)
             case Export():
                 self._exports.append(event)
+            case Cancellation():
+                self._cancelled_sequences.add(event.sequence)
             case Anomaly():
                 self._report("anomaly", event.message)
             case Note():
@@ -209,9 +214,9 @@ class _Checker:
                 query_indexes = np.flatnonzero(batch.ops >= Op.LOOKUP)
                 if not np.isin(result.op_indexes, query_indexes).all():
                     self._report("result", f"{name} has an op_index that is not a query")
-        received_sequences = {result.sequence for result in self._results}
+        finished_sequences = {item.sequence for item in self._results} | self._cancelled_sequences
         for sequence, batch in self._saved_batches.items():
-            if batch.has_queries and sequence not in received_sequences:
+            if batch.has_queries and sequence not in finished_sequences:
                 self._report("availability", f"the result of sequence {sequence} never arrived")
 
     def _check_exports(self) -> None:
@@ -232,7 +237,8 @@ class _Checker:
             elif export.sequence != export.requested_sequence:
                 self._report("export", f"{name} was requested at {export.requested_sequence}")
         last_sequence = self._max_sequences[-1]
-        if all(export.sequence < last_sequence for export in self._exports):
+        whole_exports = [item for item in self._exports if item.end_key - item.key == KEY_COUNT]
+        if all(export.sequence < last_sequence for export in whole_exports):
             self._report("availability", f"no export includes the last sequence {last_sequence}")
 
     def _resolve_unknown_batches(self) -> dict[int, Batch]:

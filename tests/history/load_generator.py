@@ -18,10 +18,13 @@ from pathlib import Path
 import admin_clients
 import flight_clients
 import python_clients
+import quota_client
+import result_clients
 from cli_clients import CommandLineClient
 from client_context import RETRY_DELAY_SECONDS, ClientContext
 from events import read_history
 from history_checker import Report, check_history
+from many_tables_client import run_many_tables_client
 from protocol_client import ProtocolClient
 from table_client import TableClient
 from table_format import KEY_COLUMNS, SCHEMA, TABLE
@@ -36,6 +39,13 @@ EXTRA_LOADS = {
     "drains": ("drain",),
     "protocol": (),
     "tables": (),
+    "many-tables": (),
+    "quotas": (),
+    "urgent": (),
+    "selections": (),
+    "cancellations": (),
+    "large-results": (),
+    "hot-keys": (),
 }
 
 # Only a hang reaches this, also on two slow cores.
@@ -72,6 +82,11 @@ class LoadGenerator:
     def create_command_line_client(self, name: str) -> CommandLineClient:
         return CommandLineClient(self.context, name, self._binary)
 
+    def start_session_clients(self) -> None:
+        """Starts only two clients with small batches, for faults that need no volume of data."""
+        run_client = flight_clients.run_flight_session_client
+        self._clients = [self._start_thread(f"flight-session{n}", run_client) for n in range(2)]
+
     def start_clients(self, extra_loads: Collection[str] = ()) -> None:
         """`extra_loads` are names in EXTRA_LOADS."""
         create_client = self.create_command_line_client
@@ -92,6 +107,13 @@ class LoadGenerator:
             "drains": admin_clients.run_drain_client,
             "protocol": lambda context, name: ProtocolClient(context, create_client(name)).run(),
             "tables": lambda context, name: TableClient(context, create_client(name)).run(),
+            "many-tables": run_many_tables_client,
+            "quotas": quota_client.run_quota_client,
+            "urgent": result_clients.run_urgent_client,
+            "selections": result_clients.run_selection_client,
+            "cancellations": result_clients.run_cancellation_client,
+            "large-results": result_clients.run_large_result_client,
+            "hot-keys": python_clients.run_hot_key_client,
         }
         clients |= {name: extra_clients[name] for name in extra_loads}
         if extra_loads:

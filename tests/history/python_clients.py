@@ -21,14 +21,24 @@ _EXPORT_INTERVAL_SECONDS = 8
 
 
 def submit_in_session(
-    context: ClientContext, client: buftree.Client, session: str, batches: list[Batch]
+    context: ClientContext,
+    client: buftree.Client,
+    session: str,
+    batches: list[Batch],
+    *,
+    result_deadline: float | None = None,
+    request_result: Callable[[int], None] | None = None,
 ) -> None:
-    """Repeats the session from its start until all is saved, or the rest is certainly refused."""
+    """Repeats the session from its start until all is saved, or the rest is certainly refused.
+
+    `request_result` replaces the result readers. It gets the sequence number of each result once.
+    """
+    request_result = request_result or context.schedule_result
     batches = [context.record_batch(item, session, index) for index, item in enumerate(batches)]
     sequences: dict[int, int] = {}  # by counter
     was_unknown = False
     while not context.aborted.is_set():
-        outcome = _run_session(context, client, batches, sequences)
+        outcome = _run_session(context, client, batches, sequences, result_deadline, request_result)
         was_unknown |= outcome == Outcome.UNKNOWN
         if outcome in (Outcome.ACKNOWLEDGED, Outcome.INVALID) or not was_unknown:
             break
@@ -36,7 +46,12 @@ def submit_in_session(
 
 
 def _run_session(
-    context: ClientContext, client: buftree.Client, batches: list[Batch], sequences: dict[int, int]
+    context: ClientContext,
+    client: buftree.Client,
+    batches: list[Batch],
+    sequences: dict[int, int],
+    result_deadline: float | None,
+    request_result: Callable[[int], None],
 ) -> Outcome:
     started_at = time.monotonic()
     remaining_batches = list(batches)
@@ -45,14 +60,19 @@ def _run_session(
         batch, sequence = remaining_batches.pop(0), acknowledgement.sequence
         context.record_acknowledgement(batch, started_at, sequence, acknowledgement.operation_count)
         if batch.counter not in sequences and batch.has_queries:
-            context.schedule_result(sequence)
+            request_result(sequence)
         sequences[batch.counter] = sequence
 
     outcome = Outcome.ACKNOWLEDGED
     try:
         session = client.open_session(str(batches[0].session))
         tables = map(encode_batch, batches)
-        session.submit_many(TABLE, tables, on_acknowledgement=record_acknowledgement)
+        session.submit_many(
+            TABLE,
+            tables,
+            on_acknowledgement=record_acknowledgement,
+            result_deadline=result_deadline,
+        )
     except buftree.BuftreeError as error:
         outcome = _OUTCOMES.get(type(error), Outcome.UNKNOWN)
         for batch in remaining_batches:
@@ -83,6 +103,11 @@ def run_bulk_client(context: ClientContext, name: str) -> None:
 def run_hot_range_client(context: ClientContext, name: str) -> None:
     batches = context.workload.generate_hot_range_batches()
     _run_sessions(context, name, lambda: list(itertools.islice(batches, 8)), delay=0.1)
+
+
+def run_hot_key_client(context: ClientContext, name: str) -> None:
+    generate_batch = context.workload.generate_hot_key_batch
+    _run_sessions(context, name, lambda: [generate_batch() for _ in range(3)], delay=0.5)
 
 
 def run_result_reader(context: ClientContext, name: str, writers_done: threading.Event) -> None:

@@ -65,7 +65,7 @@ class SequentialModel:
                     sequence, batches[sequence], results_by_sequence[sequence]
                 )
             for export in exports_by_sequence[sequence]:
-                yield Read(export, 0, 0, KEY_COUNT, NO_LIMIT, export.records)
+                yield Read(export, 0, export.key, export.end_key, NO_LIMIT, export.records)
 
     def _apply_batch(self, sequence: int, batch: Batch, results: list[Result]) -> Iterator[Read]:
         versions = batch.versions

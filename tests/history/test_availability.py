@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy as np
 from cli_clients import EXIT_REFUSED
 from cluster_under_test import ClusterUnderTest, Process, run_checked_cluster
+from disk_faults import flip_bits, hang_disk
 from events import KEY_COUNT, Batch, Op, Outcome
-from faults import flip_bits
 from flight_clients import submit_sessionless
 from local_cluster import TIMEOUT_SECONDS, wait_until
 
@@ -107,6 +107,23 @@ def test_second_host_loss_after_automatic_repair(tmp_path: Path) -> None:
             lost_processes += host_processes
             cluster.wait_for_repair(lost_processes)
             cluster.wait_for_progress()
+
+
+def test_node_with_a_hung_disk_is_replaced(tmp_path: Path) -> None:
+    with run_checked_cluster(tmp_path, 4, "--repair-delay", "2s") as cluster:
+        cluster.load.start_clients()
+        cluster.wait_for_progress()
+        node = cluster.list_processes("node")[1]
+        with hang_disk(node.directory):
+            cluster.wait_for_repair([node])
+            cluster.wait_for_progress()
+            status = cluster.get_status()
+            assert status["processes"][node.id]["disk_fault"] == "hung"
+            wait_until(
+                lambda: cluster.get_status()["durable_round"] >= status["planned_round"],
+                cluster.get_status,
+            )
+        cluster.wait_for_repair()
 
 
 def test_host_loss_right_after_a_drain(tmp_path: Path) -> None:

@@ -31,6 +31,17 @@ def test_faults_under_load(tmp_path: Path, schedule: str) -> None:
         cluster.wait_for_repair()
 
 
+def test_disk_faults_on_large_nodes(tmp_path: Path) -> None:
+    options = ("--memory", "4GiB", "--threads", 8)
+    with run_checked_cluster(tmp_path, 4, *options, seed=12) as cluster:
+        injector = FaultInjector(cluster, seed=12)
+        cluster.load.start_clients(["many-tables"])
+        cluster.wait_for_data()
+        for name in ("hang-disk", "read-errors", "interrupt-backfill", "missing-mount"):
+            injector.inject_fault(name)
+        cluster.wait_for_repair()
+
+
 def test_faults_during_layout_changes(tmp_path: Path) -> None:
     with run_checked_cluster(tmp_path, 8, "--secure", *STRIPING_OPTIONS, seed=10) as cluster:
         injector = FaultInjector(cluster, seed=10)

@@ -1,7 +1,7 @@
 """Nodes on small loop-mounted file systems. These tests need permission to mount."""
 
 import contextlib
-import errno
+import functools
 import itertools
 import shutil
 import subprocess
@@ -15,6 +15,7 @@ from cli_clients import EXIT_REFUSED
 from cluster_under_test import run_checked_cluster
 from events import Op
 from local_cluster import MIB, wait_until
+from small_disks import fill_disk, mount_small_disk
 
 MountDisk = Callable[[int, int], Path]
 
@@ -24,33 +25,12 @@ def mount_disk(tmp_path: Path) -> Iterator[MountDisk]:
     """Mounts a new file system as the data directory of a node, given its id and a size in MiB."""
 
     def mount(node_id: int, size_mib: int) -> Path:
-        image_path = tmp_path / f"disk{node_id}.img"
         directory = tmp_path / "cluster" / f"node{node_id}"
-        directory.mkdir(parents=True)
-        with image_path.open("wb") as image:
-            image.truncate(size_mib * MIB)
-        stack.callback(image_path.unlink)
-        try:
-            subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", image_path], check=True)
-            subprocess.run(["mount", "-o", "loop", image_path, directory], check=True)
-        except (OSError, subprocess.CalledProcessError) as error:
-            pytest.skip(f"cannot mount a file system: {error}")
-        stack.callback(lambda: subprocess.run(["umount", "--lazy", directory], check=True))
+        stack.enter_context(mount_small_disk(directory, tmp_path / f"disk{node_id}.img", size_mib))
         return directory
 
     with contextlib.ExitStack() as stack:
         yield mount
-
-
-def fill_disk(path: Path) -> None:
-    """Appends to `path` until its file system has no space."""
-    with path.open("ab", buffering=0) as file:
-        try:
-            while True:
-                file.write(bytes(MIB))
-        except OSError as error:
-            if error.errno != errno.ENOSPC:
-                raise
 
 
 def test_inserts_fill_the_disks(tmp_path: Path, mount_disk: MountDisk) -> None:
@@ -99,3 +79,44 @@ def test_another_program_fills_disks_under_load(
             path.unlink()
         cluster.wait_for_repair()
         cluster.wait_for_progress()
+
+
+def test_deletes_commit_during_a_repair_that_does_not_fit(
+    tmp_path: Path, mount_disk: MountDisk
+) -> None:
+    directories = [mount_disk(node_id, 128) for node_id in range(4)]
+    with run_checked_cluster(tmp_path, 4, "--repair-delay", "1s") as cluster:
+        context = cluster.context
+        client = cluster.load.create_command_line_client("cli")
+        sessions = (f"session{index}" for index in itertools.count())
+        batch_size, end_key = 10_000, 0
+
+        def submit_operations(op: Op, start_key: int) -> int:
+            batch = context.workload.generate_point_batch([(op, start_key + np.arange(batch_size))])
+            return client.submit_files(next(sessions), [batch])
+
+        def get_free_bytes() -> list[int]:
+            return [shutil.disk_usage(directory).free for directory in directories]
+
+        def has_settled() -> bool:
+            free_bytes = get_free_bytes()
+            time.sleep(3)
+            return free_bytes == get_free_bytes()
+
+        # The other three disks then lack the space for the lost one's data.
+        capacity_bytes = sum(get_free_bytes())
+        while sum(cluster.get_node_counters("stored_bytes")) < 0.7 * capacity_bytes:
+            insert_batch = functools.partial(submit_operations, Op.INSERT, end_key)
+            wait_until(lambda insert=insert_batch: insert() == 0, get_free_bytes)
+            end_key += batch_size
+        lost_node = cluster.list_processes("node")[3]
+        cluster.kill_processes([lost_node])
+        cluster.wait_until_down([lost_node])
+        wait_until(has_settled, get_free_bytes)
+        # The reserve is a tenth of a disk, of which merges may be using some.
+        assert min(get_free_bytes()) > capacity_bytes / 4 / 20, get_free_bytes()
+
+        for start_key in range(0, end_key // 2, batch_size):
+            assert submit_operations(Op.DELETE, start_key) == 0, get_free_bytes()
+        cluster.wait_for_repair([lost_node])
+        wait_until(lambda: submit_operations(Op.INSERT, end_key) == 0, get_free_bytes)

@@ -11,6 +11,7 @@ from events import (
     NO_LIMIT,
     Anomaly,
     Batch,
+    Cancellation,
     Event,
     Export,
     Op,
@@ -185,6 +186,39 @@ def test_missing_result(history: HistoryBuilder) -> None:
     history.add_batch([make_operation(Op.LOOKUP, 1)], 1)
     history.add_export(1, [])
     assert history.list_violated_promises() == {"availability"}
+
+
+@pytest.mark.parametrize(
+    ("row_count", "expected"),
+    [(None, set()), (2, set()), (1, {"result"})],
+    ids=["absent", "complete", "partial"],
+)
+def test_cancelled_result(
+    history: HistoryBuilder, row_count: int | None, expected: set[str]
+) -> None:
+    rows = list_writes(history.add_batch(make_inserts(1, 2), 1))
+    history.add_batch([make_operation(Op.RANGE, 0, 9)], 2)
+    history.events.append(Cancellation(2))
+    if row_count is not None:
+        history.add_result(2, rows[:row_count])
+    history.add_export(2, rows)
+    assert history.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize(
+    ("indexes", "expected"),
+    [([1], set()), ([], {"export"}), ([0, 1], {"export"}), ([1, 2], {"export"})],
+    ids=["correct", "missing", "below", "above"],
+)
+def test_export_of_a_key_range(
+    history: HistoryBuilder, indexes: list[int], expected: set[str]
+) -> None:
+    rows = list_writes(history.add_batch(make_inserts(1, 2, 3), 1))
+    history.add_export(1, [rows[index] for index in indexes])
+    history.replace_last_event(key=2, end_key=3)
+    assert history.list_violated_promises() == expected | {"availability"}
+    history.add_export(1, rows)
+    assert history.list_violated_promises() == expected
 
 
 def test_missing_final_export(history: HistoryBuilder) -> None:

@@ -20,6 +20,11 @@ _BULK_OP_WEIGHTS = [0.8495, 0.15, 0.0005, 0]
 _HOT_OPERATION_COUNT = 4000
 _HOT_OP_WEIGHTS = [0.8, 0.19, 0.008, 0.002]
 _HOT_PHASE_BATCH_COUNT = 24
+_MAX_LISTED_KEY_COUNT = 16  # the limit for a batch whose record lists its keys
+_QUERY_OP_WEIGHTS = [0, 0, 0.75, 0.25]
+_COSTLY_OPERATION_COUNT = 3000  # more than 64 KiB of queries, so not urgent without a deadline
+_COSTLY_OP_WEIGHTS = [0.02, 0.01, 0.96, 0.01]
+_WIDE_RANGE_COUNT = 8
 _BURST_OPERATION_COUNT = 500_000  # 100 MB of inserts, which is more than the memory of a process
 _BURST_OP_WEIGHTS = ([0.9998, 0, 0.0001, 0.0001], [0, 0.9998, 0.0001, 0.0001])
 
@@ -32,6 +37,7 @@ class Workload:
         self._hot_keys = self._random.integers(0, KEY_COUNT, _HOT_KEY_COUNT)
         self._unused_sessionless_keys = self._random.permutation(KEY_COUNT)
         self._recent_keys = collections.deque(self._hot_keys.tolist(), _RECENT_KEY_COUNT)
+        self._latest_keys = self._recent_keys.copy()  # of all clients' batches
 
     def generate_mixed_batch(self) -> Batch:
         """Uses hot keys, the keys of recent sessionless batches, and uniformly random keys."""
@@ -44,6 +50,38 @@ class Workload:
             ]
             keys = np.choose(self._random.integers(0, len(choices), count), choices)
             return self._generate_batch(keys, _MIXED_OP_WEIGHTS)
+
+    def generate_small_batch(self) -> Batch:
+        """Uses the keys of other batches in flight. Half of these batches have no updates."""
+        with self._lock:
+            count = int(self._random.choice([1, 2, 4, _MAX_LISTED_KEY_COUNT]))
+            count += int(self._random.integers(0, 2))
+            keys = self._random.choice(self._latest_keys, count)
+            weights = _QUERY_OP_WEIGHTS if self._random.random() < 0.5 else _MIXED_OP_WEIGHTS
+            return self._generate_batch(keys, weights)
+
+    def generate_costly_batch(self) -> Batch:
+        with self._lock:
+            keys = self._random.integers(0, KEY_COUNT, _COSTLY_OPERATION_COUNT)
+            keys[::30] = self._random.choice(self._latest_keys, len(keys[::30]))
+            return self._generate_batch(keys, _COSTLY_OP_WEIGHTS)
+
+    def generate_hot_key_batch(self) -> Batch:
+        """Overwrites up to 3 keys hundreds of times between the queries that read them."""
+        with self._lock:
+            hot_keys = self._hot_keys[: self._random.integers(1, 4)]
+            keys = self._random.choice(hot_keys, _HOT_OPERATION_COUNT)
+            return self._generate_batch(keys, _HOT_OP_WEIGHTS)
+
+    def generate_wide_range_batch(self) -> Batch:
+        """Its ranges overlap, so a few nodes return more rows than their spool quota."""
+        with self._lock:
+            width = KEY_COUNT // 16
+            start = self._random.integers(0, KEY_COUNT - 2 * width)
+            keys = start + self._random.integers(0, width // 4, _WIDE_RANGE_COUNT)
+            ops, limits = np.full(len(keys), Op.RANGE), np.full(len(keys), NO_LIMIT)
+            limits[0] = self._random.integers(1, width // 2)
+            return Batch(next(self._batch_ids), ops, keys, keys + width, limits)
 
     def generate_bulk_batch(self) -> Batch:
         """Covers either the whole table or a small part, so that ranges grow unevenly."""
@@ -106,6 +144,7 @@ class Workload:
             return Batch(next(self._batch_ids), ops, keys, keys + 1, np.full(len(keys), NO_LIMIT))
 
     def _generate_batch(self, keys: Integers, op_weights: list[float]) -> Batch:
+        self._latest_keys.extend(keys[:: max(len(keys) // 16, 4)].tolist())
         ops = self._random.choice(len(Op), len(keys), p=op_weights)
         keys, end_keys, limits = keys.copy(), keys + 1, np.full(len(keys), NO_LIMIT)
         for index in np.flatnonzero(ops == Op.RANGE):

@@ -83,6 +83,23 @@ TEST_P(FileSystemContractTest, CountsOneRequestPerMebibyte) {
   EXPECT_GT(disk_->GetDiskSpace()->capacity_bytes, disk_->GetDiskSpace()->available_bytes);
 }
 
+TEST_F(DirectFileSystemTest, CountsRequestsByPurpose) {
+  const auto disk = OpenDirectFileSystem(GetDirectory()).ValueOrDie();
+  const auto file = disk->CreateFile("a").ValueOrDie();
+  const AlignedBuffer buffer(kMaxIoRequestBytes + kIoAlignment);
+  std::ranges::fill(buffer.span(), 'a');
+  ASSERT_TRUE(file->Write(0, buffer.span(), {IoPriority::kLog, IoPurpose::kFlush}).ok());
+  ASSERT_TRUE(
+      file->Read(0, buffer.span().first(kIoAlignment), {IoPriority::kLog, IoPurpose::kSweep}).ok());
+  const IoCounters counters = disk->GetCounters();
+  const IoVolume flush = counters.writes_by_purpose[std::to_underlying(IoPurpose::kFlush)];
+  EXPECT_EQ(flush.byte_count, buffer.size());
+  EXPECT_EQ(flush.request_count, 2);
+  EXPECT_EQ(counters.reads_by_purpose[std::to_underlying(IoPurpose::kSweep)].byte_count,
+            kIoAlignment);
+  EXPECT_EQ(counters.reads_by_purpose[std::to_underlying(IoPurpose::kFlush)].byte_count, 0);
+}
+
 TEST_F(DirectFileSystemTest, DirectoryIsExclusiveAndPrivate) {
   auto disk = OpenDirectFileSystem(GetDirectory()).ValueOrDie();
   EXPECT_THAT(OpenDirectFileSystem(GetDirectory()).status().message(),

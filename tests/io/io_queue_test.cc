@@ -58,6 +58,12 @@ TEST(IoQueueTest, BackloggedPrioritiesShareByWeight) {
   EXPECT_NEAR(rates[2] / 2, 32.0 / 21, 0.1);
 }
 
+TEST(IoQueueTest, OneRepairRequestAtATimeGetsItsShare) {
+  const auto rates = MeasureRates(
+      kHddLimits, {{kRepair, 64 * kKiB}, {kForeground, 64 * kKiB, 8}, {kBackground, 64 * kKiB, 8}});
+  EXPECT_NEAR(rates[0], 200.0 * 4 / 9, 1);
+}
+
 TEST(IoQueueTest, SmallAndLargeRequestsReachBothCapsTogether) {
   const auto rates = MeasureRates(kHddLimits, {{kLog, 4 * kKiB}, {kForeground, kMiB, 4}});
   EXPECT_NEAR(rates[0] + rates[1], 200, 2);

@@ -36,7 +36,8 @@ TEST(ClusterConfigTest, DefaultsFollowTheNodeCount) {
 
   const ClusterConfig large = *ApplyClusterOptions(std::nullopt, {.node_count = 65});
   EXPECT_EQ(large.gateways.size(), 17);
-  EXPECT_EQ(large.group_size, 9);
+  EXPECT_EQ(large.group_size, 7);
+  EXPECT_EQ(ApplyClusterOptions(std::nullopt, {.node_count = 100})->group_size, 10);
 }
 
 TEST(ClusterConfigTest, KeepsStoredValuesAndAddsNodes) {

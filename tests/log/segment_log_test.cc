@@ -240,6 +240,52 @@ TEST(SegmentLogCorruptionTest, RecoveryPrefersTheIntactCopy) {
   }
 }
 
+TEST(SegmentLogCorruptionTest, UnreadablePageLosesOnlyItsOwnSegment) {
+  for (const bool restarts : {false, true}) {
+    for (uint64_t page_index = 0; page_index < 3; ++page_index) {
+      LogHarness harness;
+      for (int number = 0; number < 3; ++number) {
+        ASSERT_TRUE(harness.Append(MakeId(number, 100)).ok());
+      }
+      harness.disk.FailReads(harness.disk.ListFiles()->front(),
+                             {.offset = page_index * kIoAlignment, .size = kIoAlignment});
+      if (restarts) harness.Restart();
+      for (uint64_t number = 0; number < 3; ++number) {
+        EXPECT_EQ(harness.Verify(MakeId(number, 100)).ok(), number != page_index);
+        EXPECT_EQ(harness.log->HasSegment(MakeId(number, 100)), number != page_index);
+      }
+      EXPECT_EQ(harness.log->GetDamageCount(), 1);
+    }
+  }
+}
+
+TEST_F(SegmentLogTest, DamagedSegmentStaysReadableUntilItIsReplacedInAnotherFile) {
+  const SegmentId id = MakeId(1, 100);
+  ASSERT_TRUE(Append(id).ok());
+  const std::string name = disk.ListFiles()->front();
+  disk.FailReads(name, {.failure_count = 1});
+  EXPECT_TRUE(IsCorruption(Verify(id)));
+  simulator.RunFor(10s);
+  EXPECT_THAT(log->ListDamagedSegments(), ElementsAre(id));
+  EXPECT_TRUE(Verify(id).ok());
+
+  ASSERT_TRUE(Append(id).ok());
+  simulator.RunFor(1s);
+  EXPECT_TRUE(log->HasSegment(id));
+  EXPECT_THAT(*disk.ListFiles(), ElementsAre(testing::Ne(name)));
+}
+
+TEST_F(SegmentLogTest, UnreadableFileIsKeptUntilItIsReleased) {
+  ASSERT_TRUE(Append(MakeId(1, 100)).ok());
+  disk.FailReads(disk.ListFiles()->front());
+  Restart();
+  simulator.RunFor(10s);
+  EXPECT_EQ(disk.ListFiles()->size(), 1);
+  log->ReleaseUnreadableFiles();
+  simulator.RunFor(1s);
+  EXPECT_EQ(disk.ListFiles()->size(), 0);
+}
+
 TEST_F(SegmentLogTest, RefusesAnUnknownFormatVersion) {
   ASSERT_TRUE(disk.CreateFile("log-v2-updates-0123456789abcdef").ok());
   EXPECT_TRUE(SegmentLog::Open(*runtime, disk).status().IsNotImplemented());

@@ -7,6 +7,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "net/rpc.pb.h"
+
 namespace buftree {
 namespace {
 
@@ -41,6 +43,24 @@ TEST(ThreadedTransportTest, EchoesFramesInOrderOnTheEventLoop) {
   runtime.Run();
   EXPECT_TRUE(received_payloads == sent_payloads);
   EXPECT_GT(client->GetCounters().received_bytes, kFrameCount * 128 * kKiB);
+}
+
+TEST(ThreadedTransportTest, AnswersAProbeWhileTheEventLoopIsBlocked) {
+  AsioRuntime blocked_runtime;
+  const auto server = OpenThreadedTransport(blocked_runtime, {}, RespondToProbe).ValueOrDie();
+  AsioRuntime runtime;
+  const auto client = OpenThreadedTransport(runtime).ValueOrDie();
+  wire::RpcEnvelope envelope;
+  client->SetHandlers({.on_frame = [&](const std::string& /*peer*/, const Frame& frame) {
+    EXPECT_TRUE(envelope.ParseFromString(frame.header));
+    runtime.Stop();
+  }});
+  envelope.set_kind(wire::RpcEnvelope::KIND_PROBE);
+  envelope.add_call_ids(1);
+  client->Send(server->GetAddress(), {envelope.SerializeAsString()});
+  runtime.Run();
+  EXPECT_EQ(envelope.kind(), wire::RpcEnvelope::KIND_PROBE_REPLY);
+  EXPECT_THAT(envelope.call_ids(), testing::IsEmpty());
 }
 
 TEST(ThreadedTransportTest, ReportsAnUnreachablePeer) {

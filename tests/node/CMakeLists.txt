@@ -1,1 +1,1 @@
-add_buftree_test(node buftree_node)
+add_buftree_test(node buftree_node buftree_sim_runtime)

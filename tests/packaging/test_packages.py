@@ -51,8 +51,11 @@ def test_bundle_runs_the_quick_start(bundled_binary: Path, tmp_path: Path) -> No
 def test_conda_packages(cluster_directory: Path, tmp_path: Path) -> None:
     prefix = tmp_path / "prefix"
     channels = ["--override-channels", "-c", (DIST / "channel").as_uri(), "-c", "conda-forge"]
-    command = ["micromamba", "create", "-qy", "-p", prefix]
-    subprocess.run([*command, *channels, "buftree", "buftree-python"], check=True)
+    options = ["-qy", "-p", prefix, *channels]
+    # The client must not depend on libraries that only the server's package installs.
+    subprocess.run(["micromamba", "create", *options, "buftree-python"], check=True)
+    run_command(prefix / "bin/python", "-c", "import buftree", cwd=tmp_path)
+    subprocess.run(["micromamba", "install", *options, "buftree"], check=True)
     _check_installation(prefix / "bin/buftree", prefix / "bin/python", cluster_directory)
 
 

@@ -148,9 +148,9 @@ TEST_F(OperationTest, SeparatesUpdatesFromQueries) {
   const EncodedBatch batch = *EncodeJson(R"([
       {"op": "Insert", "a": 1, "b": "x", "c": 2, "v": "hi"},
       {"op": "range", "a": 1, "limit": 0},
-      {"op": "LOOKUP", "a": 1, "b": "x", "c": 2, "v": "unused"},
+      {"op": "LOOKUP", "a": 1, "b": "x", "c": 2},
       {"op": "range", "a": 255, "limit": 7},
-      {"op": "delete", "a": 1, "b": "x", "c": 2},
+      {"op": "delete", "a": 1, "b": "x", "c": 2, "v": "unused"},
       {"op": "insert", "a": 1, "b": "x", "c": 2}])");
   const std::string key = "\0\0\0\xff\x01x\0\x02"s;
   PackedOperations expected;
@@ -229,6 +229,9 @@ TEST_F(OperationTest, NamesTheRowColumnAndValueOfEachViolation) {
       {R"({"op": "range", "limit": -1})", "'limit': value -1"},
       {insert + R"("", "limit": 1})", "'limit': value 1 is allowed with op 'range' only"},
       {insert + R"("", "end_c": 2})", "'end_c': value 2 is allowed with op 'range' only"},
+      {R"({"op": "range", "v": "x"})", "'v': value 'x' is not allowed with op 'range'"},
+      {R"({"op": "lookup", "a": 1, "b": "", "c": 1, "v": ""})",
+       "'v': value '' is not allowed with op 'lookup'"},
       {R"({"op": "range", "a": 1, "c": 3})", "'c': value 3 follows a null in column 'b'"},
       {R"({"op": "range", "end_b": "x"})", "'end_b': value 'x' follows a null in column 'a'"},
       {R"({"op": "range", "a": 1, "b": "", "end_a": 2, "end_c": 3})",

@@ -1,8 +1,13 @@
 #include "record/segment.h"
 
 #include <algorithm>
+#include <format>
+#include <fstream>
+#include <iterator>
 
 #include "record/arrow_helpers.h"
+#include "record/entry_sort.h"
+#include "record/payment_entries.h"
 
 namespace buftree {
 namespace {
@@ -21,8 +26,7 @@ std::string GenerateUpdates(size_t entry_count, size_t prefix_bytes, size_t max_
 
 Result<std::string> DecodeAll(std::string_view contents, Stamp first_stamp) {
   std::string entries;
-  ARROW_RETURN_NOT_OK(
-      DecodeSegment(contents, first_stamp, [&](std::string_view packed) { entries += packed; }));
+  ARROW_RETURN_NOT_OK(DecodeSegment(contents, first_stamp, entries));
   return entries;
 }
 
@@ -48,6 +52,22 @@ void ExpectSortedSegment(const std::string& packed) {
     EXPECT_GE(segment.key_samples[index], entries[index * entries.size() / sample_count].key);
     EXPECT_LE(segment.key_samples[index],
               entries[((index + 1) * entries.size() - 1) / sample_count].key);
+  }
+}
+
+// The fixtures are the contents of BuildSegment at each version of the block format.
+TEST(SegmentTest, DecodesEveryBlockVersion) {
+  for (const auto& [name, packed] :
+       {std::pair{"payments", MakePayments(300)}, std::pair{"three_payments", MakePayments(3)},
+        std::pair{"queries", MakeNumberQueries(300)}}) {
+    std::string expected;
+    for (const uint32_t offset : SortEntryOffsets(packed))
+      AppendEntry(ReadEntry(&packed[offset]), expected);
+    for (const int version : {1, 2}) {
+      std::ifstream file(std::format("{}/version{}_{}.segment", FIXTURE_DIRECTORY, version, name));
+      const std::string contents(std::istreambuf_iterator<char>(file), {});
+      EXPECT_TRUE(*DecodeAll(contents, 0) == expected) << name << " of version " << version;
+    }
   }
 }
 

@@ -47,6 +47,9 @@ void FileImage::Read(uint64_t offset, std::span<char> output) const {
 
 void FileImage::Write(uint64_t offset, std::span<const char> data) {
   Allocate(offset, data.size());
+  std::erase_if(read_faults_, [&](const ReadFault& fault) {
+    return fault.ends_at_write && offset <= fault.offset && fault.offset < offset + data.size();
+  });
   for (uint64_t position = 0; position < data.size(); position += kPageBytes) {
     OverwritePage((offset + position) / kPageBytes, MakePage({&data[position], kPageBytes}));
   }
@@ -101,6 +104,17 @@ uint64_t FileImage::PickDataOffset(SeededRandom& random) const {
   const auto page =
       std::next(pages_.begin(), static_cast<ptrdiff_t>(random.GenerateBelow(pages_.size())));
   return page->first * kPageBytes + random.GenerateBelow(page->second->size());
+}
+
+bool FileImage::ConsumeReadFault(uint64_t offset, uint64_t size) {
+  for (ReadFault& fault : read_faults_) {
+    if (fault.failure_count > 0 && fault.offset < offset + size &&
+        offset < fault.offset + fault.size) {
+      --fault.failure_count;
+      return true;
+    }
+  }
+  return false;
 }
 
 FileImage::Page FileImage::GetPage(uint64_t index) const {

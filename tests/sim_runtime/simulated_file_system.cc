@@ -13,12 +13,15 @@ class SimulatedFileSystem::Handle final : public File {
   Handle(SimulatedFileSystem& disk, std::shared_ptr<FileImage> image)
       : disk_(disk), image_(std::move(image)), process_generation_(disk.process_generation_) {}
 
-  Status Read(uint64_t offset, std::span<char> output, IoPriority /*priority*/) override {
+  Status Read(uint64_t offset, std::span<char> output, IoTag /*tag*/) override {
     BUFTREE_CHECK(IsIoAligned(offset, output));
     const std::scoped_lock lock(disk_.mutex_);
     ARROW_RETURN_NOT_OK(CheckOpen());
     if (offset + output.size() > image_->GetSize()) {
       return MakeCorruption("file ends before offset ", offset + output.size());
+    }
+    if (disk_.is_unreadable_ || image_->ConsumeReadFault(offset, output.size())) {
+      return Status::IOError("injected read error at offset ", offset);
     }
     image_->Read(offset, output);
     disk_.counters_.read_bytes += output.size();
@@ -26,7 +29,7 @@ class SimulatedFileSystem::Handle final : public File {
     return Status::OK();
   }
 
-  Status Write(uint64_t offset, std::span<const char> data, IoPriority /*priority*/) override {
+  Status Write(uint64_t offset, std::span<const char> data, IoTag /*tag*/) override {
     BUFTREE_CHECK(IsIoAligned(offset, data));
     const std::scoped_lock lock(disk_.mutex_);
     ARROW_RETURN_NOT_OK(BeginMutation());
@@ -145,7 +148,15 @@ Result<DiskSpace> SimulatedFileSystem::GetDiskSpace() {
 
 IoCounters SimulatedFileSystem::GetCounters() const {
   const std::scoped_lock lock(mutex_);
-  return counters_;
+  IoCounters counters = counters_;
+  if (is_hung_ && blocking_call_count_ > completed_call_count_) {
+    counters.oldest_call_id = completed_call_count_ + 1;
+  }
+  return counters;
+}
+
+void SimulatedFileSystem::SetHung(bool is_hung) {
+  if (!is_hung_.exchange(is_hung)) completed_call_count_ = blocking_call_count_.load();
 }
 
 void SimulatedFileSystem::CrashProcess() {
@@ -222,15 +233,42 @@ void SimulatedFileSystem::FlipBit(const std::string& name, uint64_t offset, int 
 
 bool SimulatedFileSystem::FlipRandomBit(const std::string& name_prefix) {
   const std::scoped_lock lock(mutex_);
+  FileImage* image = PickFileWithData(name_prefix);
+  if (image == nullptr) return false;
+  const uint64_t offset = image->PickDataOffset(random_);
+  image->FlipBit(offset, static_cast<int>(random_.GenerateBelow(8)));
+  return true;
+}
+
+void SimulatedFileSystem::FailReads(const std::string& name, const ReadFault& fault) {
+  const std::scoped_lock lock(mutex_);
+  BUFTREE_CHECK(directory_.contains(name));
+  directory_.at(name)->AddReadFault(fault);
+}
+
+bool SimulatedFileSystem::FailReadsOfRandomPage(const std::string& name_prefix,
+                                                uint64_t failure_count) {
+  const std::scoped_lock lock(mutex_);
+  FileImage* image = PickFileWithData(name_prefix);
+  if (image == nullptr) return false;
+  image->AddReadFault({.offset = image->PickDataOffset(random_),
+                       .size = 1,
+                       .failure_count = failure_count,
+                       .ends_at_write = true});
+  return true;
+}
+
+void SimulatedFileSystem::ClearReadFaults() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, image] : directory_) image->ClearReadFaults();
+}
+
+FileImage* SimulatedFileSystem::PickFileWithData(const std::string& name_prefix) {
   std::vector<FileImage*> candidates;
   for (const auto& [name, image] : directory_) {
     if (name.starts_with(name_prefix) && image->HasData()) candidates.push_back(image.get());
   }
-  if (candidates.empty()) return false;
-  FileImage& image = *candidates[random_.GenerateBelow(candidates.size())];
-  const uint64_t offset = image.PickDataOffset(random_);
-  image.FlipBit(offset, static_cast<int>(random_.GenerateBelow(8)));
-  return true;
+  return candidates.empty() ? nullptr : candidates[random_.GenerateBelow(candidates.size())];
 }
 
 void SimulatedFileSystem::ApplyOperation(const DirectoryOperation& operation,
@@ -245,6 +283,7 @@ void SimulatedFileSystem::ApplyOperation(const DirectoryOperation& operation,
 }
 
 Status SimulatedFileSystem::CheckNotInterrupted() const {
+  ++blocking_call_count_;
   return is_interrupted_ ? Status::IOError("injected disk interruption") : Status::OK();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -66,6 +67,26 @@ class SimulatedFileSystem final : public FileSystem {
   // there is no such data.
   bool FlipRandomBit(const std::string& name_prefix = "");
 
+  // Makes reads of the file `name` return an I/O error. The fault follows the file through renames,
+  // restarts and snapshots; a new file of that name is free of it. REQUIRES: the file exists.
+  void FailReads(const std::string& name, const ReadFault& fault = {});
+  // Fails `failure_count` reads of one page of written data, chosen as by FlipRandomBit, until
+  // the page is written again.
+  bool FailReadsOfRandomPage(const std::string& name_prefix = "",
+                             uint64_t failure_count = ReadFault().failure_count);
+  void ClearReadFaults();
+  // While set, every read of every file fails, also after a restart.
+  void SetUnreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
+
+  // While the disk is hung, blocking work that uses it does not complete, in every runtime that has
+  // it as SimulatedRuntimeOptions::disk. Its writes may still take effect. A hang outlasts a
+  // restart of the process, but calls made outside Runtime::RunBlocking, as at start-up, are not
+  // delayed.
+  void SetHung(bool is_hung);
+  bool IsHung() const { return is_hung_; }
+  // Counts the calls that may block: all but GetDiskSpace and GetCounters.
+  uint64_t GetBlockingCallCount() const { return blocking_call_count_; }
+
  private:
   class Handle;
   using Directory = std::map<std::string, std::shared_ptr<FileImage>>;
@@ -83,6 +104,8 @@ class SimulatedFileSystem final : public FileSystem {
   void ChangeDirectory(DirectoryOperation operation);
   void EndProcess();
   void DropUnsyncedPages();
+  // Returns null if no file whose name starts with `name_prefix` has written data.
+  FileImage* PickFileWithData(const std::string& name_prefix);
 
   mutable std::mutex mutex_;
   SeededRandom random_;
@@ -97,6 +120,11 @@ class SimulatedFileSystem final : public FileSystem {
   bool fails_next_sync_ = false;
   uint64_t sync_count_ = 0;
   IoCounters counters_;
+  std::atomic<bool> is_unreadable_ = false;
+  std::atomic<bool> is_hung_ = false;
+  // The value of `blocking_call_count_` when the hang began.
+  std::atomic<uint64_t> completed_call_count_ = 0;
+  mutable std::atomic<uint64_t> blocking_call_count_ = 0;
 };
 
 }  // namespace buftree

@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "sim_runtime/page_io.h"
+#include "sim_runtime/simulator.h"
 
 namespace buftree {
 namespace {
@@ -64,6 +65,46 @@ TEST(SimulatedFileSystemTest, FlipsBits) {
   EXPECT_FALSE(disk.FlipRandomBit("other"));
   EXPECT_TRUE(disk.FlipRandomBit());
   EXPECT_THAT(ReadPages(disk, "data"), testing::AnyOf("?b", "a?"));
+}
+
+TEST(SimulatedFileSystemTest, ReadFaultCoversItsRangeAndFollowsTheFile) {
+  SimulatedFileSystem disk;
+  CreateDurableFile(disk, "ab");
+  disk.FailReads("data", {.offset = kIoAlignment + 7, .size = 1});
+  disk.CrashProcess();
+  ASSERT_TRUE(disk.RenameFile("data", "renamed").ok());
+  const auto file = disk.OpenFile("renamed").ValueOrDie();
+  const AlignedBuffer page(kIoAlignment);
+  EXPECT_TRUE(file->Read(0, page.span(), IoPriority::kForeground).ok());
+  EXPECT_FALSE(file->Read(kIoAlignment, page.span(), IoPriority::kForeground).ok());
+  EXPECT_THAT(ReadPages(*file), testing::HasSubstr("injected read error"));
+  disk.ClearReadFaults();
+  EXPECT_EQ(ReadPages(*file), "ab");
+}
+
+TEST(SimulatedFileSystemTest, TransientReadFaultEndsAfterItsFailureCount) {
+  SimulatedFileSystem disk;
+  CreateDurableFile(disk, "ab");
+  ASSERT_TRUE(disk.FailReadsOfRandomPage("data", 2));
+  EXPECT_NE(ReadPages(disk, "data"), "ab");
+  EXPECT_NE(ReadPages(disk, "data"), "ab");
+  EXPECT_EQ(ReadPages(disk, "data"), "ab");
+}
+
+TEST(SimulatedFileSystemTest, HungDiskDelaysOnlyTheWorkThatUsesIt) {
+  SimulatedFileSystem disk;
+  Simulator simulator(0);
+  SimulatedRuntime runtime(simulator, {.disk = &disk});
+  std::vector<std::string> completions;
+  disk.SetHung(true);
+  runtime.RunBlocking([&] { CreateDurableFile(disk, "a"); },
+                      [&] { completions.emplace_back("write"); });
+  runtime.RunBlocking([] {}, [&] { completions.emplace_back("compute"); });
+  simulator.RunFor(std::chrono::minutes(1));
+  EXPECT_THAT(completions, testing::ElementsAre("compute"));
+  disk.SetHung(false);
+  simulator.RunFor(std::chrono::seconds(1));
+  EXPECT_THAT(completions, testing::ElementsAre("compute", "write"));
 }
 
 TEST(SimulatedFileSystemTest, FullDiskAcceptsWritesOnlyToAllocatedSpace) {

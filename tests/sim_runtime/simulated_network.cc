@@ -8,11 +8,13 @@ namespace buftree {
 
 class SimulatedNetwork::Endpoint final : public Transport {
  public:
-  Endpoint(SimulatedNetwork& network, SimulatedRuntime& runtime, std::string address)
+  Endpoint(SimulatedNetwork& network, SimulatedRuntime& runtime, std::string address,
+           FrameResponder responder)
       : network_(network),
         runtime_(runtime),
         address_(std::move(address)),
-        opaque_name_("#" + std::to_string(network.endpoint_count_++)) {
+        opaque_name_("#" + std::to_string(network.endpoint_count_++)),
+        responder_(std::move(responder)) {
     const bool is_address_unique = network_.endpoints_.emplace(address_, this).second;
     BUFTREE_CHECK(is_address_unique);
     network_.endpoints_.emplace(opaque_name_, this);
@@ -77,11 +79,25 @@ class SimulatedNetwork::Endpoint final : public Transport {
     if (GetRandom().GenerateBool(network_.conditions_.reorder_probability)) {
       delay += GetRandom().GenerateDuration({}, network_.conditions_.max_reorder_delay);
     }
+    if (auto reply = receiver.responder_ ? receiver.responder_(frame) : std::nullopt) {
+      ScheduleReply(receiver, GetNameSeenBy(receiver, peer), *std::move(reply), delay);
+    }
     receiver.runtime_.Schedule(delay, [&receiver, sender = GetNameSeenBy(receiver, peer),
                                        frame = std::move(frame)]() mutable {
       receiver.received_bytes_ += CountFrameBytes(frame);
       receiver.last_arrival_times_.try_emplace(sender);
       if (receiver.handlers_.on_frame) receiver.handlers_.on_frame(sender, std::move(frame));
+    });
+  }
+
+  void ScheduleReply(const Endpoint& receiver, const std::string& sender, Frame reply,
+                     Duration delay) {
+    network_.simulator_.Schedule(delay, [&network = network_, name = receiver.opaque_name_, sender,
+                                         reply = std::move(reply)]() mutable {
+      Endpoint* endpoint = network.FindEndpoint(name);
+      if (endpoint != nullptr && !endpoint->runtime_.IsPaused()) {
+        endpoint->Send(sender, std::move(reply));
+      }
     });
   }
 
@@ -97,6 +113,7 @@ class SimulatedNetwork::Endpoint final : public Transport {
   SimulatedRuntime& runtime_;
   const std::string address_;
   const std::string opaque_name_;
+  const FrameResponder responder_;
   Handlers handlers_;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
@@ -105,8 +122,9 @@ class SimulatedNetwork::Endpoint final : public Transport {
 };
 
 std::unique_ptr<Transport> SimulatedNetwork::CreateTransport(SimulatedRuntime& runtime,
-                                                             const std::string& address) {
-  return std::make_unique<Endpoint>(*this, runtime, address);
+                                                             const std::string& address,
+                                                             FrameResponder responder) {
+  return std::make_unique<Endpoint>(*this, runtime, address, std::move(responder));
 }
 
 void SimulatedNetwork::PartitionOneWay(const std::vector<std::string>& sources,

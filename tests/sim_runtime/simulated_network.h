@@ -7,6 +7,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "net/probe_responder.h"
 #include "net/transport.h"
 #include "sim_runtime/simulator.h"
 
@@ -36,7 +37,9 @@ class SimulatedNetwork {
 
   // REQUIRES: no other transport has `address`, and `runtime` is killed before the transport is
   // destroyed. The destruction sends disconnect hints to the peers.
-  std::unique_ptr<Transport> CreateTransport(SimulatedRuntime& runtime, const std::string& address);
+  // `responder` runs as on a network thread: at once, unless the process is paused.
+  std::unique_ptr<Transport> CreateTransport(SimulatedRuntime& runtime, const std::string& address,
+                                             FrameResponder responder = nullptr);
 
   void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -17,6 +18,8 @@
 
 namespace buftree {
 
+class SimulatedFileSystem;
+class SimulatedMachine;
 class SimulatedRuntime;
 
 // Virtual time and one event queue for any number of simulated processes. Single-threaded: the
@@ -58,6 +61,8 @@ class Simulator {
     uint64_t sequence;
     uint32_t runtime_index;
     uint32_t callback_index;
+    // Blocking work has a thread of its own, and does not wait for the event loop.
+    bool is_blocking_work = false;
 
     bool operator>(const Event& other) const {
       return std::tie(time, sequence) > std::tie(other.time, other.sequence);
@@ -78,11 +83,25 @@ class Simulator {
   std::unique_ptr<SimulatedRuntime> harness_runtime_;
 };
 
+// What makes a process take CPU time. A callback's effects are immediate, and then its thread is
+// busy: the event loop runs no further callback, and blocking work does not complete.
+struct SimulatedCpu {
+  SimulatedMachine* machine = nullptr;
+  // Returns the CPU nanoseconds of the callback or blocking work that has just run.
+  std::function<double()> take_cost;
+};
+
 struct SimulatedRuntimeOptions {
   // RunBlocking waits up to this long before the work, and again before the completion.
   Duration max_blocking_delay = std::chrono::milliseconds(2);
+  // With this probability, either wait is up to 100 times as long, so that later work overtakes it.
+  double slow_work_probability = 0;
   // Runs outside the process after Runtime::Crash has killed it. If unset, a crash aborts the test.
   std::function<void(const Status& reason)> on_crash;
+  // Blocking work that uses this disk while it is hung completes only after the hang.
+  const SimulatedFileSystem* disk = nullptr;
+  // Without a machine, callbacks and blocking work take no time.
+  SimulatedCpu cpu;
 };
 
 // One life of one process. To restart a process, call Kill, destroy the objects that use the
@@ -114,8 +133,19 @@ class SimulatedRuntime final : public Runtime {
  private:
   friend class Simulator;
 
+  uint32_t StoreCallback(Callback callback);
+  void ScheduleStored(Duration delay, uint32_t callback_index, bool is_blocking_work = false);
   void RunEvent(const Simulator::Event& event);
+  void RunStored(uint32_t callback_index);
+  // Runs ready callbacks until they have taken enough CPU time for one job of the machine.
+  void RunEventLoop();
+  // Calls `resume` with this runtime, unless it is killed first.
+  template <typename Continuation>
+  void UseCpu(double nanoseconds, Continuation resume);
+  void FinishBlockingWork(bool has_used_disk, Callback completion);
   Duration GenerateBlockingDelay();
+  uint64_t CountDiskCalls() const;
+  void CompleteAfterHang(Callback completion);
 
   Simulator& simulator_;
   const SimulatedRuntimeOptions options_;
@@ -127,6 +157,10 @@ class SimulatedRuntime final : public Runtime {
   std::vector<Callback> callbacks_;
   std::vector<uint32_t> free_callback_indexes_;
   std::vector<Simulator::Event> deferred_events_;
+  // Used only with a machine.
+  std::deque<uint32_t> ready_callback_indexes_;
+  double unpaid_nanoseconds_ = 0;
+  bool is_event_loop_busy_ = false;
 };
 
 template <typename T>

@@ -1,9 +1,15 @@
-add_library(buftree_simulation STATIC fault_injector.cc history.cc scenario.cc simulated_client.cc
-                                      simulated_cluster.cc simulated_control_store.cc)
+add_library(buftree_simulation STATIC cost_model.cc fault_injector.cc history.cc scale_clients.cc
+                                      scale_report.cc scale_run.cc scenario.cc simulated_client.cc
+                                      simulated_cluster.cc simulated_control_store.cc
+                                      view_checker.cc)
 target_link_libraries(buftree_simulation PUBLIC buftree_sim_runtime buftree_coordinator
                                                 buftree_gateway buftree_node)
+use_precompiled_header(buftree_simulation)
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE buftree_simulation CLI11::CLI11)
+
+add_executable(simulate_scale scale_main.cc)
+target_link_libraries(simulate_scale PRIVATE buftree_simulation CLI11::CLI11)
 
 add_buftree_test(simulation buftree_simulation)

@@ -28,6 +28,18 @@ class ControlStateLimitTest : public ClusterFixture {
     }
   }
 
+  // Each batch has as many distinct keys as a commit can list.
+  Task<> SubmitLookups(size_t batch_count) {
+    Batch batch;
+    for (uint64_t index = 0; index < 16; ++index) {
+      batch.append_range(MakeBatch(Operation::Type::kLookup, 100 * index, (100 * index) + 1));
+    }
+    while (saved_count_ < batch_count) {
+      std::vector<Batch> batches = {batch};
+      saved_count_ += co_await client_->SubmitBatches(std::move(batches));
+    }
+  }
+
   std::optional<SimulatedClient> writer_;
   size_t saved_count_ = 0;
 };
@@ -45,6 +57,15 @@ TEST_F(ControlStateLimitTest, RetainedRoundsHoldCommitsUntilTheNodeReturns) {
   cluster_->StartProcess(GetNode(0));
   WaitForStatus([&](const Json&) { return saved_count_ == kBatchCount; });
   ReadTable();
+}
+
+TEST_F(ControlStateLimitTest, QueriedRangesOfUnconfirmedBatchesDoNotStopCommits) {
+  constexpr size_t kUnconfirmedCount = 25;
+  StartLimitedCluster();
+  cluster_->Spawn(SubmitLookups(kUnconfirmedCount));
+  RunFor(std::chrono::minutes(1));
+  ASSERT_EQ(saved_count_, kUnconfirmedCount);
+  FetchResults();
 }
 
 }  // namespace

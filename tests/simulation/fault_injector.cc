@@ -13,6 +13,7 @@ using std::chrono::seconds;
 using Role = SimulatedCluster::Role;
 
 constexpr uint32_t kMaxNodeCount = 12;
+constexpr uint64_t kAmpleDiskBytes = 1024 * kGiB;
 
 }  // namespace
 
@@ -35,10 +36,15 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
            Fault{"failing control store", &FaultInjector::DegradeStore},
            Fault{"failed sync", &FaultInjector::FailSync},
            Fault{"full disk", &FaultInjector::FillDisk},
+           Fault{"nearly full disks", &FaultInjector::NearlyFillDisks},
+           Fault{"hung disk", &FaultInjector::HangDisk},
            Fault{"new node", &FaultInjector::AddNode},
            Fault{"empty disks", &FaultInjector::WipeHost},
            Fault{"old disks", &FaultInjector::RollBackHost},
+           Fault{"missing mount", &FaultInjector::OmitMount},
            Fault{"flipped bits", &FaultInjector::FlipBits},
+           Fault{"read errors", &FaultInjector::FailReads},
+           Fault{"unreadable disks", &FaultInjector::FailAllReads},
            Fault{"destroyed host", &FaultInjector::DestroyHost},
        }) {
     if (random_.GenerateBool(0.5)) enabled_faults_.push_back(fault);
@@ -54,6 +60,8 @@ Task<> FaultInjector::Run(Duration duration) {
     cluster_.Spawn(RunFault(enabled_faults_[random_.GenerateBelow(enabled_faults_.size())]));
   }
   while (running_count_ > 0) co_await Sleep(cluster_.runtime(), milliseconds(100));
+  // A restored snapshot may have brought back a fault that had ended.
+  for (Process* node : once_unreadable_nodes_) node->disk.ClearReadFaults();
 }
 
 Task<> FaultInjector::RunFault(const Fault& fault) {
@@ -209,7 +217,30 @@ Task<> FaultInjector::FillDisk() {
   SimulatedFileSystem& disk = cluster_.PickProcess(Role::kNode).disk;
   disk.SetCapacity(disk.GetUsedBytes() + random_.GenerateBelow(256 * kKiB));
   co_await Wait();
-  disk.SetCapacity(1024 * kGiB);
+  disk.SetCapacity(kAmpleDiskBytes);
+}
+
+// The free space lies on either side of the tenth that a node reserves.
+Task<> FaultInjector::NearlyFillDisks() {
+  std::vector<SimulatedFileSystem*> disks;
+  for (const auto& process : cluster_.processes()) {
+    if (process->role != Role::kNode) continue;
+    const uint64_t used_percent = random_.GenerateBetween(60, 95);
+    process->disk.SetCapacity(process->disk.GetUsedBytes() * 100 / used_percent);
+    disks.push_back(&process->disk);
+  }
+  co_await Wait();
+  co_await Wait();
+  for (SimulatedFileSystem* disk : disks) disk->SetCapacity(kAmpleDiskBytes);
+}
+
+Task<> FaultInjector::HangDisk() {
+  Process& node = cluster_.PickProcess(Role::kNode);
+  spdlog::info("target: {}", node.address);
+  node.disk.SetHung(true);
+  co_await Wait();
+  co_await Wait();
+  node.disk.SetHung(false);
 }
 
 Task<> FaultInjector::AddNode() {
@@ -235,7 +266,31 @@ Task<> FaultInjector::WipeHost() {
   last_destruction_time_ = cluster_.simulator().GetTime();
 }
 
-Task<> FaultInjector::RollBackHost() {
+Task<> FaultInjector::RollBackHost() { return RestoreHostAfter(&FaultInjector::KeepRunning); }
+
+Task<> FaultInjector::KeepRunning(const std::vector<Process*>& /*nodes*/) { return Wait(); }
+
+Task<> FaultInjector::OmitMount() { return RestoreHostAfter(&FaultInjector::RunOnEmptyDisks); }
+
+// In half of the cases another host, which may have the only other copies, is down meanwhile.
+Task<> FaultInjector::RunOnEmptyDisks(const std::vector<Process*>& nodes) {
+  std::vector<Process*> other_nodes;
+  if (random_.GenerateBool(0.5)) {
+    other_nodes = GetHostProcesses(random_.GenerateBelow(cluster_.shape().host_count), false);
+  }
+  for (Process* node : other_nodes) cluster_.KillProcess(*node);
+  for (Process* node : nodes) {
+    cluster_.KillProcess(*node);
+    node->disk.Wipe();
+  }
+  co_await Wait();
+  Restart(nodes);
+  co_await Wait();
+  Restart(other_nodes);
+}
+
+Task<> FaultInjector::RestoreHostAfter(
+    Task<> (FaultInjector::*interlude)(const std::vector<Process*>& nodes)) {
   const std::optional<uint32_t> host = co_await AcquireExpendableHost();
   if (!host) co_return;
   ++destructive_count_;
@@ -243,7 +298,7 @@ Task<> FaultInjector::RollBackHost() {
   std::vector<SimulatedFileSystem::Snapshot> snapshots;
   snapshots.reserve(nodes.size());
   for (const Process* node : nodes) snapshots.push_back(node->disk.TakeSnapshot());
-  co_await Wait();
+  co_await (this->*interlude)(nodes);
   for (size_t index = 0; index < nodes.size(); ++index) {
     cluster_.KillProcess(*nodes[index]);
     nodes[index]->disk.RestoreSnapshot(snapshots[index]);
@@ -262,6 +317,43 @@ Task<> FaultInjector::FlipBits() {
       node->disk.FlipRandomBit();
     }
   }
+}
+
+// Bad sectors, which fail a few times or until they are written, or whole files for a while.
+Task<> FaultInjector::FailReads() {
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (!host) co_return;
+  has_silent_damage_ = true;
+  const auto nodes = GetHostProcesses(*host, false);
+  if (random_.GenerateBool(0.7)) {
+    for (Process* node : nodes) {
+      for (uint64_t count = random_.GenerateBetween(1, 5); count > 0; --count) {
+        node->disk.FailReadsOfRandomPage("", random_.GenerateBool(0.3)
+                                                 ? random_.GenerateBetween(1, 3)
+                                                 : ReadFault().failure_count);
+      }
+    }
+    co_return;
+  }
+  for (Process* node : nodes) {
+    for (const std::string& name : node->disk.ListFiles().ValueOr(std::vector<std::string>())) {
+      if (random_.GenerateBool(0.5)) node->disk.FailReads(name);
+    }
+  }
+  co_await Wait();
+  for (Process* node : nodes) node->disk.ClearReadFaults();
+  once_unreadable_nodes_.append_range(nodes);
+}
+
+Task<> FaultInjector::FailAllReads() {
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (!host) co_return;
+  has_silent_damage_ = true;
+  const auto nodes = GetHostProcesses(*host, false);
+  for (Process* node : nodes) node->disk.SetUnreadable(true);
+  co_await Wait();
+  co_await Wait();
+  for (Process* node : nodes) node->disk.SetUnreadable(false);
 }
 
 Task<> FaultInjector::DestroyHost() {

@@ -40,6 +40,10 @@ class FaultInjector {
   void Restart(const std::vector<Process*>& processes);
   // Returns a host whose data may be destroyed now.
   Task<std::optional<uint32_t>> AcquireExpendableHost();
+  // Returns the disks of an expendable host to their present contents after `interlude`.
+  Task<> RestoreHostAfter(Task<> (FaultInjector::*interlude)(const std::vector<Process*>& nodes));
+  Task<> KeepRunning(const std::vector<Process*>& nodes);
+  Task<> RunOnEmptyDisks(const std::vector<Process*>& nodes);
   Task<> RunFault(const Fault& fault);
 
   Task<> KillProcess();
@@ -52,10 +56,15 @@ class FaultInjector {
   Task<> DegradeStore();
   Task<> FailSync();
   Task<> FillDisk();
+  Task<> NearlyFillDisks();
+  Task<> HangDisk();
   Task<> AddNode();
   Task<> WipeHost();
   Task<> RollBackHost();
+  Task<> OmitMount();
   Task<> FlipBits();
+  Task<> FailReads();
+  Task<> FailAllReads();
   Task<> DestroyHost();
 
   SimulatedCluster& cluster_;
@@ -66,6 +75,7 @@ class FaultInjector {
   // The hosts that may lack data. Silent damage is never known to be repaired.
   std::vector<uint32_t> expendable_hosts_;
   bool has_silent_damage_ = false;
+  std::vector<Process*> once_unreadable_nodes_;
   size_t destructive_count_ = 0;
   Time last_destruction_time_{};
   std::optional<uint32_t> destroyed_host_;

@@ -58,26 +58,27 @@ auto FindAll(const std::multimap<uint64_t, Value>& values, uint64_t sequence) {
 
 std::vector<std::string> CheckHistory(const History& history) {
   std::vector<std::string> violations = history.violations;
-  Table table;
+  std::map<TableIdentity, Table> tables;
   uint64_t last_sequence = 0;
   const auto check_exports = [&] {
-    for (const Records& records : FindAll(history.exports, last_sequence)) {
+    for (const auto& [identity, records] : FindAll(history.exports, last_sequence)) {
+      const Table& table = tables[identity];
       if (const Records expected(table.begin(), table.end()); records != expected) {
-        violations.push_back(
-            std::format("export at {}: {}", last_sequence, DescribeDifference(records, expected)));
+        violations.push_back(std::format("export of {} at {}: {}", identity.first, last_sequence,
+                                         DescribeDifference(records, expected)));
       }
     }
   };
   check_exports();
-  for (const auto& [sequence, operations] : history.batches) {
+  for (const auto& [sequence, batch] : history.batches) {
     if (sequence != ++last_sequence) {
       violations.push_back(
           std::format("sequence {} was saved but not acknowledged", last_sequence));
       return violations;
     }
-    BatchResult expected = ApplyBatch(operations, table);
+    BatchResult expected = ApplyBatch(batch.operations, tables[batch.table]);
     for (BatchResult actual : FindAll(history.results, sequence)) {
-      for (uint64_t index = 0; index < operations.size(); ++index) {
+      for (uint64_t index = 0; index < batch.operations.size(); ++index) {
         if (actual[index] == expected[index]) continue;
         violations.push_back(std::format("sequence {}, operation {}: {}", sequence, index,
                                          DescribeDifference(actual[index], expected[index])));

@@ -26,11 +26,26 @@ using Records = std::vector<std::pair<std::string, std::string>>;
 // By op_index. Operations without rows are absent.
 using BatchResult = std::map<uint64_t, Records>;
 
+// A table's name, and how often a table of that name had been dropped before.
+using TableIdentity = std::pair<std::string, uint64_t>;
+
+struct SavedBatch {
+  TableIdentity table;
+  std::vector<Operation> operations;
+};
+
+struct TableExport {
+  TableIdentity table;
+  Records records;
+};
+
 struct History {
+  // By table name.
+  std::map<std::string, uint64_t> drop_counts;
   // By sequence number.
-  std::map<uint64_t, std::vector<Operation>> batches;
+  std::map<uint64_t, SavedBatch> batches;
   std::multimap<uint64_t, BatchResult> results;
-  std::multimap<uint64_t, Records> exports;
+  std::multimap<uint64_t, TableExport> exports;
   // Broken promises that a client has noticed by itself.
   std::vector<std::string> violations;
 };

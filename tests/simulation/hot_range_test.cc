@@ -17,13 +17,14 @@ constexpr uint64_t kBatchSize = 300;
 
 class HotRangeTest : public ClusterFixture {
  protected:
-  void StartLoadedCluster(HotRangePolicy policy, uint32_t group_size = 0) {
+  void StartLoadedCluster(HotRangePolicy policy, uint32_t group_size = 0,
+                          uint64_t cooling_bytes_per_node = 256 * kKiB) {
     ClusterShape shape = MakeShape();
     shape.node_count = kNodeCount;
     shape.coordinator.group_size = group_size;
     shape.coordinator.hot_range_policy = policy;
     shape.coordinator.round_bytes_per_node = 8 * kKiB;
-    shape.coordinator.cooling_bytes_per_node = 256 * kKiB;
+    shape.coordinator.cooling_bytes_per_node = cooling_bytes_per_node;
     // Only the traffic moves data.
     shape.coordinator.min_move_bytes = kGiB;
     StartCluster(shape);
@@ -97,6 +98,28 @@ TEST_F(HotRangeTest, AppendsOverloadTwoNodesWithoutADefence) {
   EXPECT_GT(MeasureImbalance([this] { SubmitAppends(30); }), 2);
 }
 
+TEST_F(HotRangeTest, StripingWaitsUntilEveryShardHasItsCopies) {
+  StartLoadedCluster(HotRangePolicy::kMixed);
+  WaitForRepair();
+  // The refill cannot finish without node 1.
+  Process& node = GetNode(0);
+  cluster_->KillProcess(node);
+  node.disk.Wipe();
+  cluster_->network().Partition({node.address}, {GetNode(1).address});
+  cluster_->StartProcess(node);
+  RunFor(seconds(10));
+  SubmitAppends(20);
+  const Json status = GetStatus();
+  ASSERT_GT(status["underreplicated_shard_count"], 0);
+  EXPECT_THAT(status["hot_ranges"], testing::IsEmpty());
+
+  cluster_->network().Heal();
+  WaitForRepair();
+  SubmitAppends(40);
+  EXPECT_THAT(GetStatus()["hot_ranges"], testing::Not(testing::IsEmpty()));
+  ReadWholeTable();
+}
+
 TEST_F(HotRangeTest, AppendsAreStriped) {
   for (const uint32_t group_size : {0, 4}) {
     StartLoadedCluster(HotRangePolicy::kMixed, group_size);
@@ -106,6 +129,28 @@ TEST_F(HotRangeTest, AppendsAreStriped) {
     ReadWholeTable();
     CheckRecordedHistory();
   }
+}
+
+TEST_F(HotRangeTest, FewBatchesForOneMerchantChangeNothing) {
+  // The default ratio of the cooling period to a round.
+  StartLoadedCluster(HotRangePolicy::kMixed, 0, 8 * kMiB);
+  const auto submit_merchant = [this](int batch_count, uint64_t merchant) {
+    for (int count = 0; count < batch_count; ++count) {
+      Batch batch = MakeInserts(0, 150);
+      for (Operation& operation : batch) operation.key = MakeHotKey(merchant, next_time_++);
+      SubmitUntilSaved(batch);
+    }
+  };
+  const Json before = WaitForRepair();
+  for (const uint64_t merchant : {500, 1500, 2500}) {
+    submit_merchant(4, merchant);
+    SubmitBatches(30, 0, nullptr);
+  }
+  const Json after = WaitForRepair();
+  EXPECT_THAT(after["hot_ranges"], testing::IsEmpty());
+  EXPECT_EQ(after["shard_count"], before["shard_count"]);
+  submit_merchant(16, 3500);
+  EXPECT_THAT(GetStatus()["hot_ranges"], testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(HotRangeTest, StripedIntervalIsSeveralExportEndpoints) {

@@ -1,19 +1,36 @@
 // Runs simulated fault scenarios for a range of seeds, on all cores.
 
+#include <unistd.h>
+
 #include <atomic>
+#include <csignal>
 #include <cstdint>
 #include <cstdlib>
+#include <format>
 #include <iostream>
 #include <map>
 #include <mutex>
 #include <ranges>
+#include <string>
 #include <thread>
+#include <tuple>
 #include <vector>
 
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
 #include "simulation/scenario.h"
+
+namespace {
+
+thread_local std::string abort_message;
+
+// A failed invariant check aborts the process, in the thread that runs its seed.
+void ReportAbort(int /*signal*/) {
+  std::ignore = write(STDOUT_FILENO, abort_message.data(), abort_message.size());
+}
+
+}  // namespace
 
 int main(int argument_count, char** arguments) {
   CLI::App app("Runs simulated fault scenarios. A seed replays exactly.");
@@ -30,6 +47,7 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_pattern("%v");
   spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::critical);
+  std::signal(SIGABRT, ReportAbort);
 
   std::atomic<uint64_t> next_seed = first_seed;
   std::mutex mutex;
@@ -37,6 +55,7 @@ int main(int argument_count, char** arguments) {
   uint64_t failure_count = 0;
   const auto run_seeds = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
+      abort_message = std::format("seed {}: aborted\n", seed);
       const buftree::ScenarioReport report = buftree::RunScenario(seed);
       const std::scoped_lock lock(mutex);
       for (const auto& [name, count] : report.counts) counts[name] += count;

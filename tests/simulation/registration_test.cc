@@ -25,6 +25,7 @@ class DelayedRegistrationTest : public testing::Test {
     PlanRound(state_, command);
     registration_ = MakeRegistration(0);
     registration_.set_previous_incarnation(GetIncarnation(0));
+    registration_.set_directory_id(state_.nodes.at(0).directory_id());
     registration_.mutable_checkpoint()->set_incarnation(GetIncarnation(0));
     registration_.mutable_checkpoint()->set_counter(1);
   }

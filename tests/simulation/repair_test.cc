@@ -9,7 +9,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-class RepairTest : public ClusterFixture {
+// The parameter is the seed.
+class RepairTest : public ClusterFixture, public testing::WithParamInterface<int> {
  protected:
   static constexpr uint64_t kRecordCount = 40'000;
   static constexpr uint64_t kBatchSize = 1000;
@@ -30,10 +31,10 @@ class RepairTest : public ClusterFixture {
   uint64_t next_index_ = 0;
 };
 
-TEST_F(RepairTest, InsertsAreSlowedSoThatTheRepairHasSpace) {
+TEST_P(RepairTest, InsertsAreSlowedSoThatTheRepairHasSpace) {
   ClusterShape shape = MakeShape();
   shape.coordinator.repair_delay = {};
-  StartCluster(shape);
+  StartCluster(shape, GetParam());
   for (uint64_t count = 0; count < kRecordCount; count += kBatchSize) {
     ASSERT_EQ(SubmitOverwrites(1), 1);
   }
@@ -50,6 +51,8 @@ TEST_F(RepairTest, InsertsAreSlowedSoThatTheRepairHasSpace) {
   }
   ReadTable();
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepairTest, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace buftree

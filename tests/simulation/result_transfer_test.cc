@@ -88,6 +88,16 @@ TEST_F(ResultTransferTest, RowsWithoutAWaitGoAlone) {
   EXPECT_THAT(received_, ElementsAre(Pair(1, "a"), Pair(3, "b")));
 }
 
+TEST_F(ResultTransferTest, RowsOfOneCallbackShareACallDespiteFlushes) {
+  for (uint64_t stream_id = 10; stream_id < 20; ++stream_id) {
+    scope_.Spawn(SendRows(stream_id, {"a"}, 1s));
+    sender_.FlushRows();
+  }
+  simulator_.RunFor(10ms);
+  EXPECT_EQ(received_.size(), 10);
+  EXPECT_EQ(call_count_, 1);
+}
+
 TEST_F(ResultTransferTest, LargeCallStartsAtOnceAndLaterRowsTakeTheNext) {
   scope_.Spawn(SendRows(1, {"a"}, 1s));
   scope_.Spawn(SendRows(3, {std::string(kMiB, 'b')}, 1s));

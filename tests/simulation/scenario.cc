@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <chrono>
 #include <format>
+#include <initializer_list>
 #include <list>
+#include <map>
 #include <set>
 #include <tuple>
+#include <utility>
 
+#include "control/invariants.h"
+#include "control/transitions.h"
 #include "simulation/fault_injector.h"
+#include "simulation/view_checker.h"
 
 namespace buftree {
 namespace {
@@ -19,28 +25,60 @@ constexpr int kClientCount = 3;
 constexpr Duration kFaultDuration = seconds(40);
 constexpr Duration kRecoveryTimeout = seconds(300);
 
+template <typename T>
+T PickOne(SeededRandom& random, std::initializer_list<T> values) {
+  return values.begin()[random.GenerateBelow(values.size())];
+}
+
+CoordinatorOptions GenerateCoordinatorOptions(SeededRandom& random) {
+  using enum HotRangePolicy;
+  CoordinatorOptions options;
+  options.replication_factor = random.GenerateBool(0.7) ? 2 : 3;
+  options.group_size = random.GenerateBool(0.5) ? 0 : random.GenerateBetween(2, 4);
+  options.round_window = random.GenerateBetween(1, 4);
+  options.awaits_all_nodes = random.GenerateBool(0.1);
+  if (random.GenerateBool(0.9)) options.round_bytes_per_node = random.GenerateBetween(2, 32) * kKiB;
+  options.node_timeout = seconds(random.GenerateBetween(1, 3));
+  options.repair_delay = seconds(random.GenerateBetween(1, 10));
+  if (random.GenerateBool(0.9))
+    options.history_retention = milliseconds(random.GenerateBelow(2000));
+  if (random.GenerateBool(0.1)) {
+    options.control_state_limit_bytes = random.GenerateBetween(32, 128) * kKiB;
+  }
+  options.min_move_bytes = random.GenerateBetween(4, 32) * kKiB;
+  options.hot_range_policy =
+      PickOne(random, {kMixed, kMixed, kMixed, kStripe, kStripe, kStripe, kScatter, kNone});
+  options.cooling_bytes_per_node = random.GenerateBetween(2, 128) * kKiB;
+  return options;
+}
+
+TreeOptions GenerateTreeOptions(SeededRandom& random) {
+  TreeOptions options;
+  options.flush_interval = milliseconds(random.GenerateBetween(100, 5000));
+  options.result_deadline = seconds(random.GenerateBetween(1, 5));
+  options.scrub_interval = seconds(random.GenerateBetween(10, 100));
+  options.thread_count = random.GenerateBetween(1, 8);
+  // The caps set the I/O sizes and the number of passes. They do not slow the simulated disk.
+  options.disk_bytes_per_second = PickOne<uint64_t>(random, {0, 0, 20 * kMiB, 500 * kMiB});
+  options.disk_requests_per_second = PickOne<uint64_t>(random, {0, 0, 0, 0, 100, 20'000});
+  return options;
+}
+
 ClusterShape GenerateShape(SeededRandom random) {
-  ClusterShape shape;
-  CoordinatorOptions& coordinator = shape.coordinator;
-  coordinator.replication_factor = random.GenerateBool(0.7) ? 2 : 3;
-  shape.host_count = coordinator.replication_factor + random.GenerateBelow(3);
+  ClusterShape shape{.coordinator = GenerateCoordinatorOptions(random),
+                     .tree = GenerateTreeOptions(random)};
+  shape.host_count = shape.coordinator.replication_factor + random.GenerateBelow(3);
   shape.node_count = shape.host_count + random.GenerateBelow(5);
-  shape.node_memory_bytes = random.GenerateBetween(1, 3) * kMiB;
-  coordinator.group_size = random.GenerateBool(0.5) ? 0 : random.GenerateBetween(2, 4);
-  coordinator.round_window = random.GenerateBetween(1, 4);
-  coordinator.awaits_all_nodes = random.GenerateBool(0.1);
-  coordinator.round_bytes_per_node = random.GenerateBetween(2, 32) * kKiB;
-  coordinator.node_timeout = seconds(random.GenerateBetween(1, 3));
-  coordinator.repair_delay = seconds(random.GenerateBetween(1, 10));
-  coordinator.history_retention = milliseconds(random.GenerateBelow(2000));
-  coordinator.min_move_bytes = random.GenerateBetween(4, 32) * kKiB;
-  shape.tree.flush_interval = milliseconds(random.GenerateBetween(100, 5000));
-  shape.tree.result_deadline = seconds(random.GenerateBetween(1, 5));
-  shape.tree.scrub_interval = seconds(random.GenerateBetween(10, 100));
-  shape.tree.thread_count = random.GenerateBetween(1, 2);
-  coordinator.hot_range_policy =
-      random.GenerateBool(0.5) ? HotRangePolicy::kStripe : HotRangePolicy::kMixed;
-  coordinator.cooling_bytes_per_node = random.GenerateBetween(2, 128) * kKiB;
+  shape.gateway_count = random.GenerateBetween(2, 3);
+  // The workload fills every buffer of a few MiB, as a flood does those of a production node. The
+  // production sizes select other block, extent and transfer sizes.
+  if (random.GenerateBool(0.8)) {
+    shape.node_memory_bytes = random.GenerateBetween(1, 3) * kMiB;
+  } else {
+    shape.node_memory_bytes = (64 * kMiB) << random.GenerateBetween(0, 6);
+    shape.gateway_memory_bytes = shape.node_memory_bytes;
+  }
+  shape.slow_work_probability = PickOne(random, {0.0, 0.002, 0.02});
   return shape;
 }
 
@@ -50,10 +88,13 @@ class Scenario {
       : cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000)),
-        injector_(cluster_) {
-    for (int index = 0; index < kClientCount; ++index) {
+        injector_(cluster_),
+        side_table_count_(PickOne<size_t>(random_, {0, 0, 1, 3, 8, 30})) {
+    // One client gives way to the side tables, which keeps the load the same.
+    for (int index = side_table_count_ == 0 ? 0 : 1; index < kClientCount; ++index) {
       clients_.emplace_back(cluster_, history_, std::format("client{}", index));
     }
+    cluster_.store().SetObserver([this](const std::string& entry) { CheckEntry(entry); });
   }
 
   ScenarioReport Run() {
@@ -63,6 +104,8 @@ class Scenario {
       Start(FetchResults(client));
     }
     Start(ExportRepeatedly(clients_.front()));
+    Start(CancelRepeatedly(clients_.back()));
+    if (side_table_count_ > 0) Start(UseSideTables());
     Start(CountLayoutChanges());
     cluster_.RunTask(injector_.Run(kFaultDuration));
     is_stopping_ = true;
@@ -73,19 +116,32 @@ class Scenario {
 
     ScenarioReport report{CheckHistory(history_), cluster_.simulator().GetTraceHash(),
                           injector_.fault_counts()};
-    for (const auto& [sequence, batch] : history_.batches)
-      report.counts["operations"] += batch.size();
+    for (const auto& [sequence, batch] : history_.batches) {
+      report.counts["operations"] += batch.operations.size();
+    }
+    for (const auto& [name, count] : history_.drop_counts) report.counts["dropped tables"] += count;
     report.counts["batches"] = history_.batches.size();
     report.counts["refused batches"] = refused_count_;
     report.counts["results"] = history_.results.size();
     report.counts["stripings"] = striping_ids_.size();
     report.counts["unstripings"] = unstriping_ids_.size();
+    report.counts.insert_range(tree_event_counts_);
     report.counts["exports"] = history_.exports.size();
     return report;
   }
 
  private:
   void Start(Task<> task) { cluster_.Spawn(CountTask(std::move(task))); }
+
+  // Processes check only the shards that an entry edits.
+  void CheckEntry(const std::string& entry) {
+    Status status = ApplyEntry(control_state_, entry).status();
+    status &= CheckShards(control_state_);
+    status &= view_checker_.CheckEntry(control_state_, entry);
+    if (status.ok()) return;
+    history_.violations.push_back(
+        std::format("control log entry {}: {}", control_state_.cluster.index(), status.message()));
+  }
 
   Task<> CountTask(Task<> task) {
     ++running_count_;
@@ -119,7 +175,16 @@ class Scenario {
         const uint64_t max_count =
             random_.GenerateBool(0.05) ? 3000 : random_.GenerateBetween(1, 300);
         batch = generator_.GenerateBatch(random_.GenerateBelow(max_count + 1));
+        // These exceed a stream's share of the sweep, or its spool quota.
+        if (!random_.GenerateBool(0.01)) continue;
+        batch.insert(batch.end(), random_.GenerateBetween(2, 8),
+                     {.type = Operation::Type::kRange,
+                      .key = WorkloadGenerator::MakeKey(0),
+                      .end_key = "a"});
       }
+      client.set_result_deadline(random_.GenerateBool(0.2)
+                                     ? std::optional(random_.GenerateDuration({}, seconds(6)))
+                                     : std::nullopt);
       const size_t acknowledged_count = co_await client.SubmitBatches(batches);
       refused_count_ += batches.size() - acknowledged_count;
       co_await Pause(seconds(1));
@@ -129,9 +194,15 @@ class Scenario {
 
   Task<> FetchResults(SimulatedClient& client) {
     while (submitting_count_ > 0 || client.HasOutstandingResults()) {
-      co_await client.FetchResults();
+      co_await client.FetchResults(random_.GenerateBool(0.9)
+                                       ? Duration::zero()
+                                       : random_.GenerateDuration({}, milliseconds(300)));
       co_await Pause(random_.GenerateBool(0.9) ? milliseconds(300) : seconds(5));
     }
+  }
+
+  Task<> CancelRepeatedly(SimulatedClient& client) {
+    for (; !is_stopping_; co_await Pause(seconds(5))) co_await client.CancelResult();
   }
 
   Task<> ExportRepeatedly(SimulatedClient& client) {
@@ -147,13 +218,73 @@ class Scenario {
     }
   }
 
+  Task<SimulatedClient*> CreateSideTable() {
+    const std::string name = std::format("side{}", side_clients_.size());
+    SimulatedClient& client = side_clients_.emplace_back(cluster_, history_, name, name);
+    co_await client.CreateTable();
+    co_return &client;
+  }
+
+  // Writes, reads, drops and creates again tables beside the main one.
+  Task<> UseSideTables() {
+    while (side_tables_.size() < side_table_count_ && !is_stopping_) {
+      SimulatedClient* client = co_await CreateSideTable();
+      side_tables_.push_back(client);
+    }
+    for (; !is_stopping_; co_await Pause(milliseconds(500))) {
+      SimulatedClient*& client = side_tables_[random_.GenerateBelow(side_tables_.size())];
+      co_await client->SubmitBatches({generator_.GenerateBatch(random_.GenerateBelow(200))});
+      if (random_.GenerateBool(0.8)) co_await client->FetchResults();
+      if (random_.GenerateBool(0.05)) std::ignore = co_await client->ExportTable();
+      if (random_.GenerateBool(0.9)) continue;
+      // A drop with an unknown outcome may still strike its name, which is therefore given up.
+      if (const Status status = co_await client->DropTable(); status.ok()) {
+        co_await client->CreateTable();
+      } else {
+        client = co_await CreateSideTable();
+      }
+    }
+    for (SimulatedClient* client : side_tables_) {
+      while (client->HasOutstandingResults()) co_await client->FetchResults();
+    }
+  }
+
+  Task<> ExportAllTables() {
+    std::vector<SimulatedClient*> clients = side_tables_;
+    clients.push_back(&clients_.front());
+    std::vector<Task<>> exports;
+    exports.reserve(clients.size());
+    for (SimulatedClient* client : clients) exports.push_back(ExportUntilComplete(*client));
+    co_await AwaitAll(cluster_.runtime(), std::move(exports));
+  }
+
+  static Task<> ExportUntilComplete(SimulatedClient& client) {
+    while (!(co_await client.ExportTable()).ok()) {
+    }
+  }
+
   Task<> CountLayoutChanges() {
     for (; !is_stopping_; co_await Sleep(cluster_.runtime(), milliseconds(500))) {
       const auto status = co_await cluster_.GetStatus();
       if (!status.ok()) continue;
+      CountTreeEvents(*status);
       for (const auto& range : status->at("hot_ranges")) {
         (range["state"] == "merging" ? unstriping_ids_ : striping_ids_)
             .insert(range["id"].get<uint32_t>());
+      }
+    }
+  }
+
+  // A counter restarts with its process, so the totals are lower bounds.
+  void CountTreeEvents(const nlohmann::json& status) {
+    for (const auto& process : status.at("processes")) {
+      for (const std::string name :
+           {"created_generation_count", "generation_read_count", "restored_generation_count",
+            "stream_suspension_count", "answered_urgent_count"}) {
+        if (!process.at("counters").contains(name)) continue;
+        const uint64_t count = process["counters"][name];
+        const uint64_t previous_count = std::exchange(tree_counters_[{process["id"], name}], count);
+        tree_event_counts_[name] += count - std::min(count, previous_count);
       }
     }
   }
@@ -169,8 +300,7 @@ class Scenario {
       is_recovered = status.ok() && IsFullyReplicated(*status) &&
                      status->at("durable_round") == status->at("planned_round");
     }
-    while (!(co_await client.ExportTable()).ok()) {
-    }
+    co_await ExportAllTables();
     // Without one host, the export reads the other copies of that host's ranges.
     if (injector_.has_silent_damage()) co_return;
     const uint32_t host = random_.GenerateBelow(cluster_.shape().host_count);
@@ -179,22 +309,29 @@ class Scenario {
         cluster_.KillProcess(*process);
       }
     }
-    while (!(co_await client.ExportTable()).ok()) {
-    }
+    co_await ExportAllTables();
   }
 
   History history_;
   std::list<SimulatedClient> clients_;
+  // Each has a table of its own. Those in `side_tables_` are in use.
+  std::list<SimulatedClient> side_clients_;
+  std::vector<SimulatedClient*> side_tables_;
+  ControlState control_state_;
+  ViewChecker view_checker_;
   bool is_stopping_ = false;
   size_t running_count_ = 0;
   size_t submitting_count_ = 0;
   uint64_t refused_count_ = 0;
+  std::map<std::pair<uint32_t, std::string>, uint64_t> tree_counters_;  // By node and name.
+  std::map<std::string, uint64_t> tree_event_counts_;
   std::set<uint32_t> striping_ids_;
   std::set<uint32_t> unstriping_ids_;
   SimulatedCluster cluster_;
   SeededRandom& random_;
   WorkloadGenerator generator_;
   FaultInjector injector_;
+  const size_t side_table_count_;
 };
 
 }  // namespace

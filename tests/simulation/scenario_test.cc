@@ -27,6 +27,8 @@ TEST_P(ScenarioTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, kSeedCount));
+// Damage blocks resumed queries, which have rows beyond it. See journal/isolation.md.
+INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568));
 
 TEST(ScenarioReplayTest, SeedDeterminesEveryEvent) {
   spdlog::set_level(spdlog::level::critical);

@@ -17,7 +17,6 @@ namespace {
 using std::chrono::seconds;
 using Role = SimulatedCluster::Role;
 
-constexpr auto kTableName = SimulatedClient::kTableName;
 constexpr size_t kTablePrefixBytes = sizeof(uint32_t);
 constexpr Duration kCallTimeout = seconds(12);
 
@@ -37,6 +36,12 @@ void AppendOperation(const Operation& operation, uint64_t op_index, const std::s
 Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
                              const SimulatedClient::Batch& batch, BatchSummary& summary) {
   const std::string prefix = GetTableRange(upload.table.id).lower;
+  std::string queries;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    if (batch[index].type >= Operation::Type::kLookup) {
+      AppendOperation(batch[index], index, prefix, queries);
+    }
+  }
   for (const bool are_queries : {false, true}) {
     std::string packed;
     for (size_t index = 0; index < batch.size(); ++index) {
@@ -50,16 +55,20 @@ Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
         continue;
       }
       summary.touches_unreachable_ranges |= TouchesRanges(packed, upload.unreachable_ranges);
-      Segment segment = BuildSegment(std::exchange(packed, {}), upload.sample_count);
+      Segment segment =
+          BuildSegment(std::exchange(packed, {}), upload.sample_count, InterleavedQueries{queries});
       BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, std::move(segment)));
     }
   }
   co_return Status::OK();
 }
 
-Task<Result<uint64_t>> UploadBatch(Gateway& gateway, SimulatedClient::Batch batch, BatchId id) {
-  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(kTableName));
-  BatchSummary summary{.operation_count = batch.size()};
+Task<Result<uint64_t>> UploadBatch(Gateway& gateway, std::string table_name,
+                                   SimulatedClient::Batch batch, BatchId id,
+                                   std::optional<Duration> result_deadline) {
+  co_await gateway.WaitForUploadTurn(id);
+  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name));
+  BatchSummary summary{.operation_count = batch.size(), .result_deadline = result_deadline};
   if (const Status status = co_await StoreOperations(gateway, upload, batch, summary);
       !status.ok()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await gateway.AbortUpload(upload.id, id));
@@ -103,7 +112,7 @@ class ResultCollector {
 }  // namespace
 
 Task<> SimulatedClient::CreateTable() {
-  const auto create = [](Gateway& gateway) { return gateway.CreateTable(kTableName, "{}"); };
+  const auto create = [this](Gateway& gateway) { return gateway.CreateTable(table_name_, "{}"); };
   while (!(co_await cluster_.CallGateway<TableInfo>(cluster_.PickProcess(Role::kGateway), create,
                                                     kCallTimeout))
               .ok()) {
@@ -111,11 +120,15 @@ Task<> SimulatedClient::CreateTable() {
 }
 
 Task<Status> SimulatedClient::DropTable() {
-  const auto drop = [](Gateway& gateway) { return AdaptStatus(gateway.DropTable(kTableName)); };
+  outstanding_sequences_.clear();
+  unconfirmed_sequences_.clear();
+  const auto drop = [this](Gateway& gateway) {
+    return AdaptStatus(gateway.DropTable(table_name_));
+  };
   BUFTREE_CO_RETURN_NOT_OK((co_await cluster_.CallGateway<bool>(
                                 cluster_.PickProcess(Role::kGateway), drop, kCallTimeout))
                                .status());
-  for (auto& [sequence, batch] : history_.batches) batch.clear();
+  ++history_.drop_counts[table_name_];
   co_return Status::OK();
 }
 
@@ -127,7 +140,8 @@ Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
     if (!attempt_) {
       const auto session = co_await cluster_.CallGateway<SessionInfo>(
           cluster_.PickProcess(Role::kGateway),
-          [this](Gateway& gateway) { return gateway.OpenSession(session_); }, kCallTimeout);
+          [this](Gateway& gateway) { return gateway.OpenSession(session_, /*owner=*/0); },
+          kCallTimeout);
       if (!session.ok()) continue;
       attempt_ = session->attempt;
       if (session->next_counter < next_counter_) {
@@ -167,14 +181,16 @@ Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
 Task<> SimulatedClient::SubmitBatch(const Batch& batch, BatchId id, Result<uint64_t>& sequence) {
   sequence = co_await cluster_.CallGateway<uint64_t>(
       cluster_.PickProcess(Role::kGateway),
-      [batch, id](Gateway& gateway) { return UploadBatch(gateway, batch, id); },
+      [this, batch, id](Gateway& gateway) {
+        return UploadBatch(gateway, table_name_, batch, id, result_deadline_);
+      },
       cluster_.random().GenerateDuration(seconds(1), kCallTimeout));
 }
 
 void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequence,
                                             uint64_t earlier_sequence) {
   if (sequence <= std::max(earlier_sequence, last_sequence_) ||
-      !history_.batches.emplace(sequence, batch).second) {
+      !history_.batches.emplace(sequence, SavedBatch{GetTableIdentity(), batch}).second) {
     history_.violations.push_back(std::format("sequence {} is reused or out of order", sequence));
   }
   last_sequence_ = sequence;
@@ -185,14 +201,30 @@ void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequenc
   }
 }
 
-Task<> SimulatedClient::FetchResults() {
+Task<> SimulatedClient::FetchResults(Duration read_interval) {
   const std::vector sequences(outstanding_sequences_.begin(), outstanding_sequences_.end());
   if (!sequences.empty()) {
+    SimulatedCluster::Process& process = cluster_.PickProcess(Role::kGateway);
     std::ignore = co_await cluster_.CallGateway<bool>(
-        cluster_.PickProcess(Role::kGateway),
-        [this, sequences](Gateway& gateway) { return ReadResults(gateway, sequences); },
+        process,
+        [this, &process, sequences, read_interval](Gateway& gateway) {
+          return ReadResults(gateway, *process.runtime, sequences, read_interval);
+        },
         seconds(60));
   }
+  co_await ConfirmResults();
+}
+
+Task<> SimulatedClient::CancelResult() {
+  if (outstanding_sequences_.empty()) co_return;
+  const auto index =
+      static_cast<ptrdiff_t>(cluster_.random().GenerateBelow(outstanding_sequences_.size()));
+  unconfirmed_sequences_.insert(
+      outstanding_sequences_.extract(std::next(outstanding_sequences_.begin(), index)));
+  co_await ConfirmResults();
+}
+
+Task<> SimulatedClient::ConfirmResults() {
   const std::vector fetched(unconfirmed_sequences_.begin(), unconfirmed_sequences_.end());
   if (fetched.empty()) co_return;
   const auto is_confirmed = co_await cluster_.CallGateway<bool>(
@@ -203,9 +235,12 @@ Task<> SimulatedClient::FetchResults() {
   for (const uint64_t sequence : fetched) unconfirmed_sequences_.erase(sequence);
 }
 
-Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, std::vector<uint64_t> sequences) {
-  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetTable(kTableName));
-  BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await gateway.OpenResultStream(table.id));
+Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runtime,
+                                                std::vector<uint64_t> sequences,
+                                                Duration read_interval) {
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetTable(table_name_));
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id,
+                    co_await gateway.OpenResultStream(table.id, /*owner=*/0));
   const Status status = co_await gateway.SubscribeToResults(stream_id, sequences);
   if (status.IsInvalid() && std::ranges::includes(outstanding_sequences_, sequences)) {
     history_.violations.push_back(session_ + ": " + status.message());
@@ -229,6 +264,8 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, std::vector<ui
       if (outstanding_sequences_.erase(sequence) == 1) unconfirmed_sequences_.insert(sequence);
     }
     remaining_count -= events->completed_sequences.size() + events->expired_sequences.size();
+    if (remaining_count > 0 && read_interval > Duration::zero())
+      co_await Sleep(runtime, read_interval);
   }
   co_await gateway.CloseResultStream(stream_id);
   co_return true;
@@ -238,8 +275,8 @@ Task<Status> SimulatedClient::ExportTable(std::optional<uint64_t> sequence) {
   const uint64_t earlier_sequence = history_.batches.empty() ? 0 : history_.batches.rbegin()->first;
   BUFTREE_CO_ASSIGN(const ExportInfo info, co_await cluster_.CallGateway<ExportInfo>(
                                                cluster_.PickProcess(Role::kGateway),
-                                               [sequence](Gateway& gateway) {
-                                                 return gateway.BeginExport(kTableName, sequence,
+                                               [this, sequence](Gateway& gateway) {
+                                                 return gateway.BeginExport(table_name_, sequence,
                                                                             {}, /*owner=*/0);
                                                },
                                                kCallTimeout));
@@ -261,7 +298,7 @@ Task<Status> SimulatedClient::ExportTable(std::optional<uint64_t> sequence) {
       range = chunk->remaining_range;
     }
   }
-  history_.exports.emplace(info.sequence, std::move(records));
+  history_.exports.emplace(info.sequence, TableExport{GetTableIdentity(), std::move(records)});
   std::ignore = co_await cluster_.CallGateway<bool>(
       cluster_.PickProcess(Role::kGateway),
       [id = info.id](Gateway& gateway) { return AdaptStatus(gateway.EndExport(id)); },

@@ -17,34 +17,53 @@ class SimulatedClient {
   using Batch = std::vector<Operation>;
   static constexpr auto kTableName = "records";
 
-  SimulatedClient(SimulatedCluster& cluster, History& history, std::string session)
-      : cluster_(cluster), history_(history), session_(std::move(session)) {}
+  SimulatedClient(SimulatedCluster& cluster, History& history, std::string session,
+                  std::string table_name = kTableName)
+      : cluster_(cluster),
+        history_(history),
+        session_(std::move(session)),
+        table_name_(std::move(table_name)) {}
 
   Task<> CreateTable();
-  // REQUIRES: the history has no result and no export.
+  // Abandons the outstanding results. After an error, the table may be dropped at any later time.
+  // REQUIRES: no batch or export of the table is in progress.
   Task<Status> DropTable();
 
   // Pipelines `batches`, and returns once each is acknowledged or certain never to be applied.
   // Returns the number of acknowledged ones, which come first.
   Task<size_t> SubmitBatches(std::vector<Batch> batches);
 
+  // Applies to the batches that are submitted later.
+  void set_result_deadline(std::optional<Duration> deadline) { result_deadline_ = deadline; }
+
   // Makes one attempt to fetch and confirm the results that are outstanding.
-  Task<> FetchResults();
+  // Pauses for `read_interval` after each read of the stream.
+  Task<> FetchResults(Duration read_interval = {});
+  // Gives up one of the outstanding results, which a stream may be reading.
+  Task<> CancelResult();
+  uint64_t last_sequence() const { return last_sequence_; }
   bool HasOutstandingResults() const { return !outstanding_sequences_.empty(); }
 
   // Exports the table as of `sequence`, by default the latest, changing gateways on every chunk.
   Task<Status> ExportTable(std::optional<uint64_t> sequence = std::nullopt);
 
  private:
+  TableIdentity GetTableIdentity() const {
+    return {table_name_, history_.drop_counts[table_name_]};
+  }
   Task<> SubmitBatch(const Batch& batch, BatchId id, Result<uint64_t>& sequence);
   void RecordAcknowledgement(const Batch& batch, uint64_t sequence, uint64_t earlier_sequence);
-  Task<Result<bool>> ReadResults(Gateway& gateway, std::vector<uint64_t> sequences);
+  Task<Result<bool>> ReadResults(Gateway& gateway, Runtime& runtime,
+                                 std::vector<uint64_t> sequences, Duration read_interval);
+  Task<> ConfirmResults();
 
   SimulatedCluster& cluster_;
   History& history_;
   const std::string session_;
+  const std::string table_name_;
   // Nothing if the session must be opened again.
   std::optional<uint64_t> attempt_;
+  std::optional<Duration> result_deadline_;
   uint64_t next_counter_ = 0;
   uint64_t last_sequence_ = 0;
   std::set<uint64_t> outstanding_sequences_;

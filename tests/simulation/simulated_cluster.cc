@@ -7,11 +7,6 @@
 #include <spdlog/spdlog.h>
 
 namespace buftree {
-namespace {
-
-constexpr size_t kGatewayMemoryBytes = kMiB;
-
-}  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
     : shape_(std::move(shape)),
@@ -20,6 +15,9 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
       store_(simulator_),
       harness_runtime_(simulator_),
       scope_(std::make_unique<TaskScope>(harness_runtime_)) {
+  if (shape_.cost_model) {
+    cost_model_ = std::make_unique<CostModel>(simulator_, *shape_.cost_model, shape_.host_count);
+  }
   for (uint32_t id = 0; id < shape_.coordinator_count; ++id) {
     coordinator_addresses_.push_back(AddProcess(Role::kCoordinator, id).address);
   }
@@ -60,6 +58,13 @@ SimulatedCluster::Process& SimulatedCluster::PickProcess(Role role) {
   return GetProcess(role, random().GenerateBelow(counts.at(std::to_underlying(role))));
 }
 
+SimulatedCpu SimulatedCluster::GetCpu(const Process& process) {
+  if (cost_model_ == nullptr) return {};
+  return cost_model_->GetCpu(process.address, process.role == Role::kCoordinator
+                                                  ? std::nullopt
+                                                  : std::optional(process.host));
+}
+
 void SimulatedCluster::StartProcess(Process& process) {
   if (process.IsRunning()) return;
   KillProcess(process);
@@ -68,10 +73,18 @@ void SimulatedCluster::StartProcess(Process& process) {
     spdlog::info("{} crashed: {}", process.address, reason.message());
     StartProcess(process);
   };
-  process.runtime =
-      std::make_unique<SimulatedRuntime>(simulator_, SimulatedRuntimeOptions{.on_crash = on_crash});
+  process.runtime = std::make_unique<SimulatedRuntime>(
+      simulator_, SimulatedRuntimeOptions{.slow_work_probability = shape_.slow_work_probability,
+                                          .on_crash = on_crash,
+                                          .disk = &process.disk,
+                                          .cpu = GetCpu(process)});
   Runtime& runtime = *process.runtime;
-  process.transport = network_.CreateTransport(*process.runtime, process.address);
+  process.transport =
+      network_.CreateTransport(*process.runtime, process.address,
+                               process.role == Role::kCoordinator ? RespondToProbe : nullptr);
+  if (cost_model_ != nullptr) {
+    process.transport = cost_model_->MeterTransport(process.address, std::move(process.transport));
+  }
   ProcessOptions options{.id = process.id,
                          .host = "host" + std::to_string(process.host),
                          .coordinator_addresses = coordinator_addresses_};
@@ -84,13 +97,22 @@ void SimulatedCluster::StartProcess(Process& process) {
       break;
     }
     case Role::kGateway:
-      options.memory_bytes = kGatewayMemoryBytes;
+      options.memory_bytes = shape_.gateway_memory_bytes;
       process.gateway = Gateway::Start(runtime, *process.transport, {options, process.address});
       process.client_calls = std::make_unique<TaskScope>(runtime);
       break;
     case Role::kNode: {
       options.memory_bytes = shape_.node_memory_bytes;
-      auto node = Node::Start(runtime, *process.transport, process.disk, {options, shape_.tree});
+      if (cost_model_ != nullptr) {
+        options.measure_usage = [this, &process] {
+          return ResourceUsage{.cpu_microseconds =
+                                   cost_model_->GetCpuMicroseconds(process.address)};
+        };
+      }
+      auto node = Node::Start(runtime, *process.transport, process.disk,
+                              {.process = options,
+                               .tree = shape_.tree,
+                               .salvages_set_aside_copies = process.salvages_set_aside_copies});
       if (node.ok()) {
         process.node = *std::move(node);
         break;

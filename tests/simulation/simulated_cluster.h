@@ -16,6 +16,7 @@
 #include "sim_runtime/simulated_file_system.h"
 #include "sim_runtime/simulated_network.h"
 #include "sim_runtime/simulator.h"
+#include "simulation/cost_model.h"
 #include "simulation/simulated_control_store.h"
 
 namespace buftree {
@@ -26,9 +27,14 @@ struct ClusterShape {
   uint32_t gateway_count = 2;
   uint32_t coordinator_count = 3;
   size_t node_memory_bytes = kMiB;
+  size_t gateway_memory_bytes = kMiB;
+  // See SimulatedRuntimeOptions.
+  double slow_work_probability = 0;
   // Except `process`, which the cluster sets.
   CoordinatorOptions coordinator;
   TreeOptions tree;
+  // Without it, processes take no CPU time.
+  std::optional<CostModelOptions> cost_model;
 };
 
 // Gives a call without a value the type that CallGateway takes.
@@ -50,6 +56,8 @@ class SimulatedCluster {
     SimulatedFileSystem disk;
     // Counts starts, so that a caller can tell a restarted process from the one that it called.
     uint64_t start_count = 0;
+    // See NodeOptions.
+    bool salvages_set_aside_copies = false;
 
     // Null while the process is not running.
     std::unique_ptr<SimulatedRuntime> runtime;
@@ -70,6 +78,8 @@ class SimulatedCluster {
   SeededRandom& random() { return simulator_.GetRandom(); }
   SimulatedNetwork& network() { return network_; }
   SimulatedControlStore& store() { return store_; }
+  // Null unless the shape has one.
+  CostModel* cost_model() { return cost_model_.get(); }
   // For clients and fault schedules, which no fault affects.
   Runtime& runtime() { return harness_runtime_; }
   const ClusterShape& shape() const { return shape_; }
@@ -106,11 +116,13 @@ class SimulatedCluster {
   }
 
   Process& AddProcess(Role role, uint32_t id);
+  SimulatedCpu GetCpu(const Process& process);
 
   ClusterShape shape_;
   Simulator simulator_;
   SimulatedNetwork network_;
   SimulatedControlStore store_;
+  std::unique_ptr<CostModel> cost_model_;
   SimulatedRuntime harness_runtime_;
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -27,6 +27,7 @@ bool SimulatedControlStore::Append(LogHead expected, uint64_t term, const std::s
   contents_.head = {term, expected.index + 1};
   contents_.entries[contents_.head.index] = entry;
   simulator_.AddToTrace(XXH3_64bits(entry.data(), entry.size()));
+  observer_(entry);
   return true;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "coordinator/control_store.h"
@@ -29,6 +31,10 @@ class SimulatedControlStore final : public ControlStore {
   Result<std::optional<ControlCheckpoint>> ReadCheckpoint() override;
 
   void SetFailureProbability(double probability) { failure_probability_ = probability; }
+  // `observer` is called with each entry as it is appended.
+  void SetObserver(std::function<void(const std::string& entry)> observer) {
+    observer_ = std::move(observer);
+  }
   Contents& contents() { return contents_; }
 
  private:
@@ -38,6 +44,7 @@ class SimulatedControlStore final : public ControlStore {
   Simulator& simulator_;
   double failure_probability_ = 0;
   Contents contents_;
+  std::function<void(const std::string&)> observer_ = [](const std::string&) {};
 };
 
 }  // namespace buftree

@@ -128,8 +128,8 @@ TEST(TreeMovementTest, LateResultsLimitUpdatesUntilTheyAreTaken) {
   // The age of the queries alone sets no limit.
   EXPECT_GT(count_admitted_updates(), 9000);
   harness.simulator.RunFor(std::chrono::seconds(100));
-  // The limit is 0.75 updates per record in 100 s.
-  EXPECT_NEAR(count_admitted_updates(), 1500, 300);
+  // The limit is 0.25 updates per record in about 110 s, with unused credit of 2 s.
+  EXPECT_NEAR(count_admitted_updates(), 550, 110);
 
   harness.WaitUntil([&] {
     while (harness.tree().TakeResults()) continue;

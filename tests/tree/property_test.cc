@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <chrono>
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -114,6 +115,24 @@ TEST_P(TreePropertyTest, MatchesModelWhileGrowingAndShrinking) {
   EXPECT_LE(statistics.disk_bytes, 64 * kKiB);
 }
 
+TEST_P(TreePropertyTest, MatchesModelWithACacheAndParallelFlushes) {
+  const TreeOptions options = MakeOptions(kMiB, 1 + GetParam());
+  tree::TreeLimits limits(options);
+  limits.min_working_bytes = 768 * kKiB >> (GetParam() % 2);
+  limits.flush_count = 3;
+  limits.extent_bytes = 8 * kKiB;
+  TreeHarness harness(GetParam(), options, limits);
+  RandomWorkload workload(harness, GetParam());
+  RunMixedRounds(harness, workload, 80);
+  harness.ExpectScanMatchesModel({}, harness.next_stamp);
+  harness.Checkpoint("last");
+  EXPECT_GT(harness.tree().GetStatistics().cached_bytes, 0);
+  harness.Kill();
+  harness.file_system.LosePower();
+  ASSERT_EQ(harness.OpenTree(), Status::OK());
+  harness.ExpectScanMatchesModel({}, harness.next_stamp);
+}
+
 // The log that a node would replay: each round is a drop or a list of updates.
 struct LoggedRound {
   KeyRange dropped_range{"", ""};
@@ -148,6 +167,28 @@ void RebuildModel(TreeHarness& harness, const std::vector<LoggedRound>& log, siz
   }
 }
 
+void AppendRandomRound(TreeHarness& harness, RandomWorkload& workload,
+                       std::vector<LoggedRound>& log) {
+  LoggedRound& round = log.emplace_back();
+  if (harness.DrawBelow(15) == 0) {
+    round.dropped_range = workload.DrawRange(kKeyCount / 10);
+  } else {
+    for (size_t count = harness.DrawBelow(1000); count > 0; --count) workload.WriteUpdate();
+  }
+  round.updates = std::exchange(harness.unsent_updates, {});
+  round.end_stamp = harness.next_stamp;
+}
+
+void CrashAndRecover(TreeHarness& harness) {
+  harness.Kill();
+  if (harness.DrawBelow(4) == 0) {
+    harness.file_system.CrashProcess();
+  } else {
+    harness.file_system.LosePower();
+  }
+  BUFTREE_CHECK(harness.OpenTree().ok());
+}
+
 TEST_P(TreePropertyTest, RecoversDurableStateAfterCrashes) {
   TreeHarness harness(GetParam(), MakeOptions(256 * kKiB, 1 + GetParam()));
   RandomWorkload workload(harness, GetParam());
@@ -156,27 +197,12 @@ TEST_P(TreePropertyTest, RecoversDurableStateAfterCrashes) {
   for (int life = 0; life < 25 && !HasFailure(); ++life) {
     harness.InterruptAfter(harness.DrawBelow(500));
     for (size_t index = durable_index + 1; harness.IsAlive(); ++index) {
-      if (index == log.size()) {
-        LoggedRound& round = log.emplace_back();
-        if (harness.DrawBelow(15) == 0) {
-          round.dropped_range = workload.DrawRange(kKeyCount / 10);
-        } else {
-          for (size_t count = harness.DrawBelow(1000); count > 0; --count) workload.WriteUpdate();
-        }
-        round.updates = std::exchange(harness.unsent_updates, {});
-        round.end_stamp = harness.next_stamp;
-      }
+      if (index == log.size()) AppendRandomRound(harness, workload, log);
       ApplyRound(harness, log, index);
       durable_index = GetDurableIndex(harness);
       harness.tree().AdvanceHorizon(log[durable_index].end_stamp);
     }
-    harness.Kill();
-    if (harness.DrawBelow(4) == 0) {
-      harness.file_system.CrashProcess();
-    } else {
-      harness.file_system.LosePower();
-    }
-    ASSERT_TRUE(harness.OpenTree().ok());
+    CrashAndRecover(harness);
     ASSERT_GE(GetDurableIndex(harness), durable_index);
     durable_index = GetDurableIndex(harness);
     RebuildModel(harness, log, durable_index);
@@ -184,6 +210,123 @@ TEST_P(TreePropertyTest, RecoversDurableStateAfterCrashes) {
     EXPECT_TRUE(harness.tree().GetDamagedRanges().IsEmpty());
   }
   EXPECT_GT(durable_index, 20);
+  EXPECT_EQ(harness.crash_count, 0);
+}
+
+// Adds queries and runs scans, at stamps from `min_stamp` to `max_stamp`.
+void ReadAtRandomStamps(TreeHarness& harness, RandomWorkload& workload, Stamp min_stamp,
+                        Stamp max_stamp) {
+  const auto draw_stamp = [&] { return min_stamp + harness.DrawBelow(max_stamp - min_stamp + 1); };
+  // A dense query makes the sweep merge.
+  if (harness.DrawBelow(4) == 0) harness.AddQueryAt(draw_stamp(), {});
+  for (size_t count = harness.DrawBelow(20); count > 0; --count) {
+    const std::string key = workload.DrawKey();
+    harness.AddQueryAt(draw_stamp(), {key, key + '\0'}, kNoLimit, true);
+    harness.AddQueryAt(draw_stamp(), workload.DrawRange(300), 1 + harness.DrawBelow(30));
+  }
+  harness.SendRound();
+  if (!harness.IsAlive()) return;
+  const Stamp stamp = draw_stamp();
+  const uint64_t choice = harness.DrawBelow(8);
+  if (choice == 0) harness.ExpectScanMatchesModel(workload.DrawRange(kKeyCount), stamp);
+  if (choice == 1) {
+    harness.ExpectHistoryMatchesModel(workload.DrawRange(kKeyCount), max_stamp, stamp);
+  }
+}
+
+// Reports a nearly full disk for long enough that the tree undoes some merges.
+void LimitSpaceBriefly(TreeHarness& harness) {
+  harness.file_system.SetCapacity(harness.file_system.GetUsedBytes() +
+                                  harness.DrawBelow(256 * kKiB));
+  harness.simulator.RunFor(std::chrono::seconds(2));
+  harness.file_system.SetCapacity(kGiB);
+}
+
+TEST_P(TreePropertyTest, ServesEveryStampAfterMergesPastTheHorizon) {
+  TreeHarness harness(GetParam(), MakeOptions(512 * kKiB, 1 + GetParam()));
+  RandomWorkload workload(harness, GetParam());
+  std::vector<LoggedRound> log(1);
+  Stamp horizon = 1;
+  GenerationCounts counts;
+  size_t recovered_generation_count = 0;
+  for (int life = 0; life < 6 && !HasFailure(); ++life) {
+    harness.InterruptAfter(harness.DrawBelow(3000));
+    for (size_t index = GetDurableIndex(harness) + 1; harness.IsAlive(); ++index) {
+      if (index == log.size()) AppendRandomRound(harness, workload, log);
+      ApplyRound(harness, log, index);
+      const Stamp durable_stamp = log[GetDurableIndex(harness)].end_stamp;
+      harness.tree().SetCompleteStamp(durable_stamp, {});
+      if (harness.DrawBelow(20) == 0) {
+        horizon +=
+            harness.DrawBelow(std::min(durable_stamp, harness.GetSafeHorizon()) - horizon + 1);
+        harness.tree().AdvanceHorizon(horizon);
+      }
+      const bool is_late = harness.DrawBelow(4) == 0;
+      ReadAtRandomStamps(harness, workload, is_late ? horizon : log[index - 1].end_stamp,
+                         log[index].end_stamp);
+      if (harness.DrawBelow(3) == 0) harness.AwaitResults();
+      if (harness.DrawBelow(15) == 0) LimitSpaceBriefly(harness);
+    }
+    const GenerationCounts life_counts = harness.tree().GetStatistics().generation_counts;
+    counts.created_count += life_counts.created_count;
+    counts.read_count += life_counts.read_count;
+    counts.restored_count += life_counts.restored_count;
+
+    CrashAndRecover(harness);
+    recovered_generation_count += harness.tree().GetStatistics().retained_bytes != 0 ? 1 : 0;
+    RebuildModel(harness, log, GetDurableIndex(harness));
+    const Stamp durable_stamp = log[GetDurableIndex(harness)].end_stamp;
+    for (const Stamp stamp : {horizon, std::midpoint(horizon, durable_stamp), durable_stamp}) {
+      harness.ExpectScanMatchesModel({}, stamp);
+    }
+    EXPECT_TRUE(harness.tree().GetDamagedRanges().IsEmpty());
+  }
+  EXPECT_GT(counts.created_count, 0);
+  EXPECT_GT(counts.read_count, 0);
+  EXPECT_GT(counts.restored_count, 0);
+  EXPECT_GT(recovered_generation_count, 0);
+  EXPECT_EQ(harness.crash_count, 0);
+}
+
+TEST_P(TreePropertyTest, ServesEachRangeFromItsOwnHorizon) {
+  TreeHarness harness(GetParam(), MakeOptions(512 * kKiB, 1 + GetParam()));
+  RandomWorkload workload(harness, GetParam());
+  std::vector<LoggedRound> log(1);
+  std::vector<RangeHorizon> steps;
+  for (uint64_t lower = 0; lower < kKeyCount;) {
+    const uint64_t upper = lower + 1 + harness.DrawBelow(steps.size() % 2 == 0 ? 8000 : 300);
+    steps.push_back({{workload.GetKey(lower), workload.GetKey(upper)}, 1});
+    lower = upper;
+  }
+  uint64_t created_count = 0;
+  for (int life = 0; life < 6 && !HasFailure(); ++life) {
+    harness.InterruptAfter(harness.DrawBelow(3000));
+    for (size_t index = GetDurableIndex(harness) + 1; harness.IsAlive(); ++index) {
+      if (index == log.size()) AppendRandomRound(harness, workload, log);
+      ApplyRound(harness, log, index);
+      const Stamp durable_stamp = log[GetDurableIndex(harness)].end_stamp;
+      harness.tree().SetCompleteStamp(durable_stamp, {});
+      for (const RangeHorizon& step : steps) {
+        const Stamp stamp = step.stamp + harness.DrawBelow(log[index].end_stamp - step.stamp + 1);
+        if (harness.DrawBelow(3) == 0) harness.AddQueryAt(stamp, step.range);
+      }
+      harness.AwaitResults();
+      if (!harness.IsAlive()) break;
+      // Ranges that catch up together share leaf-parents and generations again.
+      const bool advances_all = harness.DrawBelow(30) == 0;
+      for (RangeHorizon& step : steps) {
+        if (advances_all || harness.DrawBelow(10) == 0) step.stamp = durable_stamp;
+      }
+      harness.tree().AdvanceHorizon(Horizon(1, steps));
+      if (harness.DrawBelow(15) == 0) LimitSpaceBriefly(harness);
+    }
+    created_count += harness.tree().GetStatistics().generation_counts.created_count;
+    CrashAndRecover(harness);
+    RebuildModel(harness, log, GetDurableIndex(harness));
+    for (const RangeHorizon& step : steps) harness.ExpectScanMatchesModel(step.range, step.stamp);
+    harness.ExpectScanMatchesModel({}, log[GetDurableIndex(harness)].end_stamp);
+  }
+  EXPECT_GT(created_count, 0);
   EXPECT_EQ(harness.crash_count, 0);
 }
 

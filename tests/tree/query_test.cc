@@ -109,10 +109,11 @@ TEST(TreeQueryTest, WaitingQueriesSpillToDiskAndReleaseIt) {
   const uint64_t before = harness.tree().GetStatistics().disk_bytes;
   harness.takes_results = false;
   harness.ReadRange({});
-  for (uint64_t index = 0; index < 50000; ++index) harness.Lookup(MakeKey(harness.DrawBelow(9000)));
+  for (uint64_t index = 0; index < 100000; ++index)
+    harness.Lookup(MakeKey(harness.DrawBelow(9000)));
   harness.SendRound();
   EXPECT_GT(harness.tree().GetStatistics().disk_bytes, before);
-  EXPECT_GT(harness.tree().GetStatistics().waiting_query_count, 25000);
+  EXPECT_GT(harness.tree().GetStatistics().waiting_query_count, 50000);
   harness.takes_results = true;
   harness.AwaitResults();
   harness.Settle();
@@ -144,6 +145,20 @@ TEST(TreeMergeTest, LateOldVersionDoesNotOutliveItsTombstone) {
   harness.SendUpdates();
   harness.Settle();
   harness.ExpectScanMatchesModel({}, harness.next_stamp);
+}
+
+TEST(TreeQueryTest, QueriesOfASmallTreeDoNotMarkLaterKeysAsSwept) {
+  TreeHarness harness(1, MakeOptions(4 * kMiB));
+  const auto get_swept_bytes = [&] { return harness.tree().GetStatistics().pacing.swept_bytes; };
+  harness.WriteRecords(0, 500, 100);
+  harness.Lookup(MakeKey(0));
+  harness.AwaitResults();
+  harness.WriteRecords(500, 20'000, 100);
+  harness.Settle();
+  EXPECT_EQ(get_swept_bytes(), 0);
+  harness.ReadRange({});
+  harness.AwaitResults();
+  harness.WaitUntil([&] { return get_swept_bytes() > harness.tree().EstimateBytes({}) / 2; });
 }
 
 }  // namespace

@@ -18,9 +18,9 @@ namespace buftree::tree {
 namespace {
 
 // Leaf-parents have 32 to 128 leaves, and at least 8 at a bound of the swept keys.
-constexpr TreeOptions kOptions{.memory_bytes = 128 * kMiB,
-                               .disk_bytes_per_second = 32 * kMiB,
-                               .disk_requests_per_second = 200};
+const TreeOptions kOptions{.memory_bytes = 128 * kMiB,
+                           .disk_bytes_per_second = 32 * kMiB,
+                           .disk_requests_per_second = 200};
 
 // Returns leaves with one key each, MakeKey(0) to MakeKey(count - 1).
 Run MakeLeaves(uint64_t count) {
@@ -55,7 +55,8 @@ TEST(TreeReadPlanTest, LeafParentsFollowTheSweptRanges) {
   const RunMap runs = {{kLeafRunId, MakeLeaves(256)}};
   const RangeSet damaged_ranges;
   RangeSet swept_ranges;
-  TreeNodes nodes(runs, damaged_ranges, swept_ranges, limits);
+  const Horizon horizon;
+  TreeNodes nodes(runs, damaged_ranges, swept_ranges, horizon, limits);
   const auto list_leaf_counts = [&] {
     nodes.Refresh({});
     return nodes.root().children | std::views::transform(&TreeNode::leaf_count) |
@@ -76,9 +77,9 @@ TEST(TreeReadPlanTest, AnEarlyRoundEndsBeforeTheRunThatItSharesWithLaterOnes) {
   const KeyRange upper{MakeKey(10)};
   // The sweep takes the lower keys between the arrivals of rounds 1 and 2.
   QueryArrivals arrivals;
-  arrivals.Add(1, Time(100));
+  arrivals.Add(1, 10, Time(100));
   arrivals.RemoveRange(lower, run);
-  arrivals.Add(2, Time(200));
+  arrivals.Add(2, 20, Time(200));
   EXPECT_EQ(arrivals.GetMinRound(), 1);
   EXPECT_EQ(arrivals.GetFirstTime(), Time(100));
   run.Remove(upper);

@@ -85,6 +85,31 @@ TEST_F(TreeScanTest, IdleScansDoNotDelayOthers) {
   }
 }
 
+TEST(TreeRepairScanTest, ReadsInLargeRequestsBesideOtherScans) {
+  TreeOptions options = MakeOptions(16 * kMiB);
+  options.disk_bytes_per_second = 32 * kMiB;
+  options.disk_requests_per_second = 200;
+  TreeHarness harness(1, options);
+  for (uint64_t run = 0; run < 16; ++run) {
+    for (uint64_t index = 0; index < 500; ++index) {
+      harness.Write(MakeKey((index * 16) + run), harness.MakeValue(1000));
+    }
+    harness.SendUpdates();
+    harness.Checkpoint(std::to_string(run));
+  }
+  std::vector<std::unique_ptr<TreeScan>> scans(4);
+  for (auto& scan : scans) scan = harness.tree().OpenScan({{}, harness.next_stamp});
+  const auto count_reads = [&](bool is_repair) {
+    const uint64_t read_count = harness.file_system.GetCounters().read_count;
+    const auto packed = harness.ScanEntries(
+        {.end_stamp = harness.next_stamp, .includes_history = true, .is_repair = is_repair});
+    EXPECT_EQ(TreeHarness::ToRows(packed.ValueOrDie()).size(), 8000);
+    return harness.file_system.GetCounters().read_count - read_count;
+  };
+  const uint64_t ordinary_read_count = count_reads(false);
+  EXPECT_LT(3 * count_reads(true), ordinary_read_count);
+}
+
 TEST_F(TreeScanTest, FailsAfterDropOrHorizon) {
   harness.WriteRecords(0, 1000, 100);
   const auto lower_scan = harness.tree().OpenScan({{"", MakeKey(500)}, harness.next_stamp});

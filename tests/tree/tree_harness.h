@@ -17,6 +17,7 @@
 #include "sim_runtime/simulated_file_system.h"
 #include "sim_runtime/simulator.h"
 #include "tree/buffer_tree.h"
+#include "tree/tree_limits.h"
 #include "tree/version_model.h"
 
 namespace buftree {
@@ -44,8 +45,13 @@ class TreeHarness {
     Stamp stamp = 0;
   };
 
-  TreeHarness(uint64_t seed, const TreeOptions& options)
-      : simulator(seed), file_system(seed), options_(options), random_(seed) {
+  TreeHarness(uint64_t seed, const TreeOptions& options,
+              const std::optional<tree::TreeLimits>& limits = {})
+      : simulator(seed),
+        file_system(seed),
+        options_(options),
+        limits_(limits.value_or(tree::TreeLimits(options))),
+        random_(seed) {
     BUFTREE_CHECK(OpenTree().ok());
   }
   ~TreeHarness() { runtime_->Kill(); }
@@ -69,7 +75,7 @@ class TreeHarness {
   Status OpenTree() {
     runtime_ = std::make_unique<SimulatedRuntime>(
         simulator, SimulatedRuntimeOptions{.on_crash = [this](const Status&) { ++crash_count; }});
-    return BufferTree::Open(*runtime_, file_system, options_, [this] { TakeResults(); })
+    return tree::OpenTree(*runtime_, file_system, options_, limits_, [this] { TakeResults(); })
         .Value(&tree_);
   }
 
@@ -126,6 +132,14 @@ class TreeHarness {
     AddQuery(range, limit, false);
   }
 
+  // A late or repeated query. Does nothing if an open query has `stamp`.
+  void AddQueryAt(Stamp stamp, const KeyRange& range, uint64_t limit = kNoLimit,
+                  bool is_lookup = false) {
+    if (queries_.contains(stamp)) return;
+    queries_[stamp] = {range, limit, is_lookup, model.Read(range.lower, range.upper, stamp, limit)};
+    unsent_queries_.push_back(stamp);
+  }
+
   // Sends the unsent updates, then the queries as one round.
   void SendRound() {
     SendUpdates();
@@ -133,16 +147,32 @@ class TreeHarness {
     for (const Stamp stamp : std::exchange(unsent_queries_, {})) {
       Query& query = queries_.at(stamp);
       query.round = round_;
-      const std::string value =
-          query.is_lookup ? "" : EncodeRangeValue({query.range.upper, query.limit});
+      query.stream_id = stamp % kStreamCount;
       std::string packed;
-      AppendEntry({query.range.lower, value, stamp,
-                   query.is_lookup ? EntryKind::kLookup : EntryKind::kRange},
-                  packed);
+      AppendQuery(stamp, packed);
       WaitUntil([this] { return tree_->CanAddQueries(); });
       if (IsAlive()) tree_->AddQueries(round_, stamp % kStreamCount, packed);
     }
     sent_round_ = round_;
+  }
+
+  // Sends the unsent updates, then the queries as one urgent request, or to the sweep if the tree
+  // refuses that. Returns whether it has accepted the request.
+  bool SendUrgentRound(std::optional<Duration> timeout = std::nullopt) {
+    SendUpdates();
+    std::string packed;
+    for (const Stamp stamp : unsent_queries_) AppendQuery(stamp, packed);
+    const uint64_t round = round_ + 1;
+    if (!tree_->AddUrgentQueries({round, round, kUrgentStreamId, timeout}, packed)) {
+      SendRound();
+      return false;
+    }
+    for (const Stamp stamp : std::exchange(unsent_queries_, {})) {
+      queries_.at(stamp).round = round;
+      queries_.at(stamp).stream_id = kUrgentStreamId;
+    }
+    sent_round_ = round_ = round;
+    return true;
   }
 
   void AwaitResults() {
@@ -213,6 +243,21 @@ class TreeHarness {
     EXPECT_TRUE(actual == expected) << actual.size() << " rows, expected " << expected.size();
   }
 
+  // Checks that a copy of the history below `end_stamp` would serve a reader at `read_stamp`.
+  void ExpectHistoryMatchesModel(const KeyRange& range, Stamp end_stamp, Stamp read_stamp) {
+    const Result<std::string> packed = ScanEntries({range, end_stamp, true});
+    if (!IsAlive()) return;
+    ASSERT_TRUE(packed.ok()) << packed.status();
+    VersionModel copy;
+    for (const Entry entry : EntryRange(*packed)) {
+      copy.Write(std::string(entry.key), entry.stamp,
+                 entry.kind == EntryKind::kInsert ? std::optional(std::string(entry.value))
+                                                  : std::nullopt);
+    }
+    EXPECT_TRUE(copy.Read(range.lower, range.upper, read_stamp) ==
+                model.Read(range.lower, range.upper, read_stamp));
+  }
+
   size_t GetOpenQueryCount() const { return queries_.size(); }
 
   Simulator simulator;
@@ -223,9 +268,12 @@ class TreeHarness {
   bool takes_results = true;
   uint64_t row_count = 0;
   uint64_t crash_count = 0;
+  // Of the urgent requests that were answered ahead of the sweep, in that order.
+  std::vector<uint64_t> answered_rounds;
 
  private:
   static constexpr uint64_t kStreamCount = 3;
+  static constexpr uint64_t kUrgentStreamId = kStreamCount;
 
   struct Query {
     KeyRange range;
@@ -235,12 +283,30 @@ class TreeHarness {
     Rows actual_rows;
     RangeSet dropped_ranges;
     uint64_t round = UINT64_MAX;
+    uint64_t stream_id = 0;
   };
 
+  void AppendQuery(Stamp stamp, std::string& packed) const {
+    const Query& query = queries_.at(stamp);
+    const std::string value =
+        query.is_lookup ? "" : EncodeRangeValue({query.range.upper, query.limit});
+    AppendEntry(
+        {query.range.lower, value, stamp, query.is_lookup ? EntryKind::kLookup : EntryKind::kRange},
+        packed);
+  }
+
+  // Checks and forgets the queries whose stamp and record satisfy `is_answered`.
+  void FinishQueries(const auto& is_answered) {
+    for (auto next = queries_.begin(); next != queries_.end();) {
+      const auto query = next++;
+      if (!is_answered(query->first, query->second)) continue;
+      CheckQuery(query->first, query->second);
+      queries_.erase(query);
+    }
+  }
+
   void AddQuery(const KeyRange& range, uint64_t limit, bool is_lookup) {
-    queries_[next_stamp] = {range, limit, is_lookup,
-                            model.Read(range.lower, range.upper, next_stamp, limit)};
-    unsent_queries_.push_back(next_stamp++);
+    AddQueryAt(next_stamp++, range, limit, is_lookup);
   }
 
   void TakeResults() {
@@ -248,19 +314,33 @@ class TreeHarness {
     while (const std::optional<ResultChunk> chunk = tree_->TakeResults()) {
       for (const Entry row : EntryRange(chunk->packed)) RecordRow(chunk->stream_id, row);
     }
+    while (const std::optional<UrgentResults> results = tree_->TakeUrgentResults()) {
+      for (const Entry row : EntryRange(results->rows.packed))
+        RecordRow(results->rows.stream_id, row);
+      if (!results->answered_id) continue;
+      FinishQueries([&](Stamp, const Query& query) { return query.round == results->answered_id; });
+      answered_rounds.push_back(*results->answered_id);
+    }
     const uint64_t end_round =
         std::min(tree_->GetOldestUnansweredRound().value_or(UINT64_MAX), sent_round_ + 1);
-    while (!queries_.empty() && queries_.begin()->second.round < end_round) {
-      CheckQuery(queries_.begin()->first, queries_.begin()->second);
-      queries_.erase(queries_.begin());
-    }
+    if (queries_.empty() || queries_.begin()->second.round >= end_round) return;
+    const std::vector<BlockedStamps> blocked = tree_->ListBlockedQueries();
+    FinishQueries([&](Stamp stamp, const Query& query) {
+      return query.round < end_round && std::ranges::none_of(
+                                            blocked,
+                                            [&](const auto& stamps) {
+                                              return stamps.stream_id == query.stream_id &&
+                                                     stamps.first_stamp <= stamp &&
+                                                     stamp <= stamps.last_stamp;
+                                            });
+    });
   }
 
   void RecordRow(uint64_t stream_id, Entry row) {
     ++row_count;
     ASSERT_TRUE(queries_.contains(row.stamp)) << "a row for the finished query " << row.stamp;
-    EXPECT_EQ(stream_id, row.stamp % kStreamCount);
     Query& query = queries_.at(row.stamp);
+    EXPECT_EQ(stream_id, query.stream_id);
     ASSERT_EQ(row.kind, query.limit == kNoLimit ? EntryKind::kResult : EntryKind::kLimitedResult);
     if (query.limit != kNoLimit) {
       uint64_t limit = 0;
@@ -289,6 +369,7 @@ class TreeHarness {
   }
 
   const TreeOptions options_;
+  const tree::TreeLimits limits_;
   SeededRandom random_;
   std::unique_ptr<SimulatedRuntime> runtime_;
   std::unique_ptr<BufferTree> tree_;

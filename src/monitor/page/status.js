@@ -6,15 +6,23 @@ const RATE_INTERVAL_COUNT = 5;
 const CHART_POINT_COUNT = 150;
 const CHART_HEIGHT = 40;
 const MAX_ROW_COUNT = 32;
+const MAX_LISTED_NODE_COUNT = 16;
+// Figures are marked as stale at this age, also while the request for newer ones is still open.
+const STALE_AGE_MS = 3 * POLL_INTERVAL_MS;
+const SEVERITY_CLASSES = ["good", "warning", "bad"];
 
 // The latest status documents, oldest first.
 const samples = [];
 // By section id.
 const chartValues = new Map();
-const sortColumns = new Map();
+const sortOrders = new Map();
+// When the latest document arrived, and why there is no later one.
+let sampleTime = null;
+let pollError = null;
+let isPolling = false;
 
 const formatCount = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
-const formatRate = (value) => `${formatCount(value)}/s`;
+const formatRate = (value) => `${formatCount(value < 100 ? value : Math.round(value))}/s`;
 const formatPercent = (value) => `${Math.round(100 * value)}%`;
 const formatByteRate = (value) => `${formatBytes(value)}/s`;
 const formatMicroseconds = (value) => (value < 1e6 ? `${formatCount(value / 1e3)} ms` : `${formatCount(value / 1e6)} s`);
@@ -74,6 +82,24 @@ function describeProcess(process, status) {
   };
 }
 
+function describeTable(table) {
+  const readCount = (sample) => sample.tables.find((other) => other.table === table.table)?.operation_count;
+  return { ...table, operationRate: computeRate(readCount), severity: table.late_batch_count > 0 ? "warning" : "" };
+}
+
+function describeHotRange(range) {
+  const trafficRate = computeRate((sample) => sample.hot_ranges.find((other) => other.id === range.id)?.traffic_bytes);
+  const isCold = range.state === "striped" && trafficRate === 0;
+  const nodeList = range.nodes.slice(0, MAX_LISTED_NODE_COUNT).join(", ");
+  const omittedCount = range.nodes.length - MAX_LISTED_NODE_COUNT;
+  return {
+    ...range,
+    trafficRate,
+    state: isCold ? "striped, cold" : range.state,
+    nodeList: omittedCount > 0 ? `${nodeList} and ${omittedCount} more` : nodeList,
+  };
+}
+
 function drawCard(id, figure, details) {
   const card = document.getElementById(id);
   card.querySelector(".figure").textContent = figure;
@@ -94,16 +120,17 @@ function extendChart(id, value, minimumScale = 1) {
   document.querySelector(`#${id} path`).setAttribute("d", `M${points.join("L")}`);
 }
 
-// A column is [title, field, format]. One with a format is numeric, and sorts in descending order.
+// A column is [title, field, format]. One with a format is numeric, and first sorts in descending order.
 const getClassName = (format) => (format ? "number" : "");
 
 function createTable(id, columns) {
-  const headers = columns.map((column, index) => {
-    const [title, , format] = column;
+  const headers = columns.map(([title, field, format], index) => {
     const onclick = () => {
-      sortColumns.set(id, column);
+      const previous = sortOrders.get(id);
+      const isDescending = previous?.field === field ? !previous.isDescending : Boolean(format);
+      sortOrders.set(id, { field, isNumeric: Boolean(format), isDescending });
       for (const header of headers) header.ariaSort = null;
-      headers[index].ariaSort = format ? "descending" : "ascending";
+      headers[index].ariaSort = isDescending ? "descending" : "ascending";
       drawTables();
     };
     return createElement("th", { className: getClassName(format) }, createElement("button", { onclick }, title));
@@ -115,9 +142,10 @@ function createTable(id, columns) {
 // Rows with a severity are first.
 function drawTable(id, columns, rows, emptyText) {
   const section = document.getElementById(id);
-  const [, sortField, isNumeric] = sortColumns.get(id) ?? [];
+  const { field: sortField, isNumeric, isDescending } = sortOrders.get(id) ?? {};
   const compareValues = (left, right) =>
-    isNumeric ? (right || 0) - (left || 0) : String(left).localeCompare(right, "en", { numeric: true });
+    (isDescending ? -1 : 1) *
+    (isNumeric ? (left || 0) - (right || 0) : String(left).localeCompare(right, "en", { numeric: true }));
   const sortedRows = rows.toSorted(
     (left, right) => !left.severity - !right.severity || compareValues(left[sortField], right[sortField]),
   );
@@ -135,6 +163,7 @@ function drawTable(id, columns, rows, emptyText) {
   section.querySelector(".note").textContent = table.hidden ? emptyText : rows.length > MAX_ROW_COUNT ? overflowText : "";
 }
 
+const VERSION_COLUMN = ["Version", "version"];
 const PROCESS_COLUMNS = [
   ["Process", "name"],
   ["Host", "host"],
@@ -152,19 +181,31 @@ const NODE_COLUMNS = [
   ["Free", "available_disk_bytes", formatBytes],
   ["Queries", "waiting_query_count", formatCount],
   ["Rounds behind", "lag", formatCount],
+  VERSION_COLUMN,
 ];
-const SERVICE_COLUMNS = [...PROCESS_COLUMNS, ["Received", "receiveRate", formatByteRate], ["Address", "address"]];
+const SERVICE_COLUMNS = [...PROCESS_COLUMNS, ["Received", "receiveRate", formatByteRate], ["Address", "address"], VERSION_COLUMN];
+const TABLE_COLUMNS = [
+  ["Table", "table"],
+  ["Size of one copy", "stored_bytes", formatBytes],
+  ["Shards", "shard_count", formatCount],
+  ["Operations", "operationRate", formatRate],
+  ["Unconfirmed results", "unconfirmed_batch_count", formatCount],
+  ["Late results", "late_batch_count", formatCount],
+  ["Longest wait", "result_delay_microseconds", formatMicroseconds],
+];
 const HOT_RANGE_COLUMNS = [
   ["Range", "id"],
   ["Table", "table"],
   ["State", "state"],
   ["Stripes", "stripe_count", formatCount],
+  ["Traffic", "trafficRate", formatByteRate],
+  ["Nodes", "nodeList"],
 ];
 
 function drawLoadMap(nodes) {
   const squares = nodes.map((node) => {
     const title = `${node.name} on ${node.host}: ${node.state}, disk busy ${formatOptional(node.diskLoad, formatPercent)}`;
-    const square = createElement("span", { className: node.severity, title });
+    const square = createElement("span", { className: `square ${node.severity}`, title });
     square.style.setProperty("--load", formatPercent(node.diskLoad || 0));
     return square;
   });
@@ -180,27 +221,35 @@ function drawTables() {
   const filter = document.getElementById("filter").value.trim().toLowerCase();
   const matchingNodes = nodes.filter((node) => `${node.name} ${node.host} ${node.state}`.toLowerCase().includes(filter));
   drawLoadMap(nodes);
+  drawTable("tables", TABLE_COLUMNS, status.tables.map(describeTable), "There is no table.");
   drawTable("nodes", NODE_COLUMNS, matchingNodes, "No node matches.");
-  drawTable("hot-ranges", HOT_RANGE_COLUMNS, status.hot_ranges ?? [], "No key range is hot enough to be striped over several nodes.");
+  drawTable("hot-ranges", HOT_RANGE_COLUMNS, status.hot_ranges.map(describeHotRange), "No key range is hot enough to be striped over several nodes.");
   drawTable("services", SERVICE_COLUMNS, services, "");
 }
 
 function drawCards(status) {
   const roundRate = computeRate((sample) => sample.closed_round);
-  const roundTimes = [0.5, 0.99].map((quantile) => formatOptional(computeRoundQuantile(status, quantile), formatMicroseconds));
+  const [medianTime, tailTime] = [0.5, 0.99].map((quantile) => formatOptional(computeRoundQuantile(status, quantile), formatMicroseconds));
   extendChart("rounds", roundRate);
   drawCard("rounds", formatOptional(roundRate, formatRate), {
-    "Planned, closed": `${formatCount(status.planned_round)}, ${formatCount(status.closed_round)}`,
-    "Answered, durable": `${formatCount(status.answered_round)}, ${formatCount(status.durable_round)}`,
-    "Time, median and p99": roundTimes.join(", "),
+    "Not yet answered": formatCount(status.planned_round - status.answered_round),
+    "Median time": medianTime,
+    "p99 time": tailTime,
   });
 
-  const batchRate = computeRate((sample) => sample.sequence);
-  extendChart("batches", batchRate);
-  drawCard("batches", formatOptional(batchRate, formatRate), {
-    "Latest sequence number": formatCount(status.sequence),
-    "With unconfirmed results": formatCount(status.unconfirmed_batch_count),
-    "Result delay": formatOptional(status.result_delay_microseconds, formatMicroseconds),
+  const operationRate = computeRate((sample) => sample.operation_count);
+  extendChart("operations", operationRate);
+  drawCard("operations", formatOptional(operationRate, formatRate), {
+    Batches: formatOptional(computeRate((sample) => sample.sequence), formatRate),
+    "Latest sequence": formatCount(status.sequence),
+    "In all": formatCount(status.operation_count),
+  });
+
+  extendChart("results", status.result_delay_microseconds, Math.max(1, status.result_deadline_microseconds));
+  drawCard("results", formatMicroseconds(status.result_delay_microseconds), {
+    Deadline: formatOptional(status.result_deadline_microseconds || null, formatMicroseconds),
+    "Late batches": formatCount(status.late_batch_count),
+    "Unconfirmed batches": formatCount(status.unconfirmed_batch_count),
   });
 
   extendChart("backlog", status.backlog_bytes, status.backlog_limit_bytes);
@@ -213,34 +262,46 @@ function drawCards(status) {
   const shardCount = status.underreplicated_shard_count;
   const segmentCount = status.underreplicated_segment_count;
   const replicatedPercent = Math.floor(100 * (1 - shardCount / Math.max(1, status.shard_count)));
+  const completeText = status.replication_factor === 1 ? "One copy only" : "All copies exist";
   extendChart("repair", shardCount);
-  drawCard("repair", shardCount + segmentCount === 0 ? "All copies exist" : `${replicatedPercent}% replicated`, {
-    "Shards that lack a copy": `${formatCount(shardCount)} of ${formatCount(status.shard_count)}`,
+  drawCard("repair", shardCount + segmentCount === 0 ? completeText : `${replicatedPercent}% replicated`, {
+    "Shards to repair": `${formatCount(shardCount)} of ${formatCount(status.shard_count)}`,
     "Shards being copied": formatCount(status.backfilling_shard_count),
-    "Segments that lack a copy": formatCount(segmentCount),
+    "Segments to repair": formatCount(segmentCount),
   });
 }
 
-function drawHealth(text, severity, messages) {
+function drawHealth(state, severity, messages) {
+  const text = state[0].toUpperCase() + state.slice(1);
   Object.assign(document.getElementById("health"), { textContent: text, className: severity });
   document.getElementById("problems").replaceChildren(...messages.map((message) => createElement("li", {}, message)));
+  document.getElementById("problems").className = severity;
   document.title = `buftree: ${text}`;
 }
 
 function drawStatus(status) {
-  const messages = [...status.problems, ...status.warnings];
-  if (status.is_halted || status.unreachable_shard_count > 0) drawHealth("Unavailable", "bad", messages);
-  else if (status.problems.length > 0) drawHealth("Degraded", "warning", messages);
-  else drawHealth("Healthy", "good", messages);
+  drawHealth(status.health, SEVERITY_CLASSES[status.severity], [...status.problems, ...status.warnings]);
   const nodes = status.processes.filter((process) => process.role === "node");
   const hostCount = new Set(nodes.map((node) => node.host)).size;
   document.getElementById("summary").textContent =
-    `${formatCount(nodes.length)} nodes on ${hostCount} hosts, replication factor ${status.replication_factor}`;
+    `${formatCount(nodes.length)} nodes on ${hostCount} hosts, replication factor ${status.replication_factor}, ` +
+    `coordinator${status.processes.find((process) => process.state === "active").id} active in term ${status.term}`;
   drawCards(status);
   drawTables();
 }
 
+function drawStaleness() {
+  const age = sampleTime === null ? 0 : performance.now() - sampleTime;
+  // A hidden page's timers are throttled, so only an open request shows that the cluster is silent.
+  const isStale = pollError !== null || (isPolling && age > STALE_AGE_MS);
+  if (isStale) drawHealth("no status", "bad", [pollError ?? "the cluster has not answered"]);
+  document.querySelector("main").className = isStale ? "stale" : "";
+  document.getElementById("age").textContent =
+    isStale && sampleTime !== null ? `The figures below are ${Math.round(age / 1000)} s old.` : "";
+}
+
 async function pollStatus() {
+  isPolling = true;
   try {
     // Unlike the page's own URL, location.origin has no password, which fetch would reject.
     const url = new URL("status.json", location.origin + location.pathname);
@@ -251,16 +312,19 @@ async function pollStatus() {
     status.counters = new Map(status.processes.map((process) => [process.role + process.id, process.counters]));
     if (samples.push(status) > RATE_INTERVAL_COUNT + 1) samples.shift();
     drawStatus(status);
-    document.querySelector("main").className = "";
+    [sampleTime, pollError] = [performance.now(), null];
   } catch (error) {
-    drawHealth("No status", "bad", [error.message]);
-    document.querySelector("main").className = "stale";
+    pollError = error.message;
   }
+  isPolling = false;
+  drawStaleness();
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
+createTable("tables", TABLE_COLUMNS);
 createTable("nodes", NODE_COLUMNS);
 createTable("hot-ranges", HOT_RANGE_COLUMNS);
 createTable("services", SERVICE_COLUMNS);
 document.getElementById("filter").addEventListener("input", drawTables);
+setInterval(drawStaleness, 1000);
 pollStatus();

@@ -1,0 +1,3 @@
+pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
+add_library(heap_sampler MODULE EXCLUDE_FROM_ALL heap_sampler.cc)
+target_link_libraries(heap_sampler PRIVATE PkgConfig::tcmalloc)

@@ -1,0 +1,99 @@
+"""Passes batches from the thread that reads an iterable to the thread that commits them."""
+
+import collections
+import itertools
+import math
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import CancelledError
+
+from buftree._errors import InvalidInputError
+from buftree._upload import Batch, BatchSource
+
+
+class BatchQueue:
+    """The unacknowledged batches. Defers an exception of the iterable until they are saved."""
+
+    def __init__(self, max_in_flight: int, result_deadline: float | None) -> None:
+        if max_in_flight < 1:
+            raise InvalidInputError(f"max_in_flight must be at least 1, not {max_in_flight}")
+        if result_deadline is not None and not 0 <= result_deadline < math.inf:
+            raise InvalidInputError(
+                f"result_deadline must be a finite number of seconds, not {result_deadline}"
+            )
+        self.max_in_flight = max_in_flight
+        self.result_deadline = result_deadline
+        # Guards the attributes below.
+        self._changed = threading.Condition()
+        self._sources: collections.deque[BatchSource] = collections.deque()
+        self._has_ended = False
+        self._is_closed = False
+        self._iterable_error: BaseException | None = None
+
+    def add_all(self, batches: Iterable[Batch]) -> None:
+        """Adds batches that are in memory already, and ends the queue."""
+        self._sources.extend(map(BatchSource, batches))
+        self._has_ended = True
+
+    def read_iterable(self, batches: Iterable[Batch]) -> None:
+        """Adds batches as there is space. Returns when they end or the queue is closed."""
+        try:
+            for batch in batches:
+                with self._changed:
+                    self._sources.append(BatchSource(batch))
+                    self._changed.notify_all()
+                    self._changed.wait_for(lambda: self._is_closed or self._has_space())
+                    if self._is_closed:
+                        return
+        except BaseException as error:
+            self._iterable_error = error
+            if not isinstance(error, Exception):
+                raise
+        finally:
+            self._has_ended = True
+            self.notify_waiters()
+
+    def get_concurrent_sources(self) -> list[BatchSource]:
+        """Returns the first batch and those that may be in flight with it."""
+        with self._changed:
+            return list(itertools.islice(self._sources, max(1, self._count_overlappable_sources())))
+
+    def wait_for_source(self) -> BatchSource | None:
+        """Returns the first batch. After the last, returns None or raises the iterable's error."""
+        self.wait_until(lambda: bool(self._sources) or self._has_ended)
+        source = next(iter(self.get_concurrent_sources()), None)
+        if source is None and self._iterable_error:
+            raise self._iterable_error
+        return source
+
+    def remove_source(self) -> None:
+        with self._changed:
+            self._sources.popleft()
+            self._changed.notify_all()
+
+    def wait_until(self, is_ready: Callable[[], bool]) -> None:
+        """Calls `is_ready` after each change. Raises CancelledError once the queue is closed."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._is_closed or is_ready())
+            if self._is_closed:
+                raise CancelledError
+
+    def notify_waiters(self) -> None:
+        with self._changed:
+            self._changed.notify_all()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.notify_waiters()
+
+    def _count_overlappable_sources(self) -> int:
+        """Counts the leading batches during whose upload the next batch may be read and sent.
+
+        A reader is not among them: the failure of another batch would waste it, and a generator
+        may close its file when it is resumed.
+        """
+        window = itertools.islice(self._sources, self.max_in_flight)
+        return len(list(itertools.takewhile(lambda source: source.is_repeatable, window)))
+
+    def _has_space(self) -> bool:
+        return self._count_overlappable_sources() == len(self._sources) < self.max_in_flight

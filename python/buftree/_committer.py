@@ -1,0 +1,138 @@
+"""Pipelined submission with safe retries, by the session rules of docs/protocol.md."""
+
+import collections
+import dataclasses
+import functools
+import math
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from buftree._batch_queue import BatchQueue
+from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
+from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
+from buftree._upload import BatchSource, upload_batch
+
+
+@dataclasses.dataclass(frozen=True)
+class Acknowledgement:
+    """Proof that a batch is saved."""
+
+    sequence: int
+    operation_count: int
+    has_queries: bool
+
+
+@dataclasses.dataclass
+class _Attempt:
+    number: int
+    # The batches with lower counters were saved before this attempt.
+    first_unsaved_counter: int
+    # The calls of the unacknowledged batches, in counter order.
+    uploads: collections.deque[Future[JsonObject]] = dataclasses.field(
+        default_factory=collections.deque
+    )
+    cancellation: threading.Event = dataclasses.field(default_factory=threading.Event)
+
+
+class BatchCommitter:
+    """The client's side of one session. Not thread-safe."""
+
+    def __init__(self, gateways: GatewayPool, name: str, resume: bool) -> None:
+        self.name = name
+        self.next_counter = 0
+        self.gateways = gateways
+        self._is_replayable = not resume
+        self._attempt = self._open_attempt()
+        if resume:
+            self.next_counter = self._attempt.first_unsaved_counter
+
+    def commit_queue(
+        self, table: str, queue: BatchQueue, on_acknowledgement: Callable[[Acknowledgement], object]
+    ) -> None:
+        """Commits the batches of `queue` as they arrive, and closes it."""
+        try:
+            if self._attempt.cancellation.is_set():
+                self._attempt = self._open_attempt()
+            while source := queue.wait_for_source():
+                on_acknowledgement(self._commit_first_batch(table, queue, source))
+        except BaseException:
+            self._attempt.cancellation.set()
+            raise
+        finally:
+            queue.close()
+
+    def _commit_first_batch(
+        self, table: str, queue: BatchQueue, source: BatchSource
+    ) -> Acknowledgement:
+        retry_policy = self.gateways.create_retry_policy()
+        max_in_flight = queue.max_in_flight
+
+        def advance_uploads() -> bool:
+            self._start_uploads(table, queue, max_in_flight)
+            return self._attempt.uploads[0].done()
+
+        while True:
+            queue.wait_until(advance_uploads)
+            try:
+                reply = self._attempt.uploads.popleft().result()
+            except BuftreeError as error:
+                self._prepare_retry(error, source, retry_policy)
+                # An invalid successor ends the attempt, and could do so on every retry.
+                max_in_flight = 1
+                continue
+            queue.remove_source()
+            self.next_counter += 1
+            return Acknowledgement(reply["sequence"], reply["operations"], reply["has_queries"])
+
+    def _prepare_retry(
+        self, error: BuftreeError, source: BatchSource, retry_policy: RetryPolicy
+    ) -> None:
+        """Starts a new attempt, or raises the error that states the batch's outcome."""
+        self._attempt.cancellation.set()
+        if isinstance(error, InvalidInputError):
+            raise error
+        message = f"batch {self.next_counter} of session {self.name!r}: {error}"
+        try:
+            self._attempt = self._open_attempt()
+        except BuftreeError as open_error:
+            raise UnknownOutcomeError(message) from open_error
+        is_saved = self.next_counter < self._attempt.first_unsaved_counter
+        error_class = UnknownOutcomeError if is_saved else RefusedError
+        if source.is_consumed:
+            raise error_class(
+                f"{message}; to allow retries, pass a function that returns the reader"
+            )
+        retry_policy.wait_or_raise(error_class(message))
+
+    def _open_attempt(self) -> _Attempt:
+        reply = self.gateways.call_action("open_session", session=self.name)
+        if reply["next_counter"] < self.next_counter:
+            raise UnknownOutcomeError(f"session {self.name!r} was closed or has expired")
+        return _Attempt(reply["attempt"], reply["next_counter"])
+
+    def _start_uploads(self, table: str, queue: BatchQueue, max_in_flight: int) -> None:
+        attempt = self._attempt
+        # A new batch must not commit before the repeated ones are known to equal the saved ones.
+        if self.next_counter < attempt.first_unsaved_counter:
+            max_in_flight = min(max_in_flight, attempt.first_unsaved_counter - self.next_counter)
+        sources = queue.get_concurrent_sources()[:max_in_flight]
+        for index in range(len(attempt.uploads), len(sources)):
+            command = {
+                "table": table,
+                "session": self.name,
+                "attempt": attempt.number,
+                "counter": self.next_counter + index,
+                "forget_below": 0 if self._is_replayable else self.next_counter,
+            }
+            if queue.result_deadline is not None:
+                command["result_deadline_milliseconds"] = math.ceil(1000 * queue.result_deadline)
+            attempt.uploads.append(self._start_upload(command, sources[index]))
+            attempt.uploads[-1].add_done_callback(lambda _: queue.notify_waiters())
+
+    def _start_upload(self, command: JsonObject, source: BatchSource) -> Future[JsonObject]:
+        """Runs the call in a daemon thread, because nothing waits for a cancelled attempt."""
+        gateway = self.gateways.select_gateway()
+        return self.gateways.upload_threads.start_call(
+            functools.partial(upload_batch, gateway, command, source, self._attempt.cancellation)
+        )

@@ -1,0 +1,102 @@
+#include "cluster/control_recovery.h"
+
+#include <csignal>
+#include <iostream>
+#include <optional>
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include "console/command.h"
+#include "console/progress_bar.h"
+#include "coordinator/log_recovery.h"
+#include "io/asio_runtime.h"
+#include "net/tcp_transport.h"
+#include "security/credentials.h"
+
+namespace buftree {
+namespace {
+
+using Response = wire::RecoverControlLog::Response;
+
+Task<> RunRequest(AsioRuntime& runtime, Task<Result<Response>> request, Result<Response>& result) {
+  result = co_await request;
+  runtime.Stop();
+}
+
+Result<Response> CallCoordinators(const std::vector<std::string>& addresses,
+                                  const TcpOptions& network, const RecoverOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  // The transport would log the connection failures of coordinators that are starting.
+  spdlog::set_level(spdlog::level::off);
+  AsioRuntime runtime;
+  ARROW_ASSIGN_OR_RAISE(const auto transport, OpenTcpTransport(runtime, network));
+  Rpc rpc(runtime, *transport);
+  ProgressBar progress("Recovering");
+  const auto show_reason = [&](const Status& reason) {
+    progress.SetProgress(std::nullopt, reason.message());
+  };
+  Result<Response> result;
+  TaskScope scope(runtime);
+  scope.Spawn(RunRequest(
+      runtime,
+      RequestRecovery(rpc, addresses, options.allows_missing_hosts, options.timeout, show_reason),
+      result));
+  runtime.Run();
+  return result;
+}
+
+void PrintRecovery(const Response& response, bool prints_json) {
+  const uint64_t complete_sequence = response.recovery().complete_sequence();
+  const uint64_t next_sequence = response.recovery().reserved_sequence() + 1;
+  const std::vector missing_nodes(response.missing_nodes().begin(), response.missing_nodes().end());
+  if (prints_json) {
+    std::cout << nlohmann::json{{"complete_sequence", complete_sequence},
+                                {"next_sequence", next_sequence},
+                                {"table_count", response.table_count()},
+                                {"missing_nodes", missing_nodes}}
+              << '\n';
+    return;
+  }
+  std::cout << fmt::format(
+      "Recovered the control log. Tables: {}.\n"
+      "Every batch up to sequence {} is complete. No later batch is applied, even if it was "
+      "acknowledged: submit those again, in new sessions.\n"
+      "The next batch gets sequence {}. Earlier sessions, results and exports have ended.\n",
+      response.table_count(), complete_sequence, next_sequence);
+  if (!missing_nodes.empty()) {
+    std::cout << fmt::format("Nodes that are down or empty: {}\n", fmt::join(missing_nodes, ", "));
+  }
+}
+
+}  // namespace
+
+void AddRecoverOptions(CLI::App& command, RecoverOptions& options) {
+  command.add_flag(
+      "--allow-missing-hosts", options.allows_missing_hosts,
+      "Use the newest backup that was found, although a lost host may have had a newer "
+      "one. Key ranges may stay unavailable, and sequence numbers may repeat");
+  command.add_flag("--json", options.prints_json, "Print the outcome as JSON");
+  AddDurationOption(command, "--timeout", options.timeout,
+                    "How long to wait for the coordinators and the nodes")
+      ->default_str("2m");
+}
+
+Status RecoverControlLog(const std::vector<std::string>& coordinator_addresses,
+                         const std::filesystem::path& credentials_directory,
+                         const RecoverOptions& options) {
+  TcpOptions network;
+  if (!credentials_directory.empty()) {
+    ARROW_ASSIGN_OR_RAISE(const auto credentials, HostCredentials::Load(credentials_directory));
+    ARROW_ASSIGN_OR_RAISE(network.tls, MakeTlsContext(credentials, TlsPeers::kProcesses));
+  }
+  ARROW_ASSIGN_OR_RAISE(const Response response,
+                        CallCoordinators(coordinator_addresses, network, options));
+  PrintRecovery(response, options.prints_json);
+  // The caller may go on to start processes.
+  std::cout.flush();
+  return Status::OK();
+}
+
+}  // namespace buftree

@@ -1,0 +1,100 @@
+#include "input/column_scan.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include <arrow/type.h>
+
+#include "input/block_mapper.h"
+#include "input/column_names.h"
+#include "input/input_survey.h"
+
+namespace buftree {
+namespace {
+
+using ScannedColumns = std::vector<ScannedColumn>;
+
+// Returns the block's row count.
+Result<int64_t> ScanBlock(const InputOptions& options, InputSurvey& survey,
+                          const ScannedColumns& earlier_columns, const FileBlock& block,
+                          int64_t first_row_index, ScannedColumns& columns) {
+  std::set<std::string> block_names;
+  for (const FileColumn& column : block.columns) {
+    const std::optional<std::string> name = survey.ResolveColumnName(column.name);
+    if (!name) continue;
+    if (!block_names.insert(*name).second) {
+      return Status::Invalid("the file has column '", *name, "' twice");
+    }
+    auto scanned = std::ranges::find(columns, *name, &ScannedColumn::name);
+    if (scanned == columns.end()) {
+      const std::optional<size_t> index = FindColumnName(*name, GetColumnNames(earlier_columns));
+      scanned = columns.insert(scanned, {*name, index ? earlier_columns[*index].text_inference
+                                                      : TextTypeInference(options)});
+      scanned->text_inference.StartFile(options);
+      if (survey.IsTextColumn(*name)) scanned->text_inference.KeepAsText();
+    }
+    if (column.source == ColumnSource::kTyped) {
+      scanned->stated_type = column.values->type();
+      scanned->is_blank = false;
+    } else {
+      scanned->text_inference.AddValues(column, first_row_index,
+                                        [&] { return survey.FindDecimalSeparator(column.name); });
+      scanned->is_blank &= IsBlank(column);
+    }
+  }
+  return block.row_count;
+}
+
+}  // namespace
+
+bool ScannedColumn::operator==(const ScannedColumn& other) const {
+  const bool has_equal_type = stated_type != nullptr ? stated_type->Equals(other.stated_type)
+                                                     : other.stated_type == nullptr;
+  return name == other.name && text_inference == other.text_inference && has_equal_type &&
+         is_blank == other.is_blank;
+}
+
+Result<FileScan> ScanColumns(const InputFile& file, const std::vector<std::string>& key_names,
+                             const ScannedColumns& earlier_columns) {
+  ARROW_ASSIGN_OR_RAISE(auto reader, file.OpenReader(key_names));
+  const bool is_text = reader->IsText();
+  FileScan scan{.has_fixed_columns = reader->HasFixedColumns(), .has_types = !is_text};
+  InputSurvey survey(file, key_names);
+  BlockMapper<ScannedColumns, int64_t> mapper(
+      std::move(reader), {},
+      std::bind_front(ScanBlock, file.options(), std::ref(survey), earlier_columns));
+  while (true) {
+    ARROW_ASSIGN_OR_RAISE(const std::optional<int64_t> row_count, mapper.MapNextBlock());
+    if (!row_count || !is_text) break;
+    scan.has_types |= *row_count > 0;
+  }
+  scan.columns = mapper.state();
+  // What a delimiter at the end of every line leaves.
+  std::erase_if(scan.columns, [](const ScannedColumn& column) {
+    return column.is_blank && IsUnnamedColumn(column.name);
+  });
+  return scan;
+}
+
+std::vector<std::string> GetColumnNames(const ScannedColumns& columns) {
+  return columns | std::views::transform(&ScannedColumn::name) | std::ranges::to<std::vector>();
+}
+
+Result<std::vector<int>> FindKeyColumns(const std::vector<std::string>& key_names,
+                                        const std::vector<std::string>& column_names) {
+  std::vector<int> indices;
+  for (const std::string& name : key_names) {
+    const std::optional<size_t> index = FindColumnName(name, column_names);
+    if (!index) {
+      return Status::Invalid("key column '", name, "' is not in the file, whose columns are ",
+                             FormatColumnNames(column_names));
+    }
+    indices.push_back(static_cast<int>(*index));
+  }
+  return indices;
+}
+
+}  // namespace buftree

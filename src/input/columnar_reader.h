@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include <arrow/io/interfaces.h>
+
+#include "base/status.h"
+#include "input/block_reader.h"
+
+namespace buftree {
+
+// Readers of the formats that state their column types.
+
+Result<std::unique_ptr<BlockReader>> OpenParquetReader(
+    const std::shared_ptr<arrow::io::RandomAccessFile>& contents);
+
+Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file);
+
+Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
+    const std::shared_ptr<arrow::io::InputStream>& stream);
+
+}  // namespace buftree

@@ -1,0 +1,382 @@
+#include "input/csv_reader.h"
+
+#include <algorithm>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include <arrow/array/builder_binary.h>
+#include <arrow/csv/chunker.h>
+#include <arrow/csv/parser.h>
+
+#include "input/column_names.h"
+#include "input/text_buffer.h"
+#include "record/conversion.h"
+
+namespace buftree {
+namespace {
+
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr int kMaxLinesAboveHeader = 20;
+// Precedes '0' for a NUL byte, and '1' for itself.
+constexpr char kEscapeByte = '\x01';
+
+arrow::csv::ParseOptions MakeParseOptions(char delimiter) {
+  auto options = arrow::csv::ParseOptions::Defaults();
+  options.delimiter = delimiter;
+  options.newlines_in_values = true;
+  return options;
+}
+
+std::string_view ViewField(const uint8_t* data, uint32_t size) {
+  return {reinterpret_cast<const char*>(data), size};
+}
+
+std::string QuoteLineStart(std::string_view text) {
+  text = TrimSpace(text);
+  return QuoteBytes(text.substr(0, text.find_first_of("\r\n")));
+}
+
+// Arrow's chunker and parser miss a quote, delimiter or line end shortly after a NUL byte
+// (apache/arrow#50481), so they are never given one.
+std::string EscapeNulBytes(std::string_view text) {
+  std::string escaped;
+  for (const char c : text) {
+    if (c == '\0' || c == kEscapeByte) escaped += kEscapeByte;
+    escaped += c == '\0' || c == kEscapeByte ? static_cast<char>('0' + c) : c;
+  }
+  return escaped;
+}
+
+std::string UnescapeNulBytes(std::string_view escaped) {
+  std::string text;
+  for (size_t index = 0; index < escaped.size(); ++index) {
+    const bool is_escape = escaped[index] == kEscapeByte && index + 1 < escaped.size();
+    text += is_escape ? static_cast<char>(escaped[++index] - '0') : escaped[index];
+  }
+  return text;
+}
+
+// A line that could be the header.
+struct HeaderCandidate {
+  char delimiter = ',';
+  std::vector<std::string> names;
+  size_t end_offset = 0;
+  size_t expected_name_count = 0;
+  size_t nonempty_name_count = 0;
+  // The most values that any line above it has.
+  size_t widest_line_above = 0;
+  // The names after the first one that start with an unquoted space.
+  size_t padded_name_count = 0;
+  size_t quoted_name_count = 0;
+  // Excludes the empty names at the end.
+  size_t required_field_count = 0;
+
+  auto GetScore() const { return std::tuple(expected_name_count, nonempty_name_count); }
+};
+
+// Returns the first line that has most of `expected_names` when split at `delimiter`.
+Result<HeaderCandidate> FindHeaderCandidate(std::string_view text, char delimiter,
+                                            const std::vector<std::string>& expected_names) {
+  HeaderCandidate best;
+  HeaderCandidate line{.delimiter = delimiter};
+  for (int line_count = 0; line_count <= kMaxLinesAboveHeader; ++line_count) {
+    arrow::csv::BlockParser parser(MakeParseOptions(delimiter), -1, -1, /*max_num_rows=*/1);
+    uint32_t parsed_size = 0;
+    if (!parser.Parse(text.substr(line.end_offset), &parsed_size).ok() || parsed_size == 0) break;
+    line.end_offset += parsed_size;
+    if (parser.num_rows() == 0) continue;
+    line.widest_line_above = std::max(line.widest_line_above, line.nonempty_name_count);
+    line.names.clear();
+    line.expected_name_count = line.nonempty_name_count = line.padded_name_count = 0;
+    line.quoted_name_count = line.required_field_count = 0;
+    ARROW_RETURN_NOT_OK(
+        parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool is_quoted) {
+          const bool is_padded = !is_quoted && ViewField(data, size).starts_with(' ');
+          line.padded_name_count += is_padded && !line.names.empty() ? 1 : 0;
+          const std::string& name = line.names.emplace_back(TrimSpace(ViewField(data, size)));
+          line.quoted_name_count += is_quoted ? 1 : 0;
+          if (!name.empty()) line.required_field_count = line.names.size();
+          line.nonempty_name_count += name.empty() ? 0 : 1;
+          line.expected_name_count += !name.empty() && FindColumnName(name, expected_names) ? 1 : 0;
+          return Status::OK();
+        }));
+    if (line.expected_name_count > best.expected_name_count) best = line;
+  }
+  return best;
+}
+
+Result<HeaderCandidate> FindHeader(std::string_view text,
+                                   const std::vector<std::string>& expected_names) {
+  HeaderCandidate header;
+  for (const char delimiter : kDelimiters) {
+    ARROW_ASSIGN_OR_RAISE(HeaderCandidate candidate,
+                          FindHeaderCandidate(text, delimiter, expected_names));
+    if (candidate.GetScore() > header.GetScore()) header = std::move(candidate);
+  }
+  if (header.expected_name_count == 0) {
+    ARROW_RETURN_NOT_OK(CheckNameEncoding(text.substr(0, text.find_first_of("\r\n"))));
+    return Status::Invalid("no header line has any of the columns ",
+                           FormatColumnNames(expected_names), "; the file starts with ",
+                           QuoteLineStart(text));
+  }
+  if (header.widest_line_above > 1 && header.widest_line_above >= header.nonempty_name_count) {
+    return Status::Invalid("there are rows above the header ", FormatColumnNames(header.names),
+                           "; the file starts with ", QuoteLineStart(text));
+  }
+  for (size_t index = 0; index < header.names.size(); ++index) {
+    ARROW_RETURN_NOT_OK(CheckNameEncoding(header.names[index]));
+    if (header.names[index].empty()) header.names[index] = MakeUnnamedColumnName(index);
+  }
+  return header;
+}
+
+// Parses whole rows. Copies are independent.
+class RowParser {
+ public:
+  explicit RowParser(HeaderCandidate header)
+      : header_(std::move(header)),
+        quotes_every_field_(header_.quoted_name_count == header_.names.size()) {}
+
+  // Returns at least one block.
+  Result<std::vector<FileBlock>> ParseRows(std::string_view text, int64_t first_row_index) {
+    row_count_ = first_row_index;
+    has_escapes_ = text.contains('\0');
+    const std::string escaped_text = has_escapes_ ? EscapeNulBytes(text) : "";
+    if (has_escapes_) text = escaped_text;
+    std::vector<FileBlock> blocks;
+    while (blocks.empty() || !text.empty()) {
+      ARROW_ASSIGN_OR_RAISE(blocks.emplace_back(), TakeBlock(text));
+    }
+    return blocks;
+  }
+
+  char delimiter() const { return header_.delimiter; }
+  // The first rows can clear FileBlock::quotes_every_field for all later ones.
+  bool has_parsed_rows() const { return has_parsed_rows_; }
+
+ private:
+  // A row whose field count differs from the header's.
+  struct IrregularRow {
+    std::string_view text;
+    int field_count = 0;
+    // The number of regular rows before it in its block.
+    int64_t regular_row_count = 0;
+  };
+
+  Result<FileBlock> TakeBlock(std::string_view& text) {
+    std::vector<IrregularRow> irregular_rows;
+    auto options = MakeParseOptions(header_.delimiter);
+    options.invalid_row_handler = [&](const arrow::csv::InvalidRow& row) {
+      irregular_rows.push_back(
+          {row.text, row.actual_columns, row.number - std::ssize(irregular_rows)});
+      return arrow::csv::InvalidRowResult::Skip;
+    };
+    arrow::csv::BlockParser parser(options, GetFieldCount(), /*first_row=*/0);
+    uint32_t parsed_size = 0;
+    ARROW_RETURN_NOT_OK(parser.Parse(text, &parsed_size));
+    if (parsed_size == 0 && !text.empty()) {
+      return Status::Invalid(
+          "row ", row_count_,
+          " has a quote that is not closed, or is longer than 8 MiB: ", QuoteRow(text));
+    }
+    const std::string_view parsed_text = text.substr(0, parsed_size);
+    text.remove_prefix(parsed_size);
+    const std::string blanks = std::string(" \t\r\x1a") + header_.delimiter;
+    std::erase_if(irregular_rows, [&](const IrregularRow& row) {
+      return row.text.find_first_not_of(blanks) == std::string_view::npos;
+    });
+    if (irregular_rows.empty()) return BuildBlock(parser);
+
+    ARROW_ASSIGN_OR_RAISE(const std::string regular_text,
+                          AdjustTrailingDelimiters(parser, parsed_text, irregular_rows));
+    arrow::csv::BlockParser second_parser(
+        options, GetFieldCount(), /*first_row=*/0,
+        parser.num_rows() + static_cast<int32_t>(irregular_rows.size()) + 1);
+    ARROW_RETURN_NOT_OK(second_parser.Parse(regular_text, &parsed_size));
+    return BuildBlock(second_parser);
+  }
+
+  int GetFieldCount() const { return static_cast<int>(header_.names.size()); }
+
+  std::string QuoteRow(std::string_view text) const {
+    return has_escapes_ ? QuoteLineStart(UnescapeNulBytes(text)) : QuoteLineStart(text);
+  }
+
+  // Returns `text`, which `parser` has parsed, with the header's field count in each of `rows`.
+  Result<std::string> AdjustTrailingDelimiters(const arrow::csv::BlockParser& parser,
+                                               std::string_view text,
+                                               const std::vector<IrregularRow>& rows) const {
+    ARROW_ASSIGN_OR_RAISE(const std::vector<bool> is_nonempty, FindNonemptyRows(parser));
+    // If the last column can be empty, "1,Smith, John," may be a row whose values are shifted.
+    bool has_empty_last_value = false;
+    size_t regular_row = 0;
+    const auto inspect_field = [&](const uint8_t*, uint32_t size, bool is_quoted) {
+      has_empty_last_value |= is_nonempty[regular_row++] && size == 0 && !is_quoted;
+      return Status::OK();
+    };
+    ARROW_RETURN_NOT_OK(
+        parser.VisitColumn(static_cast<int>(header_.required_field_count) - 1, inspect_field));
+    const bool has_regular_rows = std::ranges::contains(is_nonempty, true);
+    std::string adjusted;
+    const char* position = text.data();
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const IrregularRow& row = rows[index];
+      const int surplus = row.field_count - GetFieldCount();
+      const auto trailing_count =
+          static_cast<int>(row.text.size() - (row.text.find_last_not_of(header_.delimiter) + 1));
+      // Among rows that end with a delimiter, "1,2," may be one that lacks a field.
+      const bool is_ambiguous = surplus > 0 ? surplus <= trailing_count && has_empty_last_value
+                                            : trailing_count > 0 && has_regular_rows;
+      if (std::cmp_less(row.field_count, header_.required_field_count) ||
+          surplus > trailing_count || is_ambiguous) {
+        const auto regular_count =
+            std::count(is_nonempty.begin(), is_nonempty.begin() + row.regular_row_count, true);
+        return Status::Invalid("row ", row_count_ + regular_count + static_cast<int64_t>(index),
+                               " has ", row.field_count, " fields, but the header has ",
+                               GetFieldCount(), ": ", QuoteRow(row.text),
+                               is_ambiguous ? "; a delimiter at the end of only some lines is "
+                                              "ambiguous if the last column can be empty"
+                                            : "");
+      }
+      adjusted.append(position, row.text.data() - position);
+      adjusted.append(row.text.substr(0, row.text.size() - std::max(surplus, 0)));
+      adjusted.append(std::max(-surplus, 0), header_.delimiter);
+      position = row.text.data() + row.text.size();
+    }
+    return adjusted.append(position, text.data() + text.size());
+  }
+
+  // Returns whether each row has a quoted field, or a value other than white space.
+  static Result<std::vector<bool>> FindNonemptyRows(const arrow::csv::BlockParser& parser) {
+    std::vector<bool> is_nonempty(parser.num_rows());
+    int32_t nonempty_count = 0;
+    for (int column = 0; column < parser.num_cols() && nonempty_count < parser.num_rows();
+         ++column) {
+      size_t row = 0;
+      ARROW_RETURN_NOT_OK(
+          parser.VisitColumn(column, [&](const uint8_t* data, uint32_t size, bool is_quoted) {
+            const bool is_value = is_quoted || !TrimSpace(ViewField(data, size)).empty();
+            if (is_value && !is_nonempty[row]) {
+              is_nonempty[row] = true;
+              ++nonempty_count;
+            }
+            ++row;
+            return Status::OK();
+          }));
+    }
+    return is_nonempty;
+  }
+
+  Result<FileColumn> BuildColumn(const arrow::csv::BlockParser& parser, int column,
+                                 const std::vector<bool>& is_nonempty) {
+    const bool is_padded = column > 0 && header_.padded_name_count + 1 == header_.names.size();
+    arrow::StringBuilder builder;
+    ARROW_RETURN_NOT_OK(builder.Reserve(parser.num_rows()));
+    size_t row = 0;
+    Status padding_error;
+    const auto append_field = [&](const uint8_t* data, uint32_t size, bool is_quoted) {
+      if (!is_nonempty[row++]) return Status::OK();
+      std::string_view text = ViewField(data, size);
+      quotes_every_field_ &= is_quoted;
+      if (is_padded && !is_quoted && text.starts_with(' ')) {
+        text.remove_prefix(1);
+        if (text.starts_with('"') && padding_error.ok()) {
+          padding_error = Status::Invalid(
+              "row ", row_count_ + builder.length(), ", column '", header_.names[column],
+              "': value ", QuoteRow(text),
+              " has a space before its opening quote; remove the spaces after delimiters");
+        }
+      }
+      if (text.empty() && !is_quoted) return builder.AppendNull();
+      return has_escapes_ ? builder.Append(UnescapeNulBytes(text)) : builder.Append(text);
+    };
+    ARROW_RETURN_NOT_OK(parser.VisitColumn(column, append_field));
+    ARROW_RETURN_NOT_OK(padding_error);
+    ARROW_ASSIGN_OR_RAISE(auto values, builder.Finish());
+    return FileColumn{header_.names[column], std::move(values), ColumnSource::kText};
+  }
+
+  Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser) {
+    ARROW_ASSIGN_OR_RAISE(const std::vector<bool> is_nonempty, FindNonemptyRows(parser));
+    FileBlock block{.row_count = std::ranges::count(is_nonempty, true),
+                    .delimiter = header_.delimiter};
+    for (int column = 0; column < parser.num_cols(); ++column) {
+      ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(), BuildColumn(parser, column, is_nonempty));
+    }
+    block.quotes_every_field = quotes_every_field_;
+    row_count_ += block.row_count;
+    has_parsed_rows_ |= block.row_count > 0;
+    return block;
+  }
+
+  HeaderCandidate header_;
+  int64_t row_count_ = 0;
+  bool has_parsed_rows_ = false;
+  bool quotes_every_field_;
+  // Whether the text that is being parsed is the result of EscapeNulBytes.
+  bool has_escapes_ = false;
+};
+
+// Drives Arrow's chunker and parser directly. Its StreamingReader would accept a quote that is
+// never closed, taking the rest of the file as one value.
+class CsvReader final : public BlockReader {
+ public:
+  CsvReader(TextBuffer buffer, HeaderCandidate header)
+      : buffer_(std::move(buffer)), parser_(std::move(header)) {}
+
+  Result<FileChunk> ReadChunk() override {
+    if (buffer_.is_at_end() && buffer_.text().empty() && has_read_chunk_) return nullptr;
+    has_read_chunk_ = true;
+    ARROW_ASSIGN_OR_RAISE(const size_t size, BufferWholeRows());
+    const auto text = std::make_shared<const std::string>(buffer_.text().substr(0, size));
+    buffer_.Consume(size);
+    // An error is reported when the chunk is called.
+    if (!parser_.has_parsed_rows()) ARROW_UNUSED(parser_.ParseRows(*text, 0));
+    return [parser = parser_, text](int64_t first_row_index) {
+      return RowParser(parser).ParseRows(*text, first_row_index);
+    };
+  }
+
+ private:
+  // Returns the size of the buffer's whole rows, or of a row that does not end.
+  Result<size_t> BufferWholeRows() {
+    if (buffer_.text().size() < kMiB) ARROW_RETURN_NOT_OK(buffer_.ReadMore());
+    while (!buffer_.is_at_end() && buffer_.text().size() <= TextBuffer::kMaxRowBytes) {
+      auto options = MakeParseOptions(parser_.delimiter());
+      // Without quotes the chunker only looks for the last line end.
+      options.newlines_in_values = buffer_.text().contains('"');
+      std::string_view text = buffer_.text();
+      // The chunker returns offsets, so NUL bytes are replaced and not escaped.
+      std::string text_without_nul(text.contains('\0') ? text : "");
+      std::ranges::replace(text_without_nul, '\0', ' ');
+      if (!text_without_nul.empty()) text = text_without_nul;
+      Bytes whole_rows;
+      Bytes remainder;
+      ARROW_RETURN_NOT_OK(arrow::csv::MakeChunker(options)->Process(
+          std::make_shared<arrow::Buffer>(text), &whole_rows, &remainder));
+      if (whole_rows->size() > 0) return whole_rows->size();
+      ARROW_RETURN_NOT_OK(buffer_.ReadMore());
+    }
+    return buffer_.text().size();
+  }
+
+  TextBuffer buffer_;
+  RowParser parser_;
+  bool has_read_chunk_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
+                                                   const std::vector<std::string>& expected_names) {
+  TextBuffer buffer(std::move(stream));
+  // The second read finds the end of a short file, whose header may lack a newline.
+  ARROW_RETURN_NOT_OK(buffer.ReadMore());
+  ARROW_RETURN_NOT_OK(buffer.ReadMore());
+  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header, FindHeader(buffer.text(), expected_names));
+  buffer.Consume(header.end_offset);
+  return std::make_unique<CsvReader>(std::move(buffer), std::move(header));
+}
+
+}  // namespace buftree

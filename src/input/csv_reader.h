@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <arrow/io/interfaces.h>
+
+#include "base/status.h"
+#include "input/block_reader.h"
+
+namespace buftree {
+
+// Reads delimited text. The header, and with it the delimiter (comma, semicolon, tab or vertical
+// bar), is the line near the start that has most of `expected_names`; title lines above it and rows
+// of unquoted white space are skipped. An unquoted empty field is null, and "" is an empty string.
+// If the header has a space after each delimiter, values lose theirs. Any line may end with a
+// delimiter, unless that could hide an unquoted delimiter within a value.
+Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
+                                                   const std::vector<std::string>& expected_names);
+
+}  // namespace buftree

@@ -1,0 +1,183 @@
+#include "input/input_file.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <string_view>
+#include <utility>
+
+#include <arrow/io/api.h>
+#include <arrow/util/compression.h>
+
+#include "base/bytes.h"
+#include "input/column_names.h"
+#include "input/columnar_reader.h"
+#include "input/csv_reader.h"
+#include "input/json_reader.h"
+#include "os/files.h"
+#include "os/local_file.h"
+
+namespace buftree {
+namespace {
+
+using namespace std::string_view_literals;
+using FilePointer = std::shared_ptr<arrow::io::RandomAccessFile>;
+using StreamPointer = std::shared_ptr<arrow::io::InputStream>;
+
+constexpr int64_t kSampleBytes = 4 * kKiB;
+
+Result<AnonymousFile> CopyToTemporaryFile(const std::string& path) {
+  ARROW_ASSIGN_OR_RAISE(AnonymousFile copy,
+                        AnonymousFile::Create(std::filesystem::temp_directory_path()));
+  const std::unique_ptr<FILE, decltype([](FILE* file) { fclose(file); })> input(
+      path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : fopen(path.c_str(), "rbe"));
+  if (input == nullptr) return Status::Invalid(MakeSystemError("open", path).message());
+  std::string buffer(kMiB, '\0');
+  while (feof(input.get()) == 0) {
+    const size_t size = fread(buffer.data(), 1, buffer.size(), input.get());
+    if (ferror(input.get()) != 0) return Status::Invalid(MakeSystemError("read", path).message());
+    ARROW_RETURN_NOT_OK(copy.output->Write(buffer.data(), static_cast<int64_t>(size)));
+  }
+  return copy;
+}
+
+// Keeps a codec for as long as the stream that uses it.
+Result<StreamPointer> OpenDecompressor(const StreamPointer& stream, arrow::Compression::type type) {
+  auto owner = std::make_shared<std::pair<std::unique_ptr<arrow::util::Codec>, StreamPointer>>();
+  ARROW_ASSIGN_OR_RAISE(owner->first, arrow::util::Codec::Create(type));
+  ARROW_ASSIGN_OR_RAISE(owner->second,
+                        arrow::io::CompressedInputStream::Make(owner->first.get(), stream));
+  return StreamPointer(owner, owner->second.get());
+}
+
+Result<StreamPointer> OpenDecompressed(const FilePointer& file, int64_t size,
+                                       std::string_view magic) {
+  ARROW_ASSIGN_OR_RAISE(StreamPointer stream,
+                        arrow::io::RandomAccessFile::GetStream(file, 0, size));
+  if (magic.starts_with("\x1f\x8b")) return OpenDecompressor(stream, arrow::Compression::GZIP);
+  if (magic.starts_with("\x28\xb5\x2f\xfd")) {
+    return OpenDecompressor(stream, arrow::Compression::ZSTD);
+  }
+  if (magic.starts_with("\x04\x22\x4d\x18")) {
+    return OpenDecompressor(stream, arrow::Compression::LZ4_FRAME);
+  }
+  if (magic.starts_with("BZh") && magic.ends_with("1AY&")) {
+    return OpenDecompressor(stream, arrow::Compression::BZ2);
+  }
+  return stream;
+}
+
+Status CheckIsText(std::string_view sample) {
+  if (sample.starts_with("\xff\xfe") || sample.starts_with("\xfe\xff")) {
+    return Status::Invalid("the file is UTF-16; save it as UTF-8");
+  }
+  if (sample.starts_with("PK\x03\x04") || sample.starts_with("\xd0\xcf\x11\xe0")) {
+    return Status::Invalid("the file is a spreadsheet or a ZIP archive; save the data as CSV");
+  }
+  if (sample.substr(0, sample.find('\n')).contains('\0')) {
+    return Status::Invalid(
+        "the file is neither Parquet, Arrow IPC nor UTF-8 text, and only text may be compressed, "
+        "with gzip, zstd, LZ4 or bzip2");
+  }
+  if (sample.starts_with('[') && TrimSpace(sample.substr(1)).starts_with('{')) {
+    return Status::Invalid("the file is a JSON array; write one object per line (JSON Lines)");
+  }
+  return Status::OK();
+}
+
+Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file, int64_t size,
+                                                   const std::vector<std::string>& expected_names) {
+  ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, std::min<int64_t>(size, 8)));
+  if (ViewBytes(magic).starts_with("PAR1")) return OpenParquetReader(file);
+  if (ViewBytes(magic).starts_with("ARROW1\0"sv)) return OpenIpcFileReader(file);
+
+  ARROW_ASSIGN_OR_RAISE(StreamPointer stream, OpenDecompressed(file, size, ViewBytes(magic)));
+  ARROW_ASSIGN_OR_RAISE(const Bytes sample_bytes, stream->Read(kSampleBytes));
+  ARROW_ASSIGN_OR_RAISE(stream, OpenDecompressed(file, size, ViewBytes(magic)));
+  std::string_view sample = ViewBytes(sample_bytes);
+  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(stream);
+  if (constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv; sample.starts_with(kByteOrderMark)) {
+    ARROW_RETURN_NOT_OK(stream->Advance(kByteOrderMark.size()));
+    sample.remove_prefix(kByteOrderMark.size());
+  }
+  sample = TrimSpace(sample);
+  if (sample.empty() && sample_bytes->size() < kSampleBytes) {
+    return Status::Invalid("the file is empty");
+  }
+  ARROW_RETURN_NOT_OK(CheckIsText(sample));
+  return sample.starts_with('{') ? OpenJsonReader(stream) : OpenCsvReader(stream, expected_names);
+}
+
+}  // namespace
+
+Result<InputFile> InputFile::Open(const std::string& path, InputOptions options) {
+  InputFile file;
+  file.path_ = path;
+  file.options_ = std::move(options);
+  if (!file.options_.ignores_partitions) {
+    ARROW_ASSIGN_OR_RAISE(file.partition_columns_, ParsePartitionColumns(path));
+    std::erase_if(file.partition_columns_, [&](const PartitionColumn& column) {
+      return !ResolveColumnName(column.name, file.options_);
+    });
+  }
+  std::error_code ignored_error;
+  if (path != "-" && std::filesystem::is_directory(path, ignored_error)) {
+    return Status::Invalid("'", path, "' is a directory; pass a file in it");
+  }
+  if (path == "-" || !std::filesystem::is_regular_file(path, ignored_error)) {
+    ARROW_ASSIGN_OR_RAISE(const AnonymousFile copy, CopyToTemporaryFile(path));
+    // A new handle, because a ReadableFile takes its size when it is opened.
+    ARROW_ASSIGN_OR_RAISE(file.temporary_copy_,
+                          arrow::io::ReadableFile::Open(dup(copy.input->file_descriptor())));
+  } else if (access(path.c_str(), R_OK) != 0) {
+    return Status::Invalid(MakeSystemError("open", path).message());
+  }
+  return file;
+}
+
+Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
+    const std::vector<std::string>& expected_names) const {
+  const auto open_reader = [&]() -> Result<std::unique_ptr<BlockReader>> {
+    ARROW_ASSIGN_OR_RAISE(const FilePointer file, OpenContents());
+    ARROW_ASSIGN_OR_RAISE(const int64_t size, file->GetSize());
+    std::vector<std::string> names = expected_names;
+    for (const auto& [old_name, new_name] : options_.renamed_columns) names.push_back(old_name);
+    return OpenByContent(file, size, names);
+  };
+  auto reader = open_reader();
+  if (!reader.ok()) return Status::Invalid(reader.status().message());
+  return AddPartitionColumns(*std::move(reader), partition_columns_);
+}
+
+Result<std::unique_ptr<BlockReader>> InputFile::OpenSplit(const FileSplit& split) const {
+  ARROW_ASSIGN_OR_RAISE(const FilePointer contents, OpenContents());
+  ARROW_ASSIGN_OR_RAISE(auto reader, split.open_reader(contents));
+  return AddPartitionColumns(std::move(reader), partition_columns_);
+}
+
+std::vector<std::string> InputFile::RemovePartitionColumnsExcept(
+    const std::vector<std::string>& names) {
+  std::vector<std::string> removed_names;
+  std::erase_if(partition_columns_, [&](const PartitionColumn& column) {
+    const std::optional<std::string> name = ResolveColumnName(column.name, options_);
+    if (name && FindColumnName(*name, names)) return false;
+    removed_names.push_back(column.name);
+    return true;
+  });
+  return removed_names;
+}
+
+Result<FilePointer> InputFile::OpenContents() const {
+  if (temporary_copy_ != nullptr) return temporary_copy_;
+  return arrow::io::ReadableFile::Open(path_);
+}
+
+Status AddFileName(const Status& status, const std::string& path) {
+  if (status.ok()) return status;
+  const bool names_row = status.message().starts_with("row ");
+  return status.WithMessage(path == "-" ? "standard input" : path, ": ", status.message(),
+                            names_row ? " (data rows count from 0)" : "");
+}
+
+}  // namespace buftree

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace buftree {
+
+enum class DateOrder : uint8_t { kUnspecified, kDayFirst, kMonthFirst };
+enum class DecimalSeparator : uint8_t { kUnspecified, kPoint, kComma };
+
+class PeerFiles;
+
+// What a data file cannot say about itself.
+struct InputOptions {
+  // For dates such as 01/02/2024, which are invalid without it.
+  DateOrder date_order = DateOrder::kUnspecified;
+  // For numbers such as 1,234, which are invalid without it unless the input shows the separator.
+  DecimalSeparator decimal_separator = DecimalSeparator::kUnspecified;
+  // From names in the file to names in the table.
+  std::map<std::string, std::string> renamed_columns;
+  std::vector<std::string> ignored_columns;
+  // Columns of text files that are inferred to be strings, whatever they hold.
+  std::vector<std::string> text_columns;
+  // Whether directories named `name=value` in a file's path are not columns.
+  bool ignores_partitions = false;
+  // All files of the command (client/input_survey.h), or null if it has only one.
+  std::shared_ptr<PeerFiles> peer_files;
+};
+
+}  // namespace buftree

@@ -1,0 +1,37 @@
+#include "input/operation_reader.h"
+
+#include <utility>
+
+#include "input/row_reader.h"
+
+namespace buftree {
+namespace {
+
+// Returns every column that a batch may have: the table's first, and `op` last.
+arrow::FieldVector ListBatchFields(const TableSchema& table) {
+  arrow::FieldVector fields;
+  for (const auto& field : table.GetArrowSchema()->fields()) {
+    fields.push_back(field->WithNullable(true));
+  }
+  for (const int index : table.GetKeyIndices()) {
+    fields.push_back(fields[index]->WithName(kEndColumnPrefix + fields[index]->name()));
+  }
+  fields.push_back(arrow::field(kLimitColumn, arrow::uint64()));
+  fields.push_back(arrow::field(kOpColumn, arrow::utf8()));
+  return fields;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(const InputFile& file,
+                                                                      const TableSchema& table) {
+  RowLayout layout{.fields = ListBatchFields(table),
+                   .listed_names = table.GetArrowSchema()->field_names(),
+                   .has_operations = true};
+  const std::vector<std::string> names = arrow::Schema(layout.fields).field_names();
+  ARROW_ASSIGN_OR_RAISE(auto reader, file.OpenReader(names));
+  return OpenRowReader(std::move(reader), std::move(layout),
+                       std::make_shared<InputSurvey>(file, names));
+}
+
+}  // namespace buftree

@@ -1,0 +1,262 @@
+#include "input/row_reader.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <arrow/api.h>
+#include <arrow/util/string.h>
+
+#include "input/block_mapper.h"
+#include "input/column_names.h"
+#include "input/json_reader.h"
+#include "input/text_spelling.h"
+#include "record/conversion.h"
+#include "record/pandas_index.h"
+#include "record/schema.h"
+
+namespace buftree {
+namespace {
+
+using ArrayPointer = std::shared_ptr<arrow::Array>;
+
+using RecordBatchPointer = std::shared_ptr<arrow::RecordBatch>;
+
+bool HoldsBytes(const arrow::Field& field) {
+  const arrow::Type::type type_id = field.type()->id();
+  return arrow::is_base_binary_like(type_id) || type_id == arrow::Type::FIXED_SIZE_BINARY;
+}
+
+// Converts one column of one block.
+class ColumnConverter {
+ public:
+  ColumnConverter(std::shared_ptr<arrow::Field> field, bool is_op_column, InputSurvey& survey,
+                  NumberRewriter& number_rewriter)
+      : field_(std::move(field)),
+        is_op_column_(is_op_column),
+        survey_(survey),
+        number_rewriter_(number_rewriter) {}
+
+  Result<ArrayPointer> Convert(const FileColumn& column, int64_t first_row_index) {
+    ArrayPointer values = column.values;
+    const bool may_have_locale =
+        column.source == ColumnSource::kText || column.source == ColumnSource::kJsonString;
+    if (may_have_locale && (!HoldsBytes(*field_) || is_op_column_)) {
+      find_evidence_ = [&] { return survey_.FindDecimalSeparator(column.name); };
+      ARROW_ASSIGN_OR_RAISE(
+          values, RewriteColumn(static_cast<const arrow::StringArray&>(*values), first_row_index));
+    }
+    return ConvertColumn(values, field_->type(), field_->name(), first_row_index);
+  }
+
+ private:
+  Result<ArrayPointer> RewriteColumn(const arrow::StringArray& column, int64_t first_row_index) {
+    arrow::StringBuilder builder;
+    ARROW_RETURN_NOT_OK(builder.Reserve(column.length()));
+    ARROW_RETURN_NOT_OK(builder.ReserveData(column.total_values_length()));
+    for (int64_t row = 0; row < column.length(); ++row) {
+      const std::string_view text = column.IsNull(row) ? "" : TrimSpace(column.GetView(row));
+      if (is_op_column_ ? column.IsNull(row) : IsNullSpelling(text)) {
+        builder.UnsafeAppendNull();
+        continue;
+      }
+      if (IsRoundedBySpreadsheet(text) && !arrow::is_floating(field_->type()->id())) {
+        return MakeValueError(
+            column, row, first_row_index + row, field_->name(),
+            "looks like a number that a spreadsheet has rounded; write all of its digits");
+      }
+      const RewrittenText rewritten = RewriteValue(text);
+      if (rewritten.spelling != Spelling::kRecognized) {
+        ARROW_RETURN_NOT_OK(CheckUnrecognizedValue(column, row, first_row_index, rewritten));
+      }
+      ARROW_RETURN_NOT_OK(builder.Append(rewritten.text));
+    }
+    return builder.Finish();
+  }
+
+  // ConvertColumn decides about the others, such as NaN.
+  Status CheckUnrecognizedValue(const arrow::Array& column, int64_t row, int64_t first_row_index,
+                                const RewrittenText& rewritten) const {
+    const bool is_temporal = arrow::is_temporal(field_->type()->id());
+    std::string_view problem;
+    if (rewritten.spelling == Spelling::kAmbiguous) {
+      problem = is_temporal ? kAmbiguousDateProblem : kAmbiguousNumberProblem;
+    } else if (!is_temporal && rewritten.text.find_first_of(".,") != std::string_view::npos) {
+      problem =
+          "is malformed, or has another decimal separator or currency than the rest of the column";
+    } else {
+      return Status::OK();
+    }
+    return MakeValueError(column, row, first_row_index + row, field_->name(), problem);
+  }
+
+  RewrittenText RewriteValue(std::string_view text) {
+    const arrow::Type::type type_id = field_->type()->id();
+    if (type_id == arrow::Type::STRING) {
+      scratch_ = arrow::internal::AsciiToLower(text);
+      return {Spelling::kRecognized, scratch_};
+    }
+    if (type_id == arrow::Type::BOOL) return RewriteBool(text);
+    if (arrow::is_temporal(type_id))
+      return RewriteDateTime(text, survey_.options().date_order, scratch_);
+    return number_rewriter_.RewriteNumber(text, scratch_, find_evidence_);
+  }
+
+  std::shared_ptr<arrow::Field> field_;
+  bool is_op_column_;
+  InputSurvey& survey_;
+  NumberRewriter& number_rewriter_;
+  NumberRewriter::EvidenceFinder find_evidence_;
+  std::string scratch_;
+};
+
+// A JSON object without `op` is an insert, as a file without that column is.
+Result<ArrayPointer> ReplaceNullsWithInsert(const arrow::StringArray& ops) {
+  arrow::StringBuilder builder;
+  for (const std::optional<std::string_view> op : ops) {
+    ARROW_RETURN_NOT_OK(builder.Append(op.value_or("insert")));
+  }
+  return builder.Finish();
+}
+
+Result<ArrayPointer> ReplaceEmptyStringsWithNulls(const arrow::StringArray& strings) {
+  arrow::StringBuilder builder;
+  ARROW_RETURN_NOT_OK(builder.Reserve(strings.length()));
+  ARROW_RETURN_NOT_OK(builder.ReserveData(strings.total_values_length()));
+  for (const std::optional<std::string_view> text : strings) {
+    text.value_or("").empty() ? builder.UnsafeAppendNull() : builder.UnsafeAppend(*text);
+  }
+  return builder.Finish();
+}
+
+class RowReader final : public arrow::RecordBatchReader {
+ public:
+  RowReader(std::unique_ptr<BlockReader> reader, RowLayout layout,
+            std::shared_ptr<InputSurvey> survey, int64_t first_row_index)
+      : survey_(std::move(survey)),
+        layout_(std::move(layout)),
+        field_names_(arrow::Schema(layout_.fields).field_names()),
+        has_fixed_columns_(reader->HasFixedColumns()),
+        mapper_(
+            std::move(reader),
+            Rewriters(field_names_.size(), NumberRewriter(survey_->options().decimal_separator)),
+            std::bind_front(&RowReader::ConvertBlock, this), first_row_index) {}
+
+  // The first block decides the schema.
+  Status ReadFirstBlock() { return mapper_.MapNextBlock().Value(&next_rows_); }
+
+  std::shared_ptr<arrow::Schema> schema() const override { return schema_; }
+
+  Status ReadNext(RecordBatchPointer* rows) override {
+    while (next_rows_ && *next_rows_ == nullptr) {
+      ARROW_ASSIGN_OR_RAISE(next_rows_, mapper_.MapNextBlock());
+    }
+    *rows = next_rows_ ? std::exchange(*next_rows_, nullptr) : nullptr;
+    return Status::OK();
+  }
+
+ private:
+  // One for each field.
+  using Rewriters = std::vector<NumberRewriter>;
+
+  // Returns the block's column for each field, or null.
+  Result<std::vector<const FileColumn*>> MatchColumns(const FileBlock& block) const {
+    std::vector<const FileColumn*> columns(field_names_.size());
+    for (const FileColumn& column : block.columns) {
+      const std::optional<std::string> name = survey_->ResolveColumnName(column.name);
+      if (!name) continue;
+      const std::optional<size_t> index = FindColumnName(*name, field_names_);
+      if (!index) {
+        if (IsUnnamedPandasIndex(*name) || (IsUnnamedColumn(*name) && IsBlank(column))) continue;
+        return Status::Invalid("column '", *name, "' is not in the table, whose columns are ",
+                               FormatColumnNames(layout_.listed_names),
+                               "; pass --rename OLD=NEW or --ignore-column NAME");
+      }
+      if (columns[*index] != nullptr) {
+        return Status::Invalid("the file has column '", field_names_[*index], "' twice");
+      }
+      columns[*index] = &column;
+    }
+    return columns;
+  }
+
+  Status ChooseOutputFields(const std::vector<const FileColumn*>& columns) {
+    arrow::FieldVector output_fields;
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (columns[index] == nullptr && has_fixed_columns_ && layout_.has_operations) continue;
+      output_indices_.push_back(index);
+      output_fields.push_back(layout_.fields[index]);
+    }
+    if (output_fields.empty()) return Status::Invalid("the file has none of the table's columns");
+    schema_ = arrow::schema(std::move(output_fields));
+    return Status::OK();
+  }
+
+  // Returns null for an empty block. The first call runs alone.
+  Result<RecordBatchPointer> ConvertBlock(const FileBlock& block, int64_t first_row_index,
+                                          Rewriters& rewriters) {
+    ARROW_ASSIGN_OR_RAISE(const auto columns, MatchColumns(block));
+    if (schema_ == nullptr) ARROW_RETURN_NOT_OK(ChooseOutputFields(columns));
+    if (block.row_count == 0) return nullptr;
+    const bool spells_null_with_quotes =
+        block.quotes_every_field && std::ranges::any_of(output_indices_, [&](size_t index) {
+          return columns[index] != nullptr && !HoldsBytes(*layout_.fields[index]);
+        });
+    arrow::ArrayVector arrays;
+    for (const size_t index : output_indices_) {
+      const auto& field = layout_.fields[index];
+      const bool is_op_column = layout_.has_operations && field->name() == kOpColumn;
+      ArrayPointer values;
+      if (columns[index] == nullptr) {
+        ARROW_ASSIGN_OR_RAISE(values, arrow::MakeArrayOfNull(field->type(), block.row_count));
+      } else {
+        FileColumn column = *columns[index];
+        if (spells_null_with_quotes && HoldsBytes(*field) && column.source == ColumnSource::kText) {
+          ARROW_ASSIGN_OR_RAISE(
+              column.values,
+              ReplaceEmptyStringsWithNulls(static_cast<arrow::StringArray&>(*column.values)));
+        }
+        if (const auto row = is_op_column ? FindExplicitNull(block, column) : std::nullopt) {
+          return MakeValueError(*column.values, *row, first_row_index + *row, kOpColumn,
+                                "is not insert, delete, lookup or range");
+        }
+        ColumnConverter converter(field, is_op_column, *survey_, rewriters[index]);
+        ARROW_ASSIGN_OR_RAISE(values, converter.Convert(column, first_row_index));
+      }
+      if (is_op_column && !has_fixed_columns_) {
+        ARROW_ASSIGN_OR_RAISE(values,
+                              ReplaceNullsWithInsert(static_cast<arrow::StringArray&>(*values)));
+      }
+      arrays.push_back(std::move(values));
+    }
+    return arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
+  }
+
+  const std::shared_ptr<InputSurvey> survey_;
+  const RowLayout layout_;
+  const std::vector<std::string> field_names_;
+  const bool has_fixed_columns_;
+  // Into layout_.fields, for the fields of schema_.
+  std::vector<size_t> output_indices_;
+  std::shared_ptr<arrow::Schema> schema_;
+  // Nothing at the end of the file, and null if the next block is yet to be read.
+  std::optional<RecordBatchPointer> next_rows_;
+  // Last, because its threads use the other members.
+  BlockMapper<Rewriters, RecordBatchPointer> mapper_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<arrow::RecordBatchReader>> OpenRowReader(std::unique_ptr<BlockReader> reader,
+                                                                RowLayout layout,
+                                                                std::shared_ptr<InputSurvey> survey,
+                                                                int64_t first_row_index) {
+  auto rows = std::make_shared<RowReader>(std::move(reader), std::move(layout), std::move(survey),
+                                          first_row_index);
+  ARROW_RETURN_NOT_OK(rows->ReadFirstBlock());
+  return rows;
+}
+
+}  // namespace buftree

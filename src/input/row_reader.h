@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <arrow/record_batch.h>
+
+#include "base/status.h"
+#include "input/block_reader.h"
+#include "input/input_survey.h"
+
+namespace buftree {
+
+// The columns that a file is converted to.
+struct RowLayout {
+  // A type is one that ConvertColumn produces, or else exactly that of the file's column.
+  arrow::FieldVector fields;
+  // Listed in the error about a column that is not among `fields`.
+  std::vector<std::string> listed_names;
+  // Whether the last field is a batch's `op` column. The output then lacks the fields that the file
+  // lacks, instead of having nulls there.
+  bool has_operations = false;
+};
+
+// Converts the blocks of `reader`, whose rows count from `first_row_index`, to non-empty record
+// batches. Errors are Invalid and name the row, the column and the value. `survey` is of the
+// file that `reader` reads.
+Result<std::shared_ptr<arrow::RecordBatchReader>> OpenRowReader(std::unique_ptr<BlockReader> reader,
+                                                                RowLayout layout,
+                                                                std::shared_ptr<InputSurvey> survey,
+                                                                int64_t first_row_index = 0);
+
+}  // namespace buftree

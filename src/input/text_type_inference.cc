@@ -1,0 +1,246 @@
+#include "input/text_type_inference.h"
+
+#include <algorithm>
+#include <format>
+#include <limits>
+
+#include <arrow/type.h>
+#include <arrow/util/string.h>
+#include <arrow/util/value_parsing.h>
+
+#include "base/parse_number.h"
+#include "input/column_names.h"
+#include "input/time_shape.h"
+#include "record/conversion.h"
+
+namespace buftree {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789";
+constexpr size_t kMaxDecimalDigits = 38;
+// The most that a 64-bit decimal holds.
+constexpr size_t kShortDecimalDigits = 18;
+// Later files may have values this many digits longer.
+constexpr size_t kSpareDigits = 4;
+constexpr size_t kCardNumberDigits = 19;
+constexpr size_t kMinTelephoneNumberDigits = 7;
+
+std::string GetSignificantDigits(std::string_view number) {
+  std::string digits(number.substr(0, number.find('e')));
+  std::erase_if(digits, [](char c) { return !kDigits.contains(c); });
+  digits.erase(0, digits.find_first_not_of('0'));
+  digits.erase(digits.find_last_not_of('0') + 1);
+  return digits;
+}
+
+// Whether the nearest float64, printed with as many digits, is `number` again.
+bool FitsFloat64(std::string_view number) {
+  if (number.size() <= std::numeric_limits<double>::digits10 && !number.contains('e')) return true;
+  const std::optional<double> value = ParseNumber<double>(number);
+  if (!value) return false;
+  const std::string digits = GetSignificantDigits(number);
+  return digits.empty() ||
+         digits == GetSignificantDigits(std::format("{:.{}e}", *value, digits.size() - 1));
+}
+
+bool IsFloatWord(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  const std::string word = arrow::internal::AsciiToLower(text);
+  return word == "nan" || word == "inf" || word == "infinity";
+}
+
+bool IsBoolWord(std::string_view text) {
+  const RewrittenText rewritten = RewriteBool(text);
+  return rewritten.spelling == Spelling::kRecognized && rewritten.text.size() == text.size();
+}
+
+// Recognizes #DIV/0!, #NAME?, ##### and the like.
+bool IsSpreadsheetError(std::string_view text) {
+  return text.starts_with('#') && text.size() >= 3 && std::string_view("!?#").contains(text.back());
+}
+
+// Also recognizes what NumberRewriter does not: 15%, "1 234", "USD 1.50" and "1.50 CR".
+bool ResemblesNumber(std::string_view text) {
+  const auto is_code = [](std::string_view word) {
+    return word.size() >= 2 && word.size() <= 3 &&
+           std::ranges::all_of(word, [](char c) { return c >= 'A' && c <= 'Z'; });
+  };
+  if (text.contains(' ') && text.find_first_of(".,") != std::string_view::npos) {
+    if (is_code(text.substr(0, text.find(' ')))) text.remove_prefix(text.find(' ') + 1);
+    if (is_code(text.substr(text.rfind(' ') + 1))) text = text.substr(0, text.rfind(' '));
+  }
+  // The bytes of the full-width digits and point.
+  if (text.starts_with("\xef\xbc") &&
+      text.find_first_not_of("\xef\xbc\x8e\x90\x91\x92\x93\x94\x95\x96\x97\x98\x99") ==
+          std::string_view::npos)
+    return true;
+  if (text.ends_with('%')) text.remove_suffix(1);
+  std::string number(text);
+  if (number.size() >= 5 && number.find(' ') == number.size() - 4) number[number.find(' ')] = '\'';
+  std::string scratch;
+  NumberRewriter rewriter(DecimalSeparator::kUnspecified);
+  return rewriter.RewriteNumber(TrimSpace(number), scratch).spelling != Spelling::kUnrecognized;
+}
+
+// Codes with leading zeros, and telephone numbers.
+bool IsDigitCode(std::string_view text) {
+  return text.find_first_not_of("+0123456789") == std::string_view::npos;
+}
+
+}  // namespace
+
+void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_index,
+                                  const NumberRewriter::EvidenceFinder& find_evidence) {
+  const auto& values = static_cast<const arrow::StringArray&>(*column.values);
+  const bool is_json_number = column.source == ColumnSource::kJsonNumber;
+  if (is_json_number && mixture_error_.ok()) mixture_error_ = json_string_error_;
+  const bool follows_numbers = has_value_ && !may_be_bool_;
+  NumberRewriter json_rewriter(DecimalSeparator::kPoint);
+  NumberRewriter& rewriter = is_json_number ? json_rewriter : number_rewriter_;
+  std::string scratch;
+  for (int64_t row = 0; row < values.length() && !IsPlainText(); ++row) {
+    if (values.IsNull(row)) continue;
+    const std::string_view text = TrimSpace(values.GetView(row));
+    if (IsNullSpelling(text)) {
+      has_null_word_ |= !text.empty();
+      continue;
+    }
+    has_value_ = true;
+    const auto check_spelling = [&](Spelling spelling, std::string_view problem) {
+      if (spelling == Spelling::kAmbiguous && ambiguity_error_.ok()) {
+        ambiguity_error_ = MakeValueError(values, row, first_row_index + row, column.name, problem);
+      }
+      return spelling != Spelling::kUnrecognized;
+    };
+    if (column.source == ColumnSource::kJsonString) may_be_bool_ = may_be_number_ = false;
+    may_be_bool_ = may_be_bool_ && IsBoolWord(text);
+    may_be_number_ =
+        may_be_number_ &&
+        check_spelling(
+            AddNumber(text, rewriter.RewriteNumber(text, scratch, find_evidence), is_json_number),
+            kAmbiguousNumberProblem);
+    may_be_date_ =
+        may_be_date_ && check_spelling(AddDateTime(text, scratch), kAmbiguousDateProblem);
+    may_be_time_of_day_ = may_be_time_of_day_ && IsPaddedTimeOfDay(text);
+    if (IsPlainText()) CheckForMixture(column, row, first_row_index, follows_numbers);
+  }
+}
+
+void TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
+                                        int64_t first_row_index, bool follows_numbers) {
+  const auto& values = static_cast<const arrow::StringArray&>(*column.values);
+  const auto make_error = [&](std::string_view problem, std::string_view remedy) {
+    return MakeValueError(
+        values, row, first_row_index + row, column.name,
+        std::format("makes this a text column, {}; {}, or pass --text-column NAME", problem,
+                    remedy));
+  };
+  const bool is_json_string = column.source == ColumnSource::kJsonString;
+  if (is_json_string) {
+    json_string_error_ = make_error("although other rows have JSON numbers", "correct it");
+  }
+  int64_t time_count = 0;
+  int64_t number_count = 0;
+  int64_t other_count = 0;
+  bool has_only_digit_codes = true;
+  for (const std::optional<std::string_view> value : values) {
+    const std::string_view text = TrimSpace(value.value_or(""));
+    if (IsNullSpelling(text) || IsSpreadsheetError(text)) continue;
+    if (ResemblesNumber(text)) {
+      ++(is_json_string ? other_count : number_count);
+      has_only_digit_codes &= IsDigitCode(text);
+    } else {
+      ++(FindTimeShape(text) != TimeShape::kNone ? time_count : other_count);
+    }
+  }
+  const std::string_view text = TrimSpace(values.GetView(row));
+  if (!is_json_string && IsDigitCode(text) && has_only_digit_codes && time_count == 0) return;
+  if (time_count + number_count <= other_count && !follows_numbers) return;
+  is_mixture_of_times_ = has_time_ || time_count > number_count + other_count;
+  const TimeShape shape = FindTimeShape(text);
+  if (shape == TimeShape::kZoneName) {
+    mixture_error_ = make_error("because the name of a time zone is ambiguous",
+                                "write the zone as an offset such as -08:00");
+  } else if (shape == TimeShape::kDateOrTime) {
+    mixture_error_ = make_error("because it is not a supported date or time",
+                                "write it as in 2024-01-31 09:05:00");
+  } else if (is_json_string && !is_mixture_of_times_) {
+    mixture_error_ = json_string_error_;
+  } else {
+    mixture_error_ = make_error("although most values look like numbers or dates", "correct it");
+  }
+}
+
+Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText& rewritten,
+                                      bool is_json_number) {
+  const auto [spelling, number] = rewritten;
+  if (spelling == Spelling::kUnrecognized && IsFloatWord(text)) {
+    has_float_syntax_ = true;
+    return Spelling::kRecognized;
+  }
+  if (spelling != Spelling::kRecognized) return spelling;
+  const std::string_view magnitude = number.substr(number.starts_with('-') ? 1 : 0);
+  const std::string_view mantissa = magnitude.substr(0, magnitude.find('e'));
+  const size_t integer_digits = std::min(mantissa.find('.'), mantissa.size());
+  const bool has_point = integer_digits < mantissa.size();
+  const bool has_exponent = mantissa.size() < magnitude.size();
+  // 007, +4412345 and 12e45 are more likely a code, a telephone number and hexadecimal.
+  const bool is_code =
+      (integer_digits > 1 && mantissa.starts_with('0')) ||
+      (text.starts_with('+') && !has_point && integer_digits >= kMinTelephoneNumberDigits) ||
+      (has_exponent && !has_point && magnitude.find_first_of("+-") == std::string_view::npos);
+  if (is_code && !is_json_number) return Spelling::kUnrecognized;
+  has_float_syntax_ |= has_exponent;
+  fits_int64_ = fits_int64_ && ParseNumber<int64_t>(number);
+  fits_uint64_ = fits_uint64_ && ParseNumber<uint64_t>(number);
+  fits_float64_ = fits_float64_ && FitsFloat64(number);
+  max_integer_digits_ = std::max(max_integer_digits_, integer_digits);
+  if (has_point) {
+    max_fraction_digits_ = std::max(max_fraction_digits_, mantissa.size() - integer_digits - 1);
+  }
+  return Spelling::kRecognized;
+}
+
+Spelling TextTypeInference::AddDateTime(std::string_view text, std::string& scratch) {
+  const auto [spelling, iso_text] = RewriteDateTime(text, date_order_, scratch);
+  if (spelling != Spelling::kRecognized) return spelling;
+  std::string whole_seconds(iso_text);
+  if (const size_t point = iso_text.find('.'); point != std::string_view::npos) {
+    const size_t end = std::min(iso_text.find_first_not_of(kDigits, point + 1), iso_text.size());
+    const size_t digit_count = iso_text.find_last_not_of('0', end - 1) - point;
+    max_second_fraction_digits_ = std::max(max_second_fraction_digits_, digit_count);
+    whole_seconds.erase(point, end - point);
+  }
+  has_time_ |= iso_text.contains(':');
+  int64_t seconds = 0;
+  const bool exists = arrow::internal::ParseTimestampISO8601(
+      whole_seconds.data(), whole_seconds.size(), arrow::TimeUnit::SECOND, &seconds);
+  return exists && max_second_fraction_digits_ <= 9 ? spelling : Spelling::kUnrecognized;
+}
+
+Result<std::shared_ptr<arrow::DataType>> TextTypeInference::GetType(bool is_key) const {
+  if (is_key && is_mixture_of_times_) return mixture_error_;
+  if (!has_value_ || (is_key && has_null_word_ && !may_be_date_)) return arrow::utf8();
+  if (may_be_bool_) return arrow::boolean();
+  if (may_be_number_ || may_be_date_) ARROW_RETURN_NOT_OK(ambiguity_error_);
+  if (may_be_number_) return GetNumberType(is_key);
+  if (!may_be_date_) return arrow::utf8();
+  if (!has_time_) return arrow::date32();
+  return arrow::timestamp(
+      max_second_fraction_digits_ > 6 ? arrow::TimeUnit::NANO : arrow::TimeUnit::MICRO, "UTC");
+}
+
+std::shared_ptr<arrow::DataType> TextTypeInference::GetNumberType(bool is_key) const {
+  const size_t digit_count = max_integer_digits_ + max_fraction_digits_;
+  if (has_float_syntax_ || digit_count > kMaxDecimalDigits) {
+    return fits_float64_ && !is_key ? arrow::float64() : arrow::utf8();
+  }
+  // Only some card numbers fit int64.
+  if (fits_uint64_ && max_integer_digits_ >= kCardNumberDigits) return arrow::uint64();
+  if (fits_int64_) return arrow::int64();
+  const bool is_short = digit_count + kSpareDigits <= kShortDecimalDigits;
+  return arrow::decimal128(is_short ? kShortDecimalDigits : kMaxDecimalDigits,
+                           static_cast<int32_t>(max_fraction_digits_));
+}
+
+}  // namespace buftree

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include <arrow/type_fwd.h>
+
+#include "base/status.h"
+#include "input/block_reader.h"
+#include "input/input_options.h"
+#include "input/text_spelling.h"
+
+namespace buftree {
+
+// Finds a table type that holds every value of a text column exactly, with room for the values of
+// later files. docs/cli.md has the rules.
+class TextTypeInference {
+ public:
+  explicit TextTypeInference(const InputOptions& options)
+      : date_order_(options.date_order), number_rewriter_(options.decimal_separator) {}
+
+  // REQUIRES: column.source is not kTyped.
+  void AddValues(const FileColumn& column, int64_t first_row_index,
+                 const NumberRewriter::EvidenceFinder& find_evidence);
+
+  // Returns Invalid if the column holds numbers or dates of which one is ambiguous, or if it
+  // is a key with dates or times that would be ordered as text.
+  Result<std::shared_ptr<arrow::DataType>> GetType(bool is_key) const;
+
+  // Continues with the column of another file, which may have another decimal separator.
+  void StartFile(const InputOptions& options) {
+    number_rewriter_.ResetSeparator(options.decimal_separator);
+  }
+
+  // Makes the column a string column.
+  void KeepAsText() { may_be_bool_ = may_be_number_ = may_be_date_ = may_be_time_of_day_ = false; }
+
+  // Invalid, naming a value, if the column is a string column although most of it looks like
+  // numbers or dates.
+  const Status& mixture_error() const { return mixture_error_; }
+
+  bool operator==(const TextTypeInference&) const = default;
+
+ private:
+  bool IsPlainText() const {
+    return !may_be_bool_ && !may_be_number_ && !may_be_date_ && !may_be_time_of_day_;
+  }
+  // Checks the value that makes `column` a string column. `follows_numbers` tells whether the
+  // earlier blocks had numbers, dates or times.
+  void CheckForMixture(const FileColumn& column, int64_t row, int64_t first_row_index,
+                       bool follows_numbers);
+  Spelling AddNumber(std::string_view text, const RewrittenText& rewritten, bool is_json_number);
+  Spelling AddDateTime(std::string_view text, std::string& scratch);
+  std::shared_ptr<arrow::DataType> GetNumberType(bool is_key) const;
+
+  DateOrder date_order_;
+  NumberRewriter number_rewriter_;
+
+  bool has_value_ = false;
+  bool has_null_word_ = false;
+  bool may_be_bool_ = true;
+  bool may_be_number_ = true;
+  bool may_be_date_ = true;
+  // Such a column holds strings, but their order is time order.
+  bool may_be_time_of_day_ = true;
+  Status ambiguity_error_;
+  Status mixture_error_;
+  bool is_mixture_of_times_ = false;
+  // Becomes mixture_error_ if a JSON number follows.
+  Status json_string_error_;
+
+  // An exponent, NaN or infinity.
+  bool has_float_syntax_ = false;
+  bool fits_int64_ = true;
+  bool fits_uint64_ = true;
+  bool fits_float64_ = true;
+  size_t max_integer_digits_ = 0;
+  size_t max_fraction_digits_ = 0;
+
+  bool has_time_ = false;
+  size_t max_second_fraction_digits_ = 0;
+};
+
+}  // namespace buftree

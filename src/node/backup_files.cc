@@ -1,0 +1,194 @@
+#include "node/backup_files.h"
+
+#include <algorithm>
+#include <cstring>
+#include <format>
+#include <memory>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include <xxhash.h>
+
+#include "control/backup_size.h"
+
+namespace buftree {
+namespace {
+
+constexpr uint64_t kFileCount = 2;
+
+// Stored as it is in memory, which is little-endian and without padding. The data follows, and then
+// zeros up to the next multiple of kIoAlignment.
+struct RecordHeader {
+  // Covers the record's offset, the remaining fields and the data.
+  uint64_t checksum;
+  uint64_t backup_id;
+  uint64_t cluster_id;
+  uint64_t generation;
+  uint64_t index;
+  uint64_t term;
+  uint32_t recovery_count;
+  uint32_t data_bytes;
+};
+static_assert(sizeof(RecordHeader) == 56);
+
+struct ParsedRecord {
+  RecordHeader header;
+  std::string data;
+};
+
+// The name has the format version.
+std::string GetFileName(uint64_t generation) {
+  return std::format("control-backup-v1-{}", generation % kFileCount);
+}
+
+uint64_t CountRecordBytes(uint64_t data_bytes) {
+  return RoundUpToIoAlignment(sizeof(RecordHeader) + data_bytes);
+}
+
+uint64_t ComputeChecksum(const AlignedBuffer& record, uint64_t data_bytes, uint64_t file_offset) {
+  constexpr size_t kChecksumBytes = sizeof(RecordHeader::checksum);
+  return XXH3_64bits_withSeed(record.data() + kChecksumBytes,
+                              sizeof(RecordHeader) - kChecksumBytes + data_bytes, file_offset);
+}
+
+AlignedBuffer EncodeRecord(const BackupFiles::Backup& backup, const BackupFiles::Part& part) {
+  RecordHeader header{.checksum = 0,
+                      .backup_id = backup.id,
+                      .cluster_id = backup.cluster_id,
+                      .generation = backup.generation,
+                      .index = part.position.index(),
+                      .term = part.position.term(),
+                      .recovery_count = part.position.recovery_count(),
+                      .data_bytes = static_cast<uint32_t>(part.data.size())};
+  AlignedBuffer record(CountRecordBytes(part.data.size()));
+  std::ranges::fill(record.span(), 0);
+  std::memcpy(record.data(), &header, sizeof(header));
+  std::ranges::copy(part.data, record.data() + sizeof(header));
+  header.checksum = ComputeChecksum(record, part.data.size(), backup.file_bytes);
+  std::memcpy(record.data(), &header, sizeof(header));
+  return record;
+}
+
+Result<ParsedRecord> ParseRecord(File& file, uint64_t file_offset) {
+  AlignedBuffer record(kIoAlignment);
+  ARROW_RETURN_NOT_OK(file.Read(file_offset, record.span(), IoPriority::kForeground));
+  RecordHeader header{};
+  std::memcpy(&header, record.data(), sizeof(header));
+  if (header.data_bytes <= BackupFiles::kMaxPartBytes) {
+    if (CountRecordBytes(header.data_bytes) > record.size()) {
+      record = AlignedBuffer(CountRecordBytes(header.data_bytes));
+      ARROW_RETURN_NOT_OK(file.Read(file_offset, record.span(), IoPriority::kForeground));
+    }
+    if (header.checksum == ComputeChecksum(record, header.data_bytes, file_offset)) {
+      return ParsedRecord{header, std::string(record.data() + sizeof(header), header.data_bytes)};
+    }
+  }
+  return MakeCorruption("the control backup is damaged at offset ", file_offset);
+}
+
+// Returns the records of `file` up to the last one with a position.
+BackupFiles::Backup ScanFile(File& file) {
+  BackupFiles::Backup complete;
+  for (BackupFiles::Backup backup;;) {
+    const Result<ParsedRecord> record = ParseRecord(file, backup.file_bytes);
+    // The records of an earlier backup may follow the last one.
+    if (!record.ok() || (backup.file_bytes > 0 && record->header.backup_id != backup.id)) break;
+    const RecordHeader& header = record->header;
+    backup.id = header.backup_id;
+    backup.cluster_id = header.cluster_id;
+    backup.generation = header.generation;
+    backup.position.set_index(header.index);
+    backup.position.set_term(header.term);
+    backup.position.set_recovery_count(header.recovery_count);
+    backup.data_bytes += header.data_bytes;
+    backup.file_bytes += CountRecordBytes(header.data_bytes);
+    if (header.index != 0) complete = backup;
+  }
+  return complete;
+}
+
+Status ReportAsCorruption(const Status& sync_status) {
+  if (sync_status.ok()) return sync_status;
+  return MakeCorruption("cannot sync the control backup: ", sync_status.message());
+}
+
+}  // namespace
+
+Result<BackupFiles> BackupFiles::Open(FileSystem& file_system) {
+  BackupFiles files(file_system);
+  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    if (!std::ranges::contains(names, GetFileName(index))) continue;
+    ARROW_ASSIGN_OR_RAISE(const auto file, file_system.OpenFile(GetFileName(index)));
+    Backup backup = ScanFile(*file);
+    if (backup.generation <= files.stored_.generation) continue;
+    // A killed process may not have synced it, and the other file is overwritten next.
+    ARROW_RETURN_NOT_OK(file->Sync());
+    files.stored_ = std::move(backup);
+  }
+  return files;
+}
+
+bool BackupFiles::HasPart(const Part& part) const {
+  return incoming_ && incoming_->id == part.backup_id &&
+         part.offset + part.data.size() <= incoming_->data_bytes;
+}
+
+Status BackupFiles::CreateFiles() const {
+  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system_->ListFiles());
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    if (std::ranges::contains(names, GetFileName(index))) continue;
+    ARROW_RETURN_NOT_OK(file_system_->CreateFile(GetFileName(index)));
+  }
+  return ReportAsCorruption(file_system_->SyncDirectory());
+}
+
+void BackupFiles::AllocateFiles(uint64_t first_backup_bytes) const {
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    // Without the space, a later write fails and the coordinator chooses another node.
+    if (const auto file = file_system_->OpenFile(GetFileName(index)); file.ok()) {
+      std::ignore = (*file)->Allocate(GetMaxBackupBytes(first_backup_bytes));
+    }
+  }
+}
+
+Status BackupFiles::WritePart(const Part& part) {
+  if (part.data.size() > kMaxPartBytes) {
+    return Status::Invalid("a part of the control backup has ", part.data.size(), " bytes");
+  }
+  if (part.offset == 0) {
+    ARROW_RETURN_NOT_OK(CreateFiles());
+    incoming_ = {
+        .id = part.backup_id, .cluster_id = part.cluster_id, .generation = stored_.generation + 1};
+  }
+  if (!incoming_ || incoming_->id != part.backup_id || incoming_->data_bytes != part.offset) {
+    return Status::Invalid("the control backup has no part that ends at offset ", part.offset);
+  }
+  Backup& backup = *incoming_;
+  ARROW_ASSIGN_OR_RAISE(const auto file, file_system_->OpenFile(GetFileName(backup.generation)));
+  const AlignedBuffer record = EncodeRecord(backup, part);
+  ARROW_RETURN_NOT_OK(file->Write(backup.file_bytes, record.span(), IoPriority::kLog));
+  if (part.position.index() != 0) ARROW_RETURN_NOT_OK(ReportAsCorruption(file->Sync()));
+  backup.position = part.position;
+  backup.data_bytes += part.data.size();
+  backup.file_bytes += record.size();
+  if (part.position.index() == 0) return Status::OK();
+  if (stored_.generation != backup.generation) AllocateFiles(backup.file_bytes);
+  stored_ = backup;
+  return Status::OK();
+}
+
+Result<BackupFiles::Record> BackupFiles::ReadRecord(uint64_t file_offset) const {
+  if (file_offset % kIoAlignment != 0 || file_offset >= stored_.file_bytes) {
+    return Status::Invalid("the control backup has no record at offset ", file_offset);
+  }
+  ARROW_ASSIGN_OR_RAISE(const auto file, file_system_->OpenFile(GetFileName(stored_.generation)));
+  ARROW_ASSIGN_OR_RAISE(ParsedRecord record, ParseRecord(*file, file_offset));
+  if (record.header.backup_id != stored_.id) {
+    return MakeCorruption("the control backup has a stale record at offset ", file_offset);
+  }
+  return Record{std::move(record.data), file_offset + CountRecordBytes(record.header.data_bytes)};
+}
+
+}  // namespace buftree

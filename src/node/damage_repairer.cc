@@ -1,0 +1,100 @@
+#include "node/damage_repairer.h"
+
+#include <chrono>
+#include <iterator>
+#include <tuple>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+namespace buftree {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::seconds(1);
+constexpr Duration kMarkInterval = std::chrono::seconds(5);
+// Each marked range adds two shards to the directory.
+constexpr int kMaxMarkedRangeCount = 256;
+
+}  // namespace
+
+DamageRepairer::DamageRepairer(Runtime& runtime, ControlClient& client, LocalReplica& local,
+                               const RoundApplier& applier, CopyVerifier& verifier)
+    : runtime_(runtime),
+      client_(client),
+      local_(local),
+      state_(local.state()),
+      applier_(applier),
+      verifier_(verifier),
+      damage_count_(local.has_damaged_tree() ? 1 : 0),
+      scope_(runtime) {
+  scope_.Spawn(RepairRanges());
+}
+
+RangeSet DamageRepairer::FindUnmarkedRanges(const RangeSet& damaged_ranges) const {
+  const Directory& directory = *state_.directory;
+  const bool marks_whole_shards = std::ranges::distance(damaged_ranges) > kMaxMarkedRangeCount;
+  RangeSet ranges;
+  for (const KeyRange& range : damaged_ranges.Intersect(local_.GetCompleteRanges())
+                                   .Subtract(FindDamagedRanges(directory, local_.id()))) {
+    for (const size_t index : directory.FindShards(range)) {
+      const KeyRange shard_range = directory.GetRange(index);
+      ranges.Add(marks_whole_shards ? shard_range : shard_range.Intersect(range));
+    }
+  }
+  return ranges;
+}
+
+Task<> DamageRepairer::RepairRanges() {
+  for (RangeSet counted_ranges;;) {
+    counted_ranges = counted_ranges.Intersect(local_.tree().GetDamagedRanges());
+    co_await local_.changed().WaitUntil(
+        [this] { return local_.incarnation() != 0 && !local_.tree().GetDamagedRanges().IsEmpty(); },
+        kMarkInterval);
+    if (local_.incarnation() == 0) continue;
+    if (state_.IsDown(local_.id())) {
+      co_await local_.changed().WaitUntil([this] { return !state_.IsDown(local_.id()); });
+      continue;
+    }
+    if (!local_.tree().GetDamagedRanges().Subtract(counted_ranges).IsEmpty()) ++damage_count_;
+    counted_ranges = local_.tree().GetDamagedRanges();
+    // Damage may block the rounds, so a range is set aside as soon as the directory gives up this
+    // copy of it, without waiting for the round that says so.
+    RangeSet kept_ranges;
+    for (const size_t index : state_.directory->FindReplicaShards(local_.id())) {
+      const wire::Replica* replica = FindReplica(state_.directory->GetShard(index), local_.id());
+      if (replica->backfill_round() <= applier_.started_round()) {
+        kept_ranges.Add(state_.directory->GetRange(index));
+      }
+    }
+    for (const KeyRange& range : local_.tree().GetDamagedRanges().Subtract(kept_ranges)) {
+      local_.tree().SetRangeAside(range);
+    }
+    // A mark may cover more than the damage, or come from a delayed report. A new copy clears it.
+    RangeSet ranges = FindDamagedRanges(*state_.directory, local_.id());
+    ranges.Add(local_.tree().GetDamagedRanges());
+    if (ranges.IsEmpty()) continue;
+
+    wire::Command command;
+    wire::ReportDamage* damage = command.mutable_report_damage();
+    damage->set_node(local_.id());
+    damage->set_incarnation(local_.incarnation());
+    // Pages that a failing sync has lost also read as damage. That ends the process here, and
+    // recovery keeps the copy.
+    co_await local_.WriteCheckpoint();
+    // A read error may pass, so a last copy is kept.
+    *damage->mutable_ranges() =
+        ToWire(ranges.Subtract(co_await verifier_.FindUnconfirmedRanges(ranges)));
+    *damage->mutable_kept_ranges() = ToWire(FindUnmarkedRanges(local_.tree().GetDamagedRanges()));
+    if (damage->ranges().empty()) {
+      spdlog::error("stored blocks are damaged, and no other replica of them answers");
+    } else {
+      spdlog::error("stored blocks are damaged; asking for a new copy from another replica");
+    }
+    if (!damage->ranges().empty() || !damage->kept_ranges().empty()) {
+      std::ignore = co_await client_.Propose(std::move(command));
+    }
+    co_await Sleep(runtime_, kCheckInterval);
+  }
+}
+
+}  // namespace buftree

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/task.h"
+#include "control/control_client.h"
+#include "node/copy_verifier.h"
+#include "node/local_replica.h"
+#include "node/round_applier.h"
+
+namespace buftree {
+
+// Has the tree's damaged ranges copied again. Where that is impossible, it has them marked in the
+// directory, so that the other keys of their shards can be copied from this node.
+class DamageRepairer {
+ public:
+  DamageRepairer(Runtime& runtime, ControlClient& client, LocalReplica& local,
+                 const RoundApplier& applier, CopyVerifier& verifier);
+
+  // How often this process has found its tree damaged.
+  uint64_t damage_count() const { return damage_count_; }
+
+ private:
+  // Returns what the directory should mark as damaged, and does not yet.
+  RangeSet FindUnmarkedRanges(const RangeSet& damaged_ranges) const;
+  Task<> RepairRanges();
+
+  Runtime& runtime_;
+  ControlClient& client_;
+  LocalReplica& local_;
+  const ControlState& state_;
+  const RoundApplier& applier_;
+  CopyVerifier& verifier_;
+  uint64_t damage_count_;
+  TaskScope scope_;
+};
+
+}  // namespace buftree

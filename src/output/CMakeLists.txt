@@ -1,0 +1,1 @@
+add_buftree_module(output buftree_client buftree_columnar absl::flat_hash_map)

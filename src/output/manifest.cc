@@ -1,0 +1,92 @@
+#include "output/manifest.h"
+
+#include "os/files.h"
+#include "os/local_file.h"
+#include "output/checksum.h"
+
+namespace buftree {
+namespace {
+
+constexpr int kManifestVersion = 1;
+
+struct StoredManifest {
+  int version = kManifestVersion;
+  std::string table;
+  uint64_t sequence = 0;
+  uint64_t row_count = 0;
+  nlohmann::ordered_json schema;
+  nlohmann::ordered_json selection = nlohmann::ordered_json::object();
+  std::vector<PartDescription> parts;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredManifest, version, table, sequence, row_count,
+                                                schema, selection, parts)
+
+}  // namespace
+
+uint64_t Manifest::CountRows() const {
+  uint64_t row_count = 0;
+  for (const PartDescription& part : parts) row_count += part.row_count;
+  return row_count;
+}
+
+Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kManifestName;
+  const Result<std::string> text = ReadWholeFile(path);
+  if (!text.ok()) {
+    return Status::Invalid("'", directory.string(),
+                           "' is not a complete export: ", text.status().message());
+  }
+  ARROW_ASSIGN_OR_RAISE(auto stored, ParseJsonFile<StoredManifest>(*text, path));
+  if (stored.version != kManifestVersion) {
+    return Status::Invalid("'", path.string(), "' has the unsupported version ", stored.version);
+  }
+  if (!stored.selection.is_object()) {
+    return Status::Invalid("the selection in '", path.string(), "' is not an object");
+  }
+  Manifest manifest{std::move(stored.table), stored.sequence, std::move(stored.schema),
+                    std::move(stored.parts), nlohmann::json(stored.selection)};
+  if (manifest.parts.empty() || manifest.CountRows() != stored.row_count) {
+    return Status::Invalid("the parts in '", path.string(), "' do not add up to its row_count");
+  }
+  for (const PartDescription& part : manifest.parts) {
+    if (part.file.empty() || part.file.contains('/')) {
+      return Status::Invalid("'", path.string(), "' lists '", part.file,
+                             "', which is not a file name");
+    }
+  }
+  return manifest;
+}
+
+Status WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {
+  const nlohmann::ordered_json document =
+      StoredManifest{.table = manifest.table,
+                     .sequence = manifest.sequence,
+                     .row_count = manifest.CountRows(),
+                     .schema = manifest.schema,
+                     .selection = nlohmann::json(manifest.selection),
+                     .parts = manifest.parts};
+  ARROW_ASSIGN_OR_RAISE(const auto file, AtomicFile::Create(directory / kManifestName));
+  ARROW_RETURN_NOT_OK(file->output()->Write(document.dump(2) + '\n'));
+  return file->Commit();
+}
+
+Status VerifyPart(const std::filesystem::path& directory, const PartDescription& part,
+                  bool reads_contents) {
+  const std::filesystem::path path = directory / part.file;
+  std::error_code error;
+  const uint64_t byte_count = std::filesystem::file_size(path, error);
+  if (error) return Status::Invalid("cannot read '", path.string(), "': ", error.message());
+  if (part.sha256.empty()) return Status::OK();
+  if (byte_count != part.byte_count) {
+    return Status::Invalid("'", path.string(), "' has ", byte_count,
+                           " bytes, but was written with ", part.byte_count);
+  }
+  if (!reads_contents) return Status::OK();
+  ARROW_ASSIGN_OR_RAISE(const std::string sha256, ComputeFileChecksum(path));
+  if (sha256 == part.sha256) return Status::OK();
+  return Status::Invalid("'", path.string(), "' is damaged: its SHA-256 is ", sha256,
+                         ", but the manifest has ", part.sha256);
+}
+
+}  // namespace buftree

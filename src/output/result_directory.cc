@@ -1,0 +1,129 @@
+#include "output/result_directory.h"
+
+#include <algorithm>
+#include <format>
+#include <functional>
+#include <utility>
+
+#include "os/local_file.h"
+#include "os/machine.h"
+#include "output/part_writer.h"
+
+namespace buftree {
+namespace {
+
+// Rows beyond this memory are sorted twice, and stop the stream while they are spilled.
+size_t GetSorterMemoryBytes() {
+  return std::clamp<size_t>(GetMemoryLimit() / 16, 128 * kMiB, 4 * kGiB);
+}
+
+// Sorting and Parquet encoding take several times as long as receiving the rows. Each writer may
+// hold a merge, so a small memory limits their number too.
+size_t ComputeWriterCount(size_t sorter_memory_bytes) {
+  return std::clamp<size_t>(std::min(GetCoreCount(), sorter_memory_bytes / (128 * kMiB)), 4, 16);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& client,
+                                                               const std::string& table,
+                                                               const TableSchema& table_schema,
+                                                               Options options) {
+  ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table_schema, options.columns));
+  const TableSchema& schema = selection.output();
+  ARROW_RETURN_NOT_OK(PrepareOutputDirectory(options.directory));
+  std::unique_ptr<ResultDirectory> results(new ResultDirectory());
+  const size_t memory_bytes = GetSorterMemoryBytes();
+  results->sorter_ = ResultSorter::Make(
+      schema.GetKeyIndices(), {.spill_directory = options.directory, .memory_bytes = memory_bytes});
+  results->max_writer_count_ = ComputeWriterCount(memory_bytes);
+  ARROW_ASSIGN_OR_RAISE(
+      results->writer_threads_,
+      arrow::internal::ThreadPool::Make(static_cast<int>(results->max_writer_count_)));
+  results->options_ = std::move(options);
+  ARROW_ASSIGN_OR_RAISE(results->file_schema_,
+                        schema.GetArrowSchema()->AddField(
+                            0, arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false)));
+
+  ResultHandlers handlers;
+  handlers.handle_rows = [self = results.get()](const std::shared_ptr<arrow::RecordBatch>& rows) {
+    const arrow::FieldVector& actual = rows->schema()->fields();
+    const arrow::FieldVector& expected = self->file_schema_->fields();
+    const auto has_same_type = [](const auto& left, const auto& right) {
+      return left->type()->Equals(right->type());
+    };
+    if (!std::equal(actual.begin() + kResultFirstTableColumn, actual.end(), expected.begin() + 1,
+                    expected.end(), has_same_type)) {
+      return Status::IOError("the table was replaced by one with other columns");
+    }
+    return self->sorter_->AddRows(rows);
+  };
+  handlers.handle_completion = std::bind_front(&ResultDirectory::HandleCompletion, results.get());
+  ARROW_ASSIGN_OR_RAISE(results->stream_, ResultStream::Open(client, table, std::move(handlers),
+                                                             results->options_.columns));
+  return results;
+}
+
+ResultDirectory::~ResultDirectory() {
+  const std::scoped_lock lock(confirmation_mutex_);
+  is_closing_ = true;
+}
+
+void ResultDirectory::FetchResult(uint64_t sequence) { ARROW_UNUSED(stream_->Subscribe(sequence)); }
+
+Status ResultDirectory::WaitForResults() {
+  const Status stream_status = stream_->WaitForResults();
+  const Status writer_status = WaitForWriters(0);
+  ARROW_RETURN_NOT_OK(stream_status & writer_status & committer_.WaitForCommits());
+  // Waits for the confirmations of the last files.
+  ARROW_RETURN_NOT_OK(stream_->WaitForResults());
+  return first_batch_error_;
+}
+
+std::filesystem::path ResultDirectory::GetPath(uint64_t sequence) const {
+  return options_.directory / std::format("{}.parquet", sequence);
+}
+
+Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcome) {
+  std::error_code ignored_error;
+  if (outcome.ok()) {
+    ARROW_RETURN_NOT_OK(WaitForWriters(max_writer_count_ - 1));
+    const std::scoped_lock lock(writer_mutex_);
+    std::packaged_task<Status()> writer([this, sequence] { return WriteResultFile(sequence); });
+    writers_.push_back(writer.get_future());
+    return writer_threads_->Spawn(std::move(writer));
+  }
+  if (!outcome.IsInvalid() || !options_.accepts_existing_files ||
+      !std::filesystem::exists(GetPath(sequence), ignored_error)) {
+    first_batch_error_ &= outcome.WithMessage("sequence ", sequence, ": ", outcome.message());
+    return Status::OK();
+  }
+  ++file_count_;
+  return Status::OK();
+}
+
+Status ResultDirectory::WriteResultFile(uint64_t sequence) {
+  ARROW_ASSIGN_OR_RAISE(const auto writer, PartWriter::Create(GetPath(sequence), file_schema_, {}));
+  ARROW_RETURN_NOT_OK(sorter_->FinishBatch(sequence, [&](const auto& rows) {
+    return writer->WriteRows(
+        *arrow::RecordBatch::Make(file_schema_, rows->num_rows(), rows->column_data()));
+  }));
+  ARROW_ASSIGN_OR_RAISE(auto file, writer->Finish());
+  return committer_.AddFile(std::move(file), [this, sequence] { ConfirmResult(sequence); });
+}
+
+Status ResultDirectory::WaitForWriters(size_t max_count) {
+  const std::scoped_lock lock(writer_mutex_);
+  for (; writers_.size() > max_count; writers_.pop_front()) {
+    first_writer_error_ &= writers_.front().get();
+  }
+  return first_writer_error_;
+}
+
+void ResultDirectory::ConfirmResult(uint64_t sequence) {
+  const std::scoped_lock lock(confirmation_mutex_);
+  if (!is_closing_) stream_->Confirm(sequence);
+  ++file_count_;
+}
+
+}  // namespace buftree

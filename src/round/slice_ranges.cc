@@ -1,0 +1,50 @@
+#include "round/slice_ranges.h"
+
+#include <algorithm>
+
+namespace buftree {
+
+const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire::RoundItem& item) {
+  const wire::BatchRecord* batch = state.FindBatch(item.sequence());
+  if (batch == nullptr) return nullptr;
+  const wire::SegmentRecord& segment = batch->segments(static_cast<int>(item.segment_index()));
+  return state.IsSegmentLive(*batch, segment) ? &segment : nullptr;
+}
+
+NodeId GetFirstHolder(const ControlState& state, const wire::SegmentRecord& segment) {
+  for (const NodeId holder : segment.holders()) {
+    if (!state.IsDown(holder)) return holder;
+  }
+  return segment.holders(0);
+}
+
+size_t EstimateSliceBytes(const ControlState& state, const wire::SegmentRecord& segment,
+                          Destination destination) {
+  // The replicas of a shard are mostly in one group.
+  const size_t copy_count = segment.holds_queries() || destination.node_count > 1
+                                ? 1
+                                : state.cluster.replication_factor();
+  const size_t node_count = std::max<size_t>(state.nodes.size(), 1);
+  return segment.packed_bytes() * std::min(node_count, copy_count * destination.node_count) /
+         node_count;
+}
+
+const RangeSet& SliceRanges::GetAssignedRanges(bool are_queries) const {
+  std::shared_ptr<const RangeSet>& ranges = assigned_ranges_[are_queries ? 1 : 0];
+  if (ranges == nullptr) {
+    ranges = round_.directory->GetSharedRanges(
+        are_queries ? Directory::Duty::kQueryNode : Directory::Duty::kReplica, nodes_);
+  }
+  return *ranges;
+}
+
+const RangeSet& SliceRanges::GetRanges(const wire::RoundItem& item) {
+  if (!HoldsQueries(item)) return GetAssignedRanges(false);
+  const auto [ranges, is_new] = query_ranges_.try_emplace(item.range_set());
+  if (is_new) {
+    ranges->second = GetAssignedRanges(true).Intersect(round_.range_pool.GetSet(item.range_set()));
+  }
+  return ranges->second;
+}
+
+}  // namespace buftree

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "base/key_range.h"
+#include "control/control_state.h"
+
+namespace buftree {
+
+// The receiver of a slice: one node, or the routing group that starts at `node`.
+struct Destination {
+  NodeId node = 0;
+  uint32_t node_count = 1;
+
+  auto operator<=>(const Destination&) const = default;
+};
+
+inline Destination GetGroupDestination(const ControlState& state, NodeId member) {
+  const NodeSpan group = state.GetGroup(member);
+  return {group.first, group.count};
+}
+
+inline bool HoldsQueries(const wire::RoundItem& item) { return item.stream_id() != 0; }
+
+// Returns the segment of `item`, or null if it is no longer live.
+const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire::RoundItem& item);
+
+// Returns the holder that is asked first for `segment`: the first one that is not down, if any.
+NodeId GetFirstHolder(const ControlState& state, const wire::SegmentRecord& segment);
+
+// Returns the mean size of a slice of `segment` for a destination of this size.
+size_t EstimateSliceBytes(const ControlState& state, const wire::SegmentRecord& segment,
+                          Destination destination);
+
+// The keys of one round's items that belong to one destination. `round` must outlive it.
+class SliceRanges {
+ public:
+  SliceRanges(const Round& round, Destination destination)
+      : round_(round), nodes_{destination.node, destination.node_count} {}
+
+  // Returns the keys for which the destination takes queries, or updates.
+  const RangeSet& GetAssignedRanges(bool are_queries) const;
+  const RangeSet& GetRanges(const wire::RoundItem& item);
+
+ private:
+  const Round& round_;
+  const NodeSpan nodes_;
+  // For updates and for queries, once they have been asked for.
+  mutable std::array<std::shared_ptr<const RangeSet>, 2> assigned_ranges_;
+  // By the id in the round's range pool. Most query items of a round share a few.
+  std::map<uint64_t, RangeSet> query_ranges_;
+};
+
+}  // namespace buftree

@@ -1,0 +1,153 @@
+"""Directories named `column=value`, as pyarrow and DuckDB write them."""
+
+import datetime
+import json
+from pathlib import Path
+
+import duckdb
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from local_cluster import LocalCluster, run_buftree
+from model import read_export
+
+import buftree
+
+_ROWS = pa.table(
+    {
+        "id": range(6),
+        "country": ["DE", "NA", None, "a/b=c 100%+é", "DE", "007"],
+        "day": [datetime.date(2024, 1, day) for day in (1, 1, 2, 2, 3, 3)],
+        "store": [10, 9, 10, None, -1, 9],
+    }
+)
+_PARTITION_NAMES = ["country", "day", "store"]
+
+
+def _write_dataset(directory: Path, writer: str) -> Path:
+    if writer.startswith("duckdb"):
+        repeats_columns = writer == "duckdb_with_columns"
+        duckdb.from_arrow(_ROWS).write_parquet(
+            str(directory), partition_by=_PARTITION_NAMES, write_partition_columns=repeats_columns
+        )
+        return directory
+    file_format = "parquet" if writer == "json" else writer
+    ds.write_dataset(
+        _ROWS,
+        directory,
+        format=file_format,
+        partitioning=_PARTITION_NAMES,
+        partitioning_flavor="hive",
+    )
+    if writer == "json":
+        for path in list(directory.rglob("*.parquet")):
+            rows = pq.ParquetFile(path).read().to_pylist()
+            path.with_suffix(".jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+            path.unlink()
+    return directory
+
+
+def _write_text(path: Path, text: str) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+    return path
+
+
+def _sort_rows(directory: Path, *arguments: object) -> pa.Table:
+    run_buftree("sort", *arguments, "--output", directory / "out", "--overwrite")
+    return pq.read_table(directory / "out")
+
+
+@pytest.mark.parametrize(
+    "writer", ["parquet", "ipc", "csv", "json", "duckdb", "duckdb_with_columns"]
+)
+def test_commands_read_partition_columns(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path, writer: str
+) -> None:
+    dataset = _write_dataset(tmp_path / "dataset", writer)
+    paths = sorted(dataset.glob("*/*/*/*"))
+    assert _sort_rows(tmp_path, *paths, "--key=store,id") == _ROWS.sort_by(
+        [("store", "ascending"), ("id", "ascending")]
+    )
+    for name in ["_SUCCESS", "country=DE/.part.crc", "_temporary/part.csv"]:
+        _write_text(dataset / name, "id\n99\n")
+    assert _sort_rows(tmp_path, dataset, "--key=id") == _ROWS
+
+    (first_path,) = dataset.glob("country=DE/day=2024-01-01/*/*")
+    cluster.run("create-table", table, "--from", first_path, "--key=id")
+    cluster.run("submit", table, dataset)
+    assert read_export(client, table).cast(_ROWS.schema) == _ROWS
+
+
+def test_python_takes_a_partitioned_dataset(
+    client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    dataset = ds.dataset(_write_dataset(tmp_path, "parquet"), partitioning="hive")
+    client.create_table(table, _ROWS.schema, ["id"])
+    client.submit(table, dataset.scanner().to_reader)
+    assert read_export(client, table).cast(_ROWS.schema) == _ROWS
+    assert client.sort(dataset.to_table(), ["id"]).cast(_ROWS.schema) == _ROWS
+
+
+def test_a_column_of_the_file_may_repeat_the_directory(tmp_path: Path) -> None:
+    paths = [
+        _write_text(tmp_path / "Month=01/a.csv", "id,month\n1,1\n"),
+        _write_text(tmp_path / "month=2/b.jsonl", '{"id": 2, "month": 2}\n{"id": 3}\n'),
+    ]
+    assert _sort_rows(tmp_path, *paths, "--key=id")["month"].to_pylist() == [1, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("directory", "expected_text"),
+    [
+        ("country=DE", "row 1, column 'country': value 'FR' contradicts the directory"),
+        ("country=__HIVE_DEFAULT_PARTITION__", "row 0, column 'country': value 'DE' contradicts"),
+        ("store=1/store=2", "different values to column 'store'"),
+        ("store=NULL", "'store=NULL' means null to DuckDB"),
+    ],
+)
+@pytest.mark.parametrize("extension", ["csv", "parquet"])
+def test_ambiguous_directories_are_refused(
+    tmp_path: Path, directory: str, expected_text: str, extension: str
+) -> None:
+    rows = pa.table({"id": [1, 2], "country": ["DE", "FR"]})
+    ds.write_dataset(rows, tmp_path / directory, format=extension)
+    (path,) = (tmp_path / directory).iterdir()
+    options = ("--key=id", "--output", tmp_path / "out")
+    assert expected_text in run_buftree("sort", path, *options, expected_exit_code=2).stderr
+    assert _sort_rows(tmp_path, path, "--key=id", "--no-partition-columns") == rows
+
+
+@pytest.mark.parametrize("options", [(), ("--decimal-separator=comma",)])
+def test_a_directory_has_a_decimal_point(tmp_path: Path, options: tuple[str, ...]) -> None:
+    paths = [
+        _write_text(tmp_path / f"rate={rate}/a.csv", f"id;amount\n{id};2,5\n")
+        for id, rate in enumerate(["1.500", "2"])
+    ]
+    rows = _sort_rows(tmp_path, *paths, "--key=id", *options)
+    assert rows["rate"].to_pylist() == [1.5, 2]
+    assert rows["amount"].to_pylist() == [2.5, 2.5]
+
+
+def test_a_transaction_log_is_refused(tmp_path: Path) -> None:
+    dataset = _write_dataset(tmp_path / "dataset", "parquet")
+    (dataset / "_delta_log").mkdir()
+    options = ("--key=id", "--output", tmp_path / "out")
+    assert "Delta Lake" in run_buftree("sort", dataset, *options, expected_exit_code=2).stderr
+
+
+def test_submit_names_a_directory_that_is_no_column(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, pa.schema({"id": pa.int64(), "country": pa.string()}), ["id"])
+    paths = [_write_text(tmp_path / f"nation=DE/{id}.csv", f"id\n{id}\n") for id in (1, 2)]
+    assert cluster.run("submit", table, *paths).stderr.count("no column 'nation'") == 1
+    assert cluster.run("submit", table, paths[0], "--ignore-column=nation").stderr == ""
+    assert cluster.run("submit", table, paths[1], "--rename=nation=country").stderr == ""
+    assert read_export(client, table)["country"].to_pylist() == [None, "DE"]
+
+    # The directory of an export is not a column.
+    cluster.run("export", table, "--output", tmp_path / "country=FR")
+    cluster.run("submit", f"{table}_copy", tmp_path / "country=FR")
+    assert read_export(client, f"{table}_copy") == read_export(client, table)

@@ -1,0 +1,84 @@
+"""Cancelling queries, and listing and releasing the results and exports that keep old versions."""
+
+import json
+from pathlib import Path
+
+import bulk_data
+import pyarrow as pa
+import pytest
+from local_cluster import LocalCluster
+from model import read_export
+
+import buftree
+
+_LOOKUP = bulk_data.create_key_batch("lookup", [1])
+
+
+@pytest.fixture
+def id_table(client: buftree.Client, table: str) -> str:
+    bulk_data.create_table(client, table)
+    return table
+
+
+def _list_pins(client: buftree.Client, table: str) -> list[dict]:
+    return [pin for pin in client.list_pins() if pin["table"] == table]
+
+
+def test_operator_lists_and_releases_pins(
+    cluster: LocalCluster, client: buftree.Client, id_table: str, tmp_path: Path
+) -> None:
+    client.submit(id_table, bulk_data.create_records(range(10)))
+    names = [f"{id_table}-first", f"{id_table}-second"]
+    first, second = map(client.open_session, names)
+    sequences = [session.submit(id_table, _LOOKUP).sequence for session in (first, first, second)]
+    with client.open_export(id_table) as export:
+        pins = _list_pins(client, id_table)
+        assert [
+            (pin["kind"], pin.get("session"), pin.get("first_sequence"), pin.get("batch_count"))
+            for pin in pins
+        ] == [
+            ("results", names[0], sequences[0], 2),
+            ("results", names[1], sequences[2], 1),
+            ("export", None, None, None),
+        ]
+        assert names[0] in cluster.run("list-pins").stdout
+        assert json.loads(cluster.run("list-pins", "--json").stdout)["pin_count"] >= 3
+
+        assert cluster.run("release-pins", "--session", names[0]).stdout.split()[-1] == "2"
+        error = cluster.run("results", sequences[0], "--results", tmp_path, expected_exit_code=2)
+        assert "released by an operator" in error.stderr
+        assert client.read_result(id_table, sequences[2]).num_rows == 1
+
+        cluster.run("release-pins", "--export", pins[2]["export"])
+        with pytest.raises(buftree.BuftreeError, match="released by an operator"):
+            export.open_reader().read_all()
+    assert client.release_pins(table=id_table) == 1
+    assert _list_pins(client, id_table) == []
+
+
+def test_release_needs_an_existing_table_or_a_session(
+    cluster: LocalCluster, client: buftree.Client
+) -> None:
+    cluster.run("release-pins", expected_exit_code=2)
+    cluster.run("release-pins", "--table", "missing", expected_exit_code=2)
+    cluster.run("cancel", "first", expected_exit_code=2)
+    for arguments in ({}, {"table": ""}, {"session": ""}):
+        with pytest.raises(buftree.InvalidInputError):
+            client.release_pins(**arguments)
+
+
+def test_cancel_discards_results_and_keeps_updates(
+    cluster: LocalCluster, client: buftree.Client, id_table: str
+) -> None:
+    sequences = []
+    for row_id in range(2):
+        insert = pa.table(bulk_data.create_records([row_id])).append_column("op", [["insert"]])
+        batch = pa.concat_tables([insert, _LOOKUP], promote_options="default")
+        sequences.append(client.submit(id_table, batch).sequence)
+    cluster.run("cancel", sequences[0])
+    client.cancel_queries(sequences[1:])
+    for sequence in sequences:
+        with pytest.raises(buftree.InvalidInputError, match="cancelled"):
+            client.read_result(id_table, sequence)
+    assert _list_pins(client, id_table) == []
+    bulk_data.assert_records_equal(read_export(client, id_table), range(2))

@@ -1,0 +1,119 @@
+"""Pipelines of the Python client whose source blocks, or whose consumer crashes."""
+
+import contextlib
+import queue
+import sqlite3
+import subprocess
+import sys
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pytest
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
+
+import buftree
+
+
+@pytest.fixture
+def counters(client: buftree.Client, table: str) -> str:
+    client.create_table(table, pa.schema({"id": pa.int64(), "count": pa.int64()}), ["id"])
+    return table
+
+
+def _create_batch(count: int) -> pa.Table:
+    """Reads the previous count, then replaces it."""
+    return pa.table({"op": ["lookup", "insert"], "id": [1, 1], "count": [None, count]})
+
+
+def test_execute_many_yields_while_its_source_waits(client: buftree.Client, counters: str) -> None:
+    finished_counts = queue.SimpleQueue()
+
+    def generate_batches() -> Iterator[pa.Table]:
+        for count in range(3):
+            yield _create_batch(count)
+            assert finished_counts.get(timeout=TIMEOUT_SECONDS) == count
+
+    actual = []
+    for count, result in enumerate(client.execute_many(counters, generate_batches())):
+        actual.append(result["count"].to_pylist())
+        finished_counts.put(count)
+    assert actual == [[], [0], [1]]
+
+
+def test_submit_many_acknowledges_while_its_source_waits(
+    client: buftree.Client, counters: str
+) -> None:
+    acknowledgements, seen = queue.SimpleQueue(), []
+
+    def generate_batches() -> Iterator[pa.Table]:
+        for count in range(3):
+            yield pa.table({"id": [count]})
+            seen.append(acknowledgements.get(timeout=TIMEOUT_SECONDS))
+
+    saved = client.submit_many(
+        counters, generate_batches(), on_acknowledgement=acknowledgements.put
+    )
+    assert len(saved) == 3
+    assert saved == seen
+
+
+def test_execute_many_raises_while_its_source_waits(client: buftree.Client, counters: str) -> None:
+    source = queue.SimpleQueue()
+    source.put(pa.table({"id": ["not a number"]}))
+    with pytest.raises(buftree.InvalidInputError, match="not a number"):
+        next(client.execute_many(counters, iter(source.get, None)))
+    source.put(None)
+
+
+def test_submit_many_reads_its_source_in_the_calling_thread(
+    client: buftree.Client, counters: str
+) -> None:
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        rows = database.execute("VALUES (1), (2), (3)")
+        assert len(client.submit_many(counters, (pa.table({"id": row}) for row in rows))) == 3
+
+
+def _run_job(client: buftree.Client, table: str, stored: dict, crash_index: int | None = None):
+    batches = [pa.table({"id": [2]}), *map(_create_batch, range(6))]
+    results = client.execute_resumable(table, batches, session=table, is_stored=stored.__contains__)
+    with contextlib.closing(results):
+        for index, (sequence, result) in enumerate(results):
+            if index == crash_index:
+                return sequence
+            assert sequence not in stored
+            stored[sequence] = result["count"].to_pylist()
+    return None
+
+
+def _is_available(client: buftree.Client, table: str, sequence: int) -> bool:
+    try:
+        client.read_result(table, sequence)
+    except (buftree.InvalidInputError, buftree.ResultExpiredError):
+        return False
+    return True
+
+
+def test_resumable_job_stores_each_result_once(client: buftree.Client, counters: str) -> None:
+    stored = {}
+    for crash_index, stored_count in [(2, 2), (0, 2), (1, 3), (None, 6), (None, 6)]:
+        _run_job(client, counters, stored, crash_index)
+        assert len(stored) == stored_count
+    assert [stored[sequence] for sequence in sorted(stored)] == [[], [0], [1], [2], [3], [4]]
+    wait_until(lambda: not any(_is_available(client, counters, s) for s in stored), stored.copy)
+
+
+def test_resumable_job_reports_a_lost_result(client: buftree.Client, counters: str) -> None:
+    stored = {}
+    lost_sequence = _run_job(client, counters, stored, crash_index=2)
+    client.confirm_results([lost_sequence])
+    with pytest.raises(buftree.ResultExpiredError, match=f"batch {lost_sequence} "):
+        _run_job(client, counters, stored)
+    assert len(stored) == 2
+
+
+def test_import_names_the_missing_flight_library() -> None:
+    code = "import sys; sys.modules['pyarrow._flight'] = None; import buftree"
+    process = subprocess.run(
+        [sys.executable, "-c", code], cwd=REPOSITORY / "python", capture_output=True, text=True
+    )
+    assert "install the package libarrow-flight" in process.stderr

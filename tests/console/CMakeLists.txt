@@ -1,0 +1,1 @@
+add_buftree_test(console buftree_console)

@@ -1,0 +1,203 @@
+// Lasting differences between nodes are levelled, and passing ones are not.
+
+#include <cmath>
+#include <numbers>
+#include <ranges>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+#include "coordinator/level_planner.h"
+#include "coordinator/placement_fixture.h"
+
+namespace buftree {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class LevellingTest : public PlacementFixture {
+ protected:
+  static constexpr double kNodeBytes = 4.0 * kGiB;
+  // Each node stores this much of a round.
+  static constexpr uint64_t kRoundBytesPerNode = 8 * kMiB;
+  static constexpr int kRoundsPerTurnover = static_cast<int>(kNodeBytes / kRoundBytesPerNode);
+
+  // Each node has a shard in common with its three successors, and all hold kNodeBytes.
+  void StartCluster(uint32_t node_count = 8) {
+    AddNodes(node_count);
+    const std::string prefix = GetTableRange(AddTable()).lower;
+    const auto make_key = [&](uint32_t index) { return prefix + std::to_string(100'000 + index); };
+    for (uint32_t index = 0; index < 3 * node_count; ++index) {
+      ApplyCommand(MakeSetReplicas({make_key(index), make_key(index + 1)},
+                                   {index / 3, (index / 3 + 1 + index % 3) % node_count}));
+    }
+    loads_ = ComputeNodeLoads(state_, monitor_);
+    for (auto& [node, load] : loads_) {
+      load.is_target = true;
+      SetBytes(node, 1, 1);
+    }
+    AdvanceRound();
+  }
+
+  void SetBytes(NodeId node, double stored_factor, double queried_factor,
+                double buffered_fraction = 0) {
+    wire::NodeUsage& usage = loads_.at(node).usage;
+    usage.set_stored_bytes(std::llround(stored_factor * kNodeBytes));
+    usage.set_queried_bytes(std::llround(queried_factor * kNodeBytes / 2));
+    usage.set_buffered_bytes(std::llround(buffered_fraction * stored_factor * kNodeBytes));
+  }
+
+  // Plans a round, which every node applies and reports.
+  void AdvanceRound() {
+    wire::ClusterRecord& cluster = state_.cluster;
+    cluster.set_index(cluster.index() + 1);
+    cluster.set_planned_round(cluster.planned_round() + 1);
+    cluster.set_closed_round(cluster.planned_round());
+    cluster.set_planned_bytes(cluster.planned_bytes() + kRoundBytesPerNode * loads_.size() / 2);
+    cluster.set_committed_bytes(cluster.planned_bytes());
+    auto round = std::make_shared<Round>();
+    round->plan.set_number(cluster.planned_round());
+    round->plan.set_planned_bytes(cluster.planned_bytes());
+    state_.rounds.push_back(std::move(round));
+    for (NodeLoad& load : std::views::values(loads_)) {
+      load.usage.set_control_index(cluster.index());
+      load.usage.set_applied_round(cluster.planned_round());
+      load.durable_round = cluster.planned_round();
+    }
+  }
+
+  std::vector<Move> PlanMoves(size_t max_count = 2) {
+    const NodeLevels levels = estimator_.EstimateLevels(state_, loads_, options_.round_window);
+    const LevelPlanner planner(state_, loads_, levels, traffic_, options_);
+    std::vector<Move> moves = planner.PlanMoves(Move::Kind::kReplica, max_count, {});
+    moves.append_range(planner.PlanMoves(Move::Kind::kQueries, max_count, {}));
+    return moves;
+  }
+
+  // Merges take each node's bytes 10% above and below its mean, out of phase with the others.
+  // Returns the first moves that are planned.
+  std::vector<Move> RunFlood(int round_count, double first_node_factor) {
+    for (int count = 0; count < round_count; ++count) {
+      AdvanceRound();
+      for (const NodeId node : std::views::keys(loads_)) {
+        const double phase = 3.0 * count / kRoundsPerTurnover + node / 8.0;
+        const double factor = (node == 0 ? first_node_factor : 1) *
+                              (1 + 0.1 * std::sin(2 * std::numbers::pi * phase));
+        SetBytes(node, factor, factor, 0.5);
+      }
+      if (std::vector<Move> moves = PlanMoves(); !moves.empty()) return moves;
+    }
+    return {};
+  }
+
+  NodeLoads loads_;
+  LevelEstimator estimator_;
+  TrafficMonitor traffic_{state_, options_};
+};
+
+TEST_F(LevellingTest, SmallDifferenceInStoredBytesIsHalvedByOneMove) {
+  StartCluster();
+  SetBytes(2, 1.04, 1);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+  SetBytes(5, 0.96, 1);
+  const std::vector<Move> moves = PlanMoves();
+  ASSERT_THAT(moves, SizeIs(1));
+  EXPECT_EQ(moves[0].kind, Move::Kind::kReplica);
+  EXPECT_EQ(moves[0].from, 2);
+  EXPECT_EQ(moves[0].to, 5);
+  EXPECT_NEAR(moves[0].byte_count, 0.04 * kNodeBytes, kMiB);
+}
+
+TEST_F(LevellingTest, QueriesMoveToTheLeastLoadedOtherReplica) {
+  StartCluster();
+  SetBytes(2, 1, 1.05);
+  SetBytes(4, 1, 0.99);
+  SetBytes(6, 1, 0.98);
+  const std::vector<Move> moves = PlanMoves();
+  ASSERT_THAT(moves, SizeIs(1));
+  EXPECT_EQ(moves[0].kind, Move::Kind::kQueries);
+  EXPECT_EQ(moves[0].from, 2);
+  EXPECT_EQ(moves[0].to, 4);
+}
+
+TEST_F(LevellingTest, MergesUnderASteadyFloodMoveNothing) {
+  StartCluster();
+  EXPECT_THAT(RunFlood(10 * kRoundsPerTurnover, 1), IsEmpty());
+}
+
+TEST_F(LevellingTest, DifferenceSmallerThanThatOfMergesIsFoundUnderAFlood) {
+  StartCluster();
+  const std::vector<Move> moves = RunFlood(3 * kRoundsPerTurnover, 1.08);
+  ASSERT_THAT(moves, testing::Not(IsEmpty()));
+  EXPECT_EQ(moves[0].from, 0);
+}
+
+TEST_F(LevellingTest, LaggingNodeGetsNothing) {
+  StartCluster();
+  for (int count = 0; count < 100; ++count) AdvanceRound();
+  SetBytes(3, 0.5, 0.5);
+  loads_.at(3).usage.set_applied_round(state_.cluster.planned_round() - 10);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+  AdvanceRound();
+  EXPECT_THAT(PlanMoves(), SizeIs(2));
+}
+
+TEST_F(LevellingTest, BytesAreComparedAsOfOneRound) {
+  StartCluster();
+  for (int count = 1; count < 20; ++count) AdvanceRound();
+  SetBytes(3, 0.8, 0.8);
+  loads_.at(3).usage.set_applied_round(16);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+}
+
+TEST_F(LevellingTest, PartOfTheNextRoundIsNoDifference) {
+  StartCluster();
+  AdvanceRound();
+  for (auto& [node, load] : loads_) {
+    const double factor = (node == 2 ? 2 : 1) * (kRoundBytesPerNode / kNodeBytes);
+    SetBytes(node, factor, factor);
+    load.usage.set_applied_round(1);
+  }
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+}
+
+TEST_F(LevellingTest, ReportFromBeforeAMoveDoesNotRepeatIt) {
+  StartCluster();
+  SetBytes(2, 1, 1.2);
+  EXPECT_THAT(PlanMoves(), SizeIs(1));
+  state_.cluster.set_index(state_.cluster.index() + 1);
+  ++loads_.at(2).duty_hash;
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+}
+
+TEST_F(LevellingTest, SmallDifferenceWaitsForABurst) {
+  StartCluster();
+  SetBytes(2, 1.2, 1.2);
+  state_.cluster.set_committed_bytes(8 * kGiB);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+  SetBytes(2, 2, 2);
+  EXPECT_THAT(PlanMoves(), SizeIs(2));
+}
+
+TEST_F(LevellingTest, ReplicaLeavesItsGroupOnlyIfTheGroupsDiffer) {
+  StartCluster(32);
+  state_.cluster.set_group_size(16);
+  SetBytes(2, 1.04, 1);
+  SetBytes(25, 0.96, 1);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+  for (NodeId node = 16; node < 32; ++node) SetBytes(node, 0.9, 1);
+  EXPECT_THAT(PlanMoves(), SizeIs(2));
+}
+
+TEST_F(LevellingTest, LargeClusterStartsFewMovesFromItsFullestNodes) {
+  StartCluster(1000);
+  for (const NodeId node : std::views::keys(loads_)) SetBytes(node, 1 + node / 1000.0, 1);
+  const std::vector<Move> moves = PlanMoves(2);
+  ASSERT_THAT(moves, SizeIs(2));
+  EXPECT_EQ(std::pair(moves[0].from, moves[0].to), std::pair(999U, 0U));
+  EXPECT_EQ(std::pair(moves[1].from, moves[1].to), std::pair(998U, 1U));
+}
+
+}  // namespace
+}  // namespace buftree

@@ -1,0 +1,1 @@
+add_buftree_test(gateway buftree_gateway buftree_sim_runtime)

@@ -1,0 +1,1 @@
+add_buftree_test(input buftree_input)

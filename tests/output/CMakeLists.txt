@@ -1,0 +1,1 @@
+add_buftree_test(output buftree_output)

@@ -1,0 +1,6 @@
+add_buftree_test(round buftree_round buftree_sim_runtime)
+
+add_executable(transfer_benchmark transfer_benchmark.cc ../record/block_samples.cc)
+target_include_directories(transfer_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(transfer_benchmark PRIVATE buftree_bench buftree_input buftree_round)
+use_precompiled_header(transfer_benchmark)

@@ -1,0 +1,123 @@
+// Runs a simulated cluster under the cost model, and prints the counts of each phase.
+
+#include <chrono>
+#include <cstdlib>
+#include <format>
+#include <iostream>
+#include <string>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+#include <CLI/CLI.hpp>
+
+#include "simulation/scale_run.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+
+struct Schedule {
+  std::vector<std::string> phases = {"load", "flood", "burst", "pauses"};
+  uint32_t warmup_seconds = 3;
+  uint32_t phase_seconds = 8;
+  uint32_t burst_timeout_seconds = 40;
+};
+
+void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
+  CostModelOptions& costs = options.cost_model;
+  app.option_defaults()->always_capture_default();
+  app.add_option("--phases", schedule.phases,
+                 "In order. The flood goes on through the phases after it")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"idle", "load", "flood", "burst", "pauses", "restart"}));
+  app.add_option("--warmup-seconds", schedule.warmup_seconds, "Before a load or flood is measured");
+  app.add_option("--seconds", schedule.phase_seconds, "The duration of a load or flood");
+  app.add_option("--burst-timeout-seconds", schedule.burst_timeout_seconds);
+  app.add_option("--seed", options.seed);
+  app.add_option("--nodes", options.node_count)->check(CLI::Range(4, 4096));
+  app.add_option("--group-size", options.group_size,
+                 "By default the square root of --nodes; 0 omits the routing level");
+  app.add_option("--nodes-per-host", options.nodes_per_host)->check(CLI::PositiveNumber);
+  app.add_option("--nodes-per-gateway", options.nodes_per_gateway)->check(CLI::PositiveNumber);
+  app.add_option("--nodes-per-client", options.nodes_per_client)->check(CLI::PositiveNumber);
+  app.add_option("--memory", options.node_memory_bytes, "Of a node")
+      ->transform(CLI::AsSizeValue(false));
+  app.add_option("--data-scale", costs.data_scale, "How many times smaller the simulated data is")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--cores-per-host", costs.cores_per_host)->check(CLI::PositiveNumber);
+  app.add_option("--shared-cores", costs.shared_core_count,
+                 "Runs all processes on one machine with this many cores");
+  app.add_flag("--isolate-coordinators", costs.isolates_coordinators,
+               "Keeps the coordinators off the shared cores");
+  app.add_option("--speed", costs.speed, "Of the mean core")->check(CLI::PositiveNumber);
+  app.add_option("--speed-spread", costs.speed_spread, "The fastest host over the slowest")
+      ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--load-batch-size", options.load_batch_size,
+                 "Also of each client's first batch, which places the table");
+  app.add_option("--batch-size", options.flood_batch_size, "Of the flood")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.flood_operations_per_node_second,
+                 "The flood's operations per node and second")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--hot-fraction", options.hot_fraction,
+                 "Of the flood's inserts, which append to one merchant");
+  app.add_option("--burst-records-per-node", options.burst_records_per_node);
+}
+
+// Returns the number of wrong results.
+uint64_t RunPhases(const ScaleRunOptions& options, const Schedule& schedule) {
+  const auto start_time = std::chrono::steady_clock::now();
+  uint64_t mismatch_count = 0;
+  const auto print_report = [&](const std::string& name, const ScaleReport& report) {
+    const std::chrono::duration<double> wall_time = std::chrono::steady_clock::now() - start_time;
+    std::cout << std::format("{} (wall time {:.0f} s)\n", name, wall_time.count())
+              << FormatScaleReport(report) << std::flush;
+    mismatch_count += report.mismatch_count;
+  };
+  ScaleRun run(options);
+  const auto run_workload = [&](const std::string& name) {
+    print_report(name + " warm-up", run.RunFor(seconds(schedule.warmup_seconds)));
+    print_report(name, run.RunFor(seconds(schedule.phase_seconds)));
+  };
+  for (const std::string& phase : schedule.phases) {
+    if (phase == "idle") {
+      print_report(phase, run.RunFor(seconds(schedule.phase_seconds)));
+    } else if (phase == "load") {
+      run.StartLoad();
+      run_workload(phase);
+      if (&phase != &schedule.phases.back()) print_report("drain", run.RunLoadDrain(seconds(60)));
+    } else if (phase == "flood") {
+      run.StartFlood();
+      run_workload(phase);
+    } else if (phase == "burst") {
+      print_report(phase, run.RunBurst(seconds(schedule.burst_timeout_seconds)));
+    } else if (phase == "restart") {
+      print_report(phase, run.RunHostRestart(seconds(8), seconds(8)));
+    } else {
+      using enum ScaleRun::PauseTarget;
+      print_report("pause of a node", run.RunPause(kNode, seconds(2), seconds(2)));
+      print_report("pause of an aggregator", run.RunPause(kAggregator, seconds(2), seconds(2)));
+      print_report("pause of the coordinator", run.RunPause(kCoordinator, seconds(2), seconds(2)));
+    }
+  }
+  return mismatch_count;
+}
+
+}  // namespace
+}  // namespace buftree
+
+int main(int argument_count, char** arguments) {
+  CLI::App app(
+      "Runs a simulated cluster whose processes take modelled CPU time. Sizes and rates are those "
+      "of the modelled cluster. The same options give the same counts.");
+  buftree::ScaleRunOptions options;
+  buftree::Schedule schedule;
+  bool is_verbose = false;
+  buftree::AddOptions(app, options, schedule);
+  app.add_flag("--verbose", is_verbose, "Print the processes' logs");
+  CLI11_PARSE(app, argument_count, arguments);
+  spdlog::set_pattern("%v");
+  spdlog::set_level(is_verbose ? spdlog::level::info : spdlog::level::critical);
+  return buftree::RunPhases(options, schedule) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}

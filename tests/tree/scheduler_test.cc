@@ -1,0 +1,250 @@
+#include "tree/scheduler.h"
+
+#include <chrono>
+
+#include <gtest/gtest.h>
+
+#include "tree/sweep_meter.h"
+#include "tree/update_credit.h"
+
+namespace buftree::tree {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr double kLeafBytes = 100e6;
+constexpr size_t kFirstUnsweptIndex = 10;
+
+// Ten swept leaf-parents, then ten others, with empty buffers.
+TreeState MakeState() {
+  TreeState state{.result_deadline = seconds(100),
+                  .update_bytes = 1e6,
+                  .extent_bytes = 1e6,
+                  .available_bytes = 1e12,
+                  .leaf_bytes = 20 * kLeafBytes,
+                  .stored_bytes = 20 * kLeafBytes,
+                  .swept_bytes = 10 * kLeafBytes,
+                  .record_count = 40e6,
+                  .entry_bytes = 50,
+                  .merge_speed = 10e6};
+  for (size_t index = 0; index < 2 * kFirstUnsweptIndex; ++index) {
+    state.nodes.push_back({.is_swept = index < kFirstUnsweptIndex, .leaf_bytes = kLeafBytes});
+  }
+  return state;
+}
+
+void SetRatio(NodeState& node, double ratio) {
+  node.weight = node.mergeable_weight = ratio * node.leaf_bytes;
+}
+
+// The sweep reads 20 MB/s, and half of the stored bytes.
+void SetCycle(TreeState& state, int cycle_seconds) {
+  state.sweep = {.cycle_duration = seconds(cycle_seconds),
+                 .is_first_cycle = false,
+                 .dense_duration = seconds(cycle_seconds),
+                 .dense_bytes = 20e6 * cycle_seconds,
+                 .update_rate = 200e3,
+                 .pass_duration = seconds(5),
+                 .pass_end_time = seconds(1000)};
+  // A pass reads a whole cycle's updates, of which half have arrived on average.
+  state.cycle_bytes = state.swept_bytes =
+      state.sweep.dense_bytes - (200e3 * 50 * cycle_seconds / 4);
+  state.stored_bytes = 2 * state.swept_bytes;
+}
+
+TEST(SchedulerTest, SweptKeysWaitForTheSweepAndAreMergedAtALowerRatio) {
+  TreeState state = MakeState();
+  SetRatio(state.nodes[0], 0.5);
+  EXPECT_FALSE(ShouldMergeInPass(state, 0));
+  SetRatio(state.nodes[0], 1);
+  SetRatio(state.nodes[kFirstUnsweptIndex], 1);
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+
+  SetRatio(state.nodes[0], 3);
+  SetRatio(state.nodes[kFirstUnsweptIndex], 3);
+  const Schedule schedule = PlanJobs(state);
+  ASSERT_EQ(schedule.merges.size(), 1);
+  EXPECT_EQ(schedule.merges[0].node_index, kFirstUnsweptIndex);
+  EXPECT_FALSE(schedule.merges[0].IsOptional());
+  EXPECT_EQ(schedule.update_rate, kUnlimitedRate);
+}
+
+TEST(SchedulerTest, EqualBuffersAreMergedBeforeAllAreDue) {
+  TreeState state = MakeState();
+  for (NodeState& node : state.nodes) SetRatio(node, 0.2);
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+  for (NodeState& node : state.nodes) SetRatio(node, 0.45);
+  EXPECT_FALSE(PlanJobs(state).merges.empty());
+  // One merge puts the others back on schedule.
+  SetRatio(state.nodes.back(), 0);
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+}
+
+TEST(SchedulerTest, DeletedLeavesAreMergedAtOnce) {
+  TreeState state = MakeState();
+  SetRatio(state.nodes.back(), 1);
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+  state.nodes.back().deleted_bytes = kLeafBytes;
+  EXPECT_EQ(PlanJobs(state).merges.size(), 1);
+}
+
+TEST(SchedulerTest, ShortDiskSpaceLowersTheRatios) {
+  TreeState state = MakeState();
+  SetRatio(state.nodes.back(), 0.6);
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+  state.available_bytes = state.leaf_bytes / 2;
+  EXPECT_EQ(PlanJobs(state).merges.size(), 1);
+  // Buffers that grow into the free space do not lower their own ratios.
+  state.stored_bytes += state.leaf_bytes / 2;
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+}
+
+TEST(SchedulerTest, FullBufferRanksFirstAndBecomesOneRunIfItIsLight) {
+  TreeState state = MakeState();
+  SetRatio(state.nodes.back(), 5);
+  state.nodes[3].fullness = 1;
+  const Schedule schedule = PlanJobs(state);
+  ASSERT_EQ(schedule.merges.size(), 2);
+  EXPECT_EQ(schedule.merges[0].node_index, 3);
+  EXPECT_EQ(schedule.merges[0].kind, MergeJob::Kind::kSmallSlicesIntoRun);
+}
+
+TEST(SchedulerTest, DebtLowersTheRateGraduallyAndAlwaysHasAMerge) {
+  TreeState state = MakeState();
+  double previous_rate = kUnlimitedRate;
+  int limited_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    // No sweep may ever come for these.
+    for (size_t index = 0; index < kFirstUnsweptIndex; ++index) {
+      SetRatio(state.nodes[index], 0.05 * step);
+    }
+    const Schedule schedule = PlanJobs(state);
+    EXPECT_LE(schedule.update_rate, previous_rate);
+    previous_rate = schedule.update_rate;
+    if (schedule.update_rate == kUnlimitedRate) continue;
+    EXPECT_FALSE(schedule.merges.empty());
+    limited_count += schedule.update_rate > 0 ? 1 : 0;
+  }
+  EXPECT_GT(limited_count, 5);
+  EXPECT_EQ(previous_rate, 0);
+}
+
+TEST(SchedulerTest, SweepLimitCorrectsTheLatestRateInProportionToTheError) {
+  TreeState state = MakeState();
+  SetCycle(state, 50);
+  EXPECT_EQ(PlanJobs(state).update_rate, kUnlimitedRate);
+  SetCycle(state, 95);
+  EXPECT_NEAR(PlanJobs(state).update_rate, 200e3, 1);
+  // Buffers that have grown by 5% count before any pass is slower.
+  state.cycle_bytes *= 1.05;
+  state.stored_bytes *= 1.05;
+  EXPECT_NEAR(PlanJobs(state).update_rate, 176e3, 1e3);
+}
+
+TEST(SchedulerTest, KeysThatAreNoLongerQueriedDoNotLimitUpdates) {
+  TreeState state = MakeState();
+  SetCycle(state, 95);
+  state.swept_bytes = state.stored_bytes;
+  EXPECT_NEAR(PlanJobs(state).update_rate, 200e3, 1);
+}
+
+TEST(SchedulerTest, UnreachableDeadlineDoesNotStopUpdates) {
+  TreeState state = MakeState();
+  SetCycle(state, 1000);
+  EXPECT_DOUBLE_EQ(PlanJobs(state).update_rate, 0.25 * state.record_count / 1000);
+}
+
+TEST(SchedulerTest, SweepSpreadsItsSlackOverItsPasses) {
+  TreeState state = MakeState();
+  SetCycle(state, 50);
+  // Five passes of 5 s remain, with a margin of 7.5 s, and 40 s until 90% of the deadline.
+  state.batches = {{state.sweep.pass_end_time - seconds(50), 0.5}};
+  EXPECT_NEAR((PlanJobs(state).pass_time - state.sweep.pass_end_time).count(), 1.5e6, 2);
+  state.sweep.is_first_cycle = true;
+  state.sweep.cycle_duration /= 2;
+  state.phase = 0.5;
+  EXPECT_NEAR((PlanJobs(state).pass_time - state.sweep.pass_end_time).count(), 0.75e6, 2);
+  state.sweep_pass_count = 1;
+  EXPECT_EQ(PlanJobs(state).pass_time, Time::max());
+}
+
+TEST(SchedulerTest, SweepThatIsBehindKeepsOnePassThatOnlyReads) {
+  TreeState state = MakeState();
+  SetCycle(state, 50);
+  state.batches = {{state.sweep.pass_end_time - seconds(80), 0.5}};
+  state.sweep_pass_count = 1;
+  for (NodeState& node : state.nodes) SetRatio(node, node.is_swept ? 0.7 : 1);
+  EXPECT_EQ(PlanJobs(state).pass_time, Time());
+  EXPECT_TRUE(PlanJobs(state).is_sweep_late);
+  EXPECT_FALSE(PlanJobs(state).merges.empty());
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
+  state.merge_count = 1;
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+  EXPECT_FALSE(ShouldMergeInPass(state, 0));
+}
+
+TEST(SweepMeterTest, MeasuresOneCycleUpToThePresent) {
+  SweepMeter meter;
+  Time now{0};
+  const auto run_pass = [&](const char* lower, int duration_seconds, double dense_bytes) {
+    SweepMeter::PassRecord record = meter.BeginPass(lower, now);
+    record.dense_bytes = dense_bytes;
+    meter.EndPass(record, now += seconds(duration_seconds));
+    now += seconds(100);
+  };
+  run_pass("a", 1, 10);
+  run_pass("b", 2, 0);
+  meter.EndCycle();
+  EXPECT_TRUE(meter.GetState(now).is_first_cycle);
+  run_pass("a", 4, 30);
+  const SweepState state = meter.GetState(now);
+  EXPECT_FALSE(state.is_first_cycle);
+  EXPECT_EQ(state.cycle_duration, seconds(6));
+  EXPECT_EQ(state.dense_duration, seconds(4));
+  EXPECT_EQ(state.dense_bytes, 30);
+
+  meter.BeginPass("b", now);
+  EXPECT_EQ(meter.GetState(now + seconds(50)).cycle_duration, seconds(50));
+}
+
+TEST(SweepMeterTest, PassesThatEndOutOfOrderCoverEachKeyOnce) {
+  SweepMeter meter;
+  const auto begin_pass = [&](const char* lower, const char* upper, int start_seconds) {
+    SweepMeter::PassRecord record = meter.BeginPass(lower, seconds(start_seconds));
+    record.dense_ranges = RangeSet(KeyRange{lower, upper});
+    record.dense_bytes = 100;
+    return record;
+  };
+  meter.EndPass(begin_pass("a", "b", 0), seconds(10));
+  meter.EndPass(begin_pass("b", "c", 10), seconds(20));
+  meter.EndCycle();
+  SweepMeter::PassRecord long_pass = begin_pass("a", "b", 20);
+  meter.EndPass(begin_pass("b", "c", 20), seconds(28));
+  EXPECT_EQ(meter.GetState(seconds(28)).dense_bytes, 200);
+  EXPECT_EQ(meter.GetState(seconds(28)).cycle_duration, seconds(20));
+
+  meter.RecordUpdates(600);
+  meter.EndPass(std::move(long_pass), seconds(32));
+  const SweepState state = meter.GetState(seconds(32));
+  EXPECT_EQ(state.dense_bytes, 200);
+  EXPECT_EQ(state.cycle_duration, seconds(12));
+  EXPECT_DOUBLE_EQ(state.update_rate, 50);
+  EXPECT_EQ(meter.CollectDenseRanges(), RangeSet(KeyRange{"a", "c"}));
+}
+
+TEST(UpdateCreditTest, OverdraftIsRepaidAtTheRate) {
+  UpdateCredit credit;
+  credit.SetRate(100, seconds(2), seconds(10));
+  EXPECT_TRUE(credit.IsAvailable(seconds(10)));
+  credit.Consume(300, seconds(50));
+  EXPECT_FALSE(credit.IsAvailable(seconds(51)));
+  EXPECT_TRUE(credit.IsAvailable(seconds(50) + credit.GetWaitTime(seconds(50))));
+  credit.SetRate(0, seconds(2), seconds(60));
+  EXPECT_FALSE(credit.IsAvailable(seconds(70)));
+  credit.SetRate(kUnlimitedRate, seconds(2), seconds(70));
+  EXPECT_TRUE(credit.IsAvailable(seconds(70)));
+}
+
+}  // namespace
+}  // namespace buftree::tree
