@@ -172,6 +172,10 @@ class PipelinedSession final : public Session {
       return MakeUnknownOutcome(error.message(), "; the session has already saved its batch ",
                                 head.counter);
     }
+    // As in Session::Open, so that the outcome does not depend on when the cluster was lost.
+    if (!has_random_name_ && IsUnknownOutcome(attempt.status()) && !outcome.IsPermanentError()) {
+      return attempt.status();
+    }
     if (!should_retry || !attempt.ok()) {
       return ClassifyFinalError(head, should_retry ? attempt.status() : error);
     }

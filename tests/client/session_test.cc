@@ -23,7 +23,7 @@ namespace flight = arrow::flight;
 using nlohmann::json;
 using testing::ElementsAre;
 
-enum class Fault { kNone, kRefuse, kFailBeforeCommit, kFailAfterCommit };
+enum class Fault { kNone, kRefuse, kFailBeforeCommit, kFailAfterCommit, kBecomeUnreachable };
 
 // Implements the session rules of docs/protocol.md for one session. A batch is one int64 value, and
 // a negative one is invalid.
@@ -38,6 +38,7 @@ class FakeGateway final : public flight::FlightServerBase {
   Status DoAction(const flight::ServerCallContext&, const flight::Action& action,
                   std::unique_ptr<flight::ResultStream>* results) override {
     const std::scoped_lock lock(mutex_);
+    if (is_unreachable_) return Status::IOError("connection refused");
     if (action.type == "open_session") EndAttempt();
     const json reply = {{"attempt", attempt_}, {"next_counter", saved_values_.size()}};
     *results = std::make_unique<flight::SimpleResultStream>(
@@ -83,6 +84,10 @@ class FakeGateway final : public flight::FlightServerBase {
       if (attempt == attempt_) EndAttempt();
       return Status::IOError(value < 0 ? "invalid: negative value" : "refused: injected");
     }
+    if (fault == Fault::kBecomeUnreachable) {
+      is_unreachable_ = true;
+      return Status::IOError("refused: the gateway is stopping");
+    }
     if (fault == Fault::kFailBeforeCommit) return Status::IOError("connection reset");
     state_changed_.wait(lock,
                         [&] { return attempt != attempt_ || counter <= saved_values_.size(); });
@@ -98,6 +103,7 @@ class FakeGateway final : public flight::FlightServerBase {
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::function<Fault(int64_t)> choose_fault_ = [](int64_t) { return Fault::kNone; };
+  bool is_unreachable_ = false;
   uint64_t attempt_ = 0;
   std::vector<int64_t> saved_values_;
 };
@@ -172,6 +178,11 @@ TEST_F(SessionTest, ExitCode3MeansNotApplied) {
     EXPECT_THAT(SubmitValues({1, 2}, Duration::zero()), ElementsAre(3));
     EXPECT_TRUE(gateway_.GetSavedValues().empty());
   }
+}
+
+TEST_F(SessionTest, ANamedSessionReportsAnUnreachableClusterAsUnknownWithNoBatchInFlight) {
+  FailAlways(2, Fault::kBecomeUnreachable);
+  EXPECT_THAT(SubmitValues({1, 2}, Duration::zero()), ElementsAre(0, 4));
 }
 
 TEST_F(SessionTest, ASavedBatchWithoutAnAcknowledgementIsUnknownEvenIfLaterRefused) {
