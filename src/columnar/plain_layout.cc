@@ -2,7 +2,8 @@
 
 #include <arrow/api.h>
 #include <arrow/compute/api_vector.h>
-#include <arrow/compute/cast.h>
+
+#include "record/conversion.h"
 
 namespace buftree {
 namespace {
@@ -66,7 +67,7 @@ Result<std::shared_ptr<arrow::Array>> ConvertToPlainType(
     ARROW_ASSIGN_OR_RAISE(const auto values, ConvertToPlainType(encoded.dictionary()));
     return arrow::compute::Take(*values, *encoded.indices());
   }
-  if (type->num_fields() == 0) return arrow::compute::Cast(*array, type);
+  if (type->num_fields() == 0) return CastByteStrings(*array, type);
   const std::shared_ptr<arrow::ArrayData> data = array->data()->Copy();
   data->type = type;
   for (auto& child : data->child_data) {

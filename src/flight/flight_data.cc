@@ -1,5 +1,6 @@
 #include "flight/flight_data.h"
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 #include <utility>
@@ -76,6 +77,19 @@ size_t CountRetainedBytes(const arrow::ArrayData& array) {
   return size;
 }
 
+// Returns whether `type` has a dictionary whose memory CountRetainedBytes would miss, or whose
+// values take no space in a message but do once Arrow appends a delta. A column that the table
+// ignores can have any other type.
+bool HasUnboundedDictionary(const arrow::DataType& type, bool is_nested) {
+  if (type.id() == arrow::Type::DICTIONARY) {
+    const arrow::DataType& values = *static_cast<const arrow::DictionaryType&>(type).value_type();
+    return is_nested || arrow::is_nested(values.id()) || values.bit_width() == 0;
+  }
+  return std::ranges::any_of(type.fields(), [](const auto& field) {
+    return HasUnboundedDictionary(*field->type(), /*is_nested=*/true);
+  });
+}
+
 arrow::ipc::IpcReadOptions GetReadOptions() {
   arrow::ipc::IpcReadOptions options;
   options.use_threads = false;
@@ -143,8 +157,8 @@ Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::ParseMessage(const Flight
 }
 
 Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::DecodeMessage(const FlightData& data) {
-  ARROW_ASSIGN_OR_RAISE(const size_t decoded_header_bytes, MeasureIpcHeader(data.ipc_header));
-  const Bytes header = MakeBytes(data.ipc_header);
+  ARROW_ASSIGN_OR_RAISE(const Bytes header, SimplifyIpcTypes(data.ipc_header).Map(MakeBytes));
+  ARROW_ASSIGN_OR_RAISE(const size_t decoded_header_bytes, MeasureIpcHeader(ViewBytes(header)));
   ARROW_ASSIGN_OR_RAISE(const auto message, arrow::ipc::Message::Open(header, data.ipc_body));
   // Metadata version 4 declares compression here.
   if (message->custom_metadata() &&
@@ -168,6 +182,11 @@ Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::DecodeMessage(const Fligh
     return Status::Invalid("the stream must start with a little-endian schema");
   }
   if (message->type() == arrow::ipc::MessageType::SCHEMA) {
+    for (const auto& field : GetSchema()->fields()) {
+      if (!HasUnboundedDictionary(*field->type(), /*is_nested=*/false)) continue;
+      return Status::Invalid("column '", field->name(), "': Arrow type ", field->type()->ToString(),
+                             " is not supported");
+    }
     schema_bytes_ = decoded_header_bytes;
     return nullptr;
   }

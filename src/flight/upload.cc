@@ -184,7 +184,16 @@ class Upload {
   Task<Status> AddIpcMessage(IpcParser& parser, const TableSchema& table, const FlightData& data) {
     const bool is_schema = parser.GetSchema() == nullptr;
     if (!is_schema) co_await pipeline_->AcquireEncoder();
-    BUFTREE_CO_ASSIGN(const auto rows, parser.ParseMessage(data));
+    const auto parse = [&] { return parser.ParseMessage(data); };
+    // Each record batch, however small, has its dictionaries validated again.
+    const bool is_slow = parser.GetDictionaryBytes() > kUnreservedParserBytes;
+    Result<std::shared_ptr<arrow::RecordBatch>> parsed;
+    if (is_slow) {
+      parsed = co_await context_.RunOnWorker(parse);
+    } else {
+      parsed = parse();
+    }
+    BUFTREE_CO_ASSIGN(const auto rows, std::move(parsed));
     if (is_schema) BUFTREE_CO_RETURN_NOT_OK(ValidateBatchSchema(table, *parser.GetSchema()));
     BUFTREE_CO_RETURN_NOT_OK(ReserveParserMemory(parser));
     if (is_schema) co_return Status::OK();

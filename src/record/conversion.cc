@@ -67,7 +67,7 @@ Result<ArrayPointer> CastReversibly(const arrow::Array& column, const TypePointe
 }
 
 Result<ArrayPointer> ConvertByteStrings(const arrow::Array& column, const TypePointer& type) {
-  ARROW_ASSIGN_OR_RAISE(const ArrayPointer bytes, Cast(column, arrow::binary()));
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer bytes, CastByteStrings(column, arrow::binary()));
   if (IsByteString(type->id())) return Cast(*bytes, type);
   return ParseTextColumn(static_cast<const arrow::BinaryArray&>(*bytes), type);
 }
@@ -181,6 +181,17 @@ Result<ArrayPointer> ConvertColumn(const ArrayPointer& column, const TypePointer
           : std::format("of Arrow type {} cannot be converted to {} without loss",
                         plain->type()->ToString(), FormatTypeName(*type));
   return MakeValueError(*plain, index, first_row_index + index, column_name, problem);
+}
+
+Result<ArrayPointer> CastByteStrings(const arrow::Array& column, const TypePointer& type) {
+  if (!arrow::is_binary_view_like(column.type_id())) return Cast(column, type);
+  arrow::BinaryBuilder builder;
+  ARROW_RETURN_NOT_OK(builder.Reserve(column.length()));
+  for (const auto value : static_cast<const arrow::BinaryViewArray&>(column)) {
+    ARROW_RETURN_NOT_OK(value ? builder.Append(*value) : builder.AppendNull());
+  }
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer bytes, builder.Finish());
+  return Cast(*bytes, type);
 }
 
 std::string QuoteBytes(std::string_view bytes) {

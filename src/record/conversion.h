@@ -30,6 +30,11 @@ Result<std::shared_ptr<arrow::Array>> ConvertColumn(const std::shared_ptr<arrow:
                                                     std::string_view column_name,
                                                     int64_t first_row_index = 0);
 
+// Casts strings or binary of any layout to `type`. Use it instead of arrow::compute::Cast, which
+// sizes its output by the lengths of all views, although those of null slots are arbitrary.
+Result<std::shared_ptr<arrow::Array>> CastByteStrings(const arrow::Array& column,
+                                                      const std::shared_ptr<arrow::DataType>& type);
+
 // Returns `bytes` in single quotes, shortened if long, with escapes for what is not printable.
 std::string QuoteBytes(std::string_view bytes);
 

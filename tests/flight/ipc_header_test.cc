@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <format>
+#include <map>
 
 #include <arrow/ipc/api.h>
 
@@ -84,6 +85,60 @@ TEST(IpcHeaderTest, RejectsMoreViewBuffersThanTheMessageHas) {
   ASSERT_TRUE(MeasureIpcHeader(header).ok());
   header[header.find(std::string_view(reinterpret_cast<const char*>(&kBufferCount), 8)) + 3] = 0x7f;
   EXPECT_THAT(MeasureIpcHeader(header).status(), IsGatewayError("a column declares", "of its 39"));
+}
+
+Result<std::shared_ptr<arrow::DataType>> ParseFieldType(
+    const std::shared_ptr<arrow::Field>& field) {
+  IpcParser parser;
+  ARROW_RETURN_NOT_OK(
+      parser.ParseMessage({.ipc_header = MakeSchemaHeader(field, 1), .ipc_body = MakeBytes("")}));
+  return parser.GetSchema()->field(0)->type();
+}
+
+TEST(IpcHeaderTest, IgnoresTheMetadataOfExtensionTypes) {
+  const auto storage = arrow::fixed_size_list(arrow::int8(), 1);
+  for (const auto& [name, metadata] : std::map<std::string, std::string>{
+           {"arrow.opaque", std::string(400'000, '[')},
+           {"arrow.fixed_shape_tensor", R"({"shape":[1],"dim_names":[7]})"}}) {
+    const auto field =
+        arrow::field("v", storage,
+                     arrow::key_value_metadata({"ARROW:extension:name", "ARROW:extension:metadata"},
+                                               {name, metadata}));
+    EXPECT_TRUE((*ParseFieldType(field))->Equals(storage));
+    EXPECT_TRUE((*ParseFieldType(arrow::field("v", arrow::list(field))))
+                    ->Equals(arrow::list(arrow::field("v", storage))));
+  }
+}
+
+TEST(IpcHeaderTest, LeavesTheUtf8OfViewsToTheConversion) {
+  EXPECT_TRUE(
+      (*ParseFieldType(arrow::field("v", arrow::dictionary(arrow::int8(), arrow::utf8_view()))))
+          ->Equals(arrow::dictionary(arrow::int8(), arrow::binary_view())));
+}
+
+TEST(IpcHeaderTest, RejectsDictionariesWithoutABoundOnTheirMemory) {
+  const auto encode = [](const auto& type) { return arrow::dictionary(arrow::int8(), type); };
+  for (const auto& type : {arrow::list(encode(arrow::utf8())), encode(arrow::list(arrow::utf8())),
+                           encode(arrow::fixed_size_binary(0))}) {
+    EXPECT_THAT(ParseFieldType(arrow::field("__index_level_0__", type)).status(),
+                IsGatewayError("unreadable", "is not supported"));
+  }
+  EXPECT_TRUE(ParseFieldType(arrow::field("v", encode(arrow::null()))).ok());
+}
+
+TEST(IpcHeaderTest, RejectsBuffersThatOverlap) {
+  constexpr uint64_t kBufferBytes = 7000;
+  const auto column = *arrow::MakeArrayFromScalar(arrow::Int8Scalar(1), kBufferBytes);
+  std::string header = MakeBatchHeader(
+      *arrow::RecordBatch::Make(arrow::schema({{"a", arrow::int8()}, {"b", arrow::int8()}}),
+                                kBufferBytes, {column, column}),
+      nullptr);
+  ASSERT_TRUE(MeasureIpcHeader(header).ok());
+  const uint64_t body_bytes = 2 * kBufferBytes;
+  const size_t offset =
+      header.find(std::string_view(reinterpret_cast<const char*>(&body_bytes), 8));
+  std::memcpy(&header[offset], &kBufferBytes, sizeof kBufferBytes);
+  EXPECT_THAT(MeasureIpcHeader(header).status(), IsGatewayError("its buffers", "overlap"));
 }
 
 using ParserMemoryTest = FlightFixture;

@@ -61,5 +61,18 @@ TEST_P(FuzzTest, MutatedInputsAreParsedOrRejected) {
   EXPECT_LT(accepted_count, kMutationCount);
 }
 
+// Reaches what random mutations rarely do, such as the length of the view in a null slot.
+TEST(UploadFuzzTest, EachWordOfEachLayoutMayBeNegative) {
+  constexpr int32_t kWord = -100'000;
+  for (const std::string& seed : MakeUploadSeeds()) {
+    for (size_t offset = 0; offset + sizeof kWord <= seed.size(); offset += sizeof kWord) {
+      std::string input = seed;
+      std::memcpy(&input[offset], &kWord, sizeof kWord);
+      const Status status = ParseUpload(input);
+      ASSERT_TRUE(status.ok() || status.IsInvalid()) << status;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace buftree
