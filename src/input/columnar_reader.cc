@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include <arrow/ipc/message.h>
 #include <arrow/ipc/reader.h>
 #include <arrow/record_batch.h>
 #include <parquet/api/reader.h>
@@ -25,8 +26,6 @@ using RecordBatchPointer = std::shared_ptr<arrow::RecordBatch>;
 
 constexpr int64_t kBlockBytes = kMiB;
 constexpr int64_t kMaxBlockRowCount = 16'384;
-// What a writer may put before the footer without referencing it.
-constexpr int64_t kMaxFooterGapBytes = kMiB;
 
 // ConvertColumn removes layouts only outside nested types.
 Result<RecordBatchPointer> SimplifyNestedColumns(RecordBatchPointer rows) {
@@ -116,6 +115,28 @@ arrow::ipc::IpcReadOptions GetIpcOptions() {
   return options;
 }
 
+// Arrow's format makes the end-of-stream marker optional, but only that tells a complete stream
+// from one whose writer was killed between two record batches.
+class TerminatedMessageReader final : public arrow::ipc::MessageReader {
+ public:
+  explicit TerminatedMessageReader(std::shared_ptr<arrow::io::InputStream> stream)
+      : stream_(std::move(stream)) {}
+
+  Result<std::unique_ptr<arrow::ipc::Message>> ReadNextMessage() override {
+    constexpr int64_t kMarkerBytes = 8;
+    ARROW_ASSIGN_OR_RAISE(const int64_t begin, stream_->Tell());
+    ARROW_ASSIGN_OR_RAISE(auto message, arrow::ipc::ReadMessage(stream_.get()));
+    ARROW_ASSIGN_OR_RAISE(const int64_t end, stream_->Tell());
+    if (message != nullptr || end - begin == kMarkerBytes) return message;
+    return Status::Invalid(
+        "the Arrow IPC stream has no end-of-stream marker, so rows may be missing; its producer "
+        "must close the stream's writer");
+  }
+
+ private:
+  const std::shared_ptr<arrow::io::InputStream> stream_;
+};
+
 // Little-endian. Bytes past the end of `bytes` are zero.
 template <typename Integer>
 Integer LoadInteger(std::string_view bytes, size_t offset) {
@@ -126,15 +147,19 @@ Integer LoadInteger(std::string_view bytes, size_t offset) {
 
 // A Parquet or IPC file starts and ends with `magic`, and its reader sees only the last footer.
 // `unreferenced_bytes` lie between that footer and the last byte that it references. In a
-// concatenation they are about as many as precede the last file, which locates the boundary.
+// concatenation they are at least as many as precede the last file, which bounds the search.
 Status CheckIsSingleFile(arrow::io::RandomAccessFile& file, const std::string& magic,
                          int64_t unreferenced_bytes) {
   if (unreferenced_bytes <= 0) return Status::OK();
-  const int64_t end = unreferenced_bytes + std::ssize(magic);
-  const int64_t begin = std::max<int64_t>(0, end - kMaxFooterGapBytes);
-  ARROW_ASSIGN_OR_RAISE(const Bytes window, file.ReadAt(begin, end - begin));
-  if (!ViewBytes(window).contains(magic + magic)) return Status::OK();
-  return Status::Invalid("the input is a concatenation of files; pass each file separately");
+  const std::string boundary = magic + magic;
+  for (int64_t end = unreferenced_bytes + std::ssize(magic); end > 0; end -= kBlockBytes) {
+    const int64_t begin = std::max<int64_t>(0, end - kBlockBytes - std::ssize(boundary));
+    ARROW_ASSIGN_OR_RAISE(const Bytes window, file.ReadAt(begin, end - begin));
+    if (ViewBytes(window).contains(boundary)) {
+      return Status::Invalid("the input is a concatenation of files; pass each file separately");
+    }
+  }
+  return Status::OK();
 }
 
 // Arrow does not expose the blocks of the footer, which is the FlatBuffers table of File.fbs.
@@ -350,7 +375,8 @@ Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
 Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
     const std::shared_ptr<arrow::io::InputStream>& stream) {
   ARROW_ASSIGN_OR_RAISE(const auto reader,
-                        arrow::ipc::RecordBatchStreamReader::Open(stream, GetIpcOptions()));
+                        arrow::ipc::RecordBatchStreamReader::Open(
+                            std::make_unique<TerminatedMessageReader>(stream), GetIpcOptions()));
   const auto read_rows = [reader, stream]() -> Result<RecordBatchPointer> {
     ARROW_ASSIGN_OR_RAISE(RecordBatchPointer rows, ValidateRows(reader->Next()));
     if (rows != nullptr) return rows;

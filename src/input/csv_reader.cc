@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <string_view>
-#include <tuple>
 #include <utility>
 
 #include <arrow/array/builder_binary.h>
@@ -10,32 +9,15 @@
 #include <arrow/csv/parser.h>
 
 #include "input/column_names.h"
+#include "input/csv_header.h"
+#include "input/csv_syntax.h"
 #include "input/text_buffer.h"
-#include "record/conversion.h"
 
 namespace buftree {
 namespace {
 
-constexpr std::string_view kDelimiters = ",;\t|";
-constexpr int kMaxLinesAboveHeader = 20;
 // Precedes '0' for a NUL byte, and '1' for itself.
 constexpr char kEscapeByte = '\x01';
-
-arrow::csv::ParseOptions MakeParseOptions(char delimiter) {
-  auto options = arrow::csv::ParseOptions::Defaults();
-  options.delimiter = delimiter;
-  options.newlines_in_values = true;
-  return options;
-}
-
-std::string_view ViewField(const uint8_t* data, uint32_t size) {
-  return {reinterpret_cast<const char*>(data), size};
-}
-
-std::string QuoteLineStart(std::string_view text) {
-  text = TrimSpace(text);
-  return QuoteBytes(text.substr(0, text.find_first_of("\r\n")));
-}
 
 // Arrow's chunker and parser miss a quote, delimiter or line end shortly after a NUL byte
 // (apache/arrow#50481), so they are never given one.
@@ -57,80 +39,6 @@ std::string UnescapeNulBytes(std::string_view escaped) {
   return text;
 }
 
-// A line that could be the header.
-struct HeaderCandidate {
-  char delimiter = ',';
-  std::vector<std::string> names;
-  size_t end_offset = 0;
-  size_t expected_name_count = 0;
-  size_t nonempty_name_count = 0;
-  // The most values that any line above it has.
-  size_t widest_line_above = 0;
-  // The names after the first one that start with an unquoted space.
-  size_t padded_name_count = 0;
-  size_t quoted_name_count = 0;
-  // Excludes the empty names at the end.
-  size_t required_field_count = 0;
-
-  auto GetScore() const { return std::tuple(expected_name_count, nonempty_name_count); }
-};
-
-// Returns the first line that has most of `expected_names` when split at `delimiter`.
-Result<HeaderCandidate> FindHeaderCandidate(std::string_view text, char delimiter,
-                                            const std::vector<std::string>& expected_names) {
-  HeaderCandidate best;
-  HeaderCandidate line{.delimiter = delimiter};
-  for (int line_count = 0; line_count <= kMaxLinesAboveHeader; ++line_count) {
-    arrow::csv::BlockParser parser(MakeParseOptions(delimiter), -1, -1, /*max_num_rows=*/1);
-    uint32_t parsed_size = 0;
-    if (!parser.Parse(text.substr(line.end_offset), &parsed_size).ok() || parsed_size == 0) break;
-    line.end_offset += parsed_size;
-    if (parser.num_rows() == 0) continue;
-    line.widest_line_above = std::max(line.widest_line_above, line.nonempty_name_count);
-    line.names.clear();
-    line.expected_name_count = line.nonempty_name_count = line.padded_name_count = 0;
-    line.quoted_name_count = line.required_field_count = 0;
-    ARROW_RETURN_NOT_OK(
-        parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool is_quoted) {
-          const bool is_padded = !is_quoted && ViewField(data, size).starts_with(' ');
-          line.padded_name_count += is_padded && !line.names.empty() ? 1 : 0;
-          const std::string& name = line.names.emplace_back(TrimSpace(ViewField(data, size)));
-          line.quoted_name_count += is_quoted ? 1 : 0;
-          if (!name.empty()) line.required_field_count = line.names.size();
-          line.nonempty_name_count += name.empty() ? 0 : 1;
-          line.expected_name_count += !name.empty() && FindColumnName(name, expected_names) ? 1 : 0;
-          return Status::OK();
-        }));
-    if (line.expected_name_count > best.expected_name_count) best = line;
-  }
-  return best;
-}
-
-Result<HeaderCandidate> FindHeader(std::string_view text,
-                                   const std::vector<std::string>& expected_names) {
-  HeaderCandidate header;
-  for (const char delimiter : kDelimiters) {
-    ARROW_ASSIGN_OR_RAISE(HeaderCandidate candidate,
-                          FindHeaderCandidate(text, delimiter, expected_names));
-    if (candidate.GetScore() > header.GetScore()) header = std::move(candidate);
-  }
-  if (header.expected_name_count == 0) {
-    ARROW_RETURN_NOT_OK(CheckNameEncoding(text.substr(0, text.find_first_of("\r\n"))));
-    return Status::Invalid("no header line has any of the columns ",
-                           FormatColumnNames(expected_names), "; the file starts with ",
-                           QuoteLineStart(text));
-  }
-  if (header.widest_line_above > 1 && header.widest_line_above >= header.nonempty_name_count) {
-    return Status::Invalid("there are rows above the header ", FormatColumnNames(header.names),
-                           "; the file starts with ", QuoteLineStart(text));
-  }
-  for (size_t index = 0; index < header.names.size(); ++index) {
-    ARROW_RETURN_NOT_OK(CheckNameEncoding(header.names[index]));
-    if (header.names[index].empty()) header.names[index] = MakeUnnamedColumnName(index);
-  }
-  return header;
-}
-
 // Parses whole rows. Copies are independent.
 class RowParser {
  public:
@@ -144,11 +52,15 @@ class RowParser {
     has_escapes_ = text.contains('\0');
     const std::string escaped_text = has_escapes_ ? EscapeNulBytes(text) : "";
     if (has_escapes_) text = escaped_text;
+    const auto error = FindQuotingError(text, header_.delimiter, header_.names.size());
+    std::string_view valid_text = error ? text.substr(0, error->row_offset) : text;
     std::vector<FileBlock> blocks;
-    while (blocks.empty() || !text.empty()) {
-      ARROW_ASSIGN_OR_RAISE(blocks.emplace_back(), TakeBlock(text));
+    while (blocks.empty() || !valid_text.empty()) {
+      ARROW_ASSIGN_OR_RAISE(blocks.emplace_back(), TakeBlock(valid_text));
     }
-    return blocks;
+    if (!error) return blocks;
+    return Status::Invalid("row ", row_count_, " ", error->problem, ": ",
+                           QuoteRow(text.substr(error->row_offset)));
   }
 
   char delimiter() const { return header_.delimiter; }

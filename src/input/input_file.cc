@@ -33,11 +33,16 @@ Result<AnonymousFile> CopyToTemporaryFile(const std::string& path) {
   const std::unique_ptr<FILE, decltype([](FILE* file) { fclose(file); })> input(
       path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : fopen(path.c_str(), "rbe"));
   if (input == nullptr) return Status::Invalid(MakeSystemError("open", path).message());
+  struct stat original{};
+  if (fstat(fileno(input.get()), &original) != 0) return MakeSystemError("examine", path);
   std::string buffer(kMiB, '\0');
   while (feof(input.get()) == 0) {
     const size_t size = fread(buffer.data(), 1, buffer.size(), input.get());
     if (ferror(input.get()) != 0) return Status::Invalid(MakeSystemError("read", path).message());
     ARROW_RETURN_NOT_OK(copy.output->Write(buffer.data(), static_cast<int64_t>(size)));
+  }
+  if (S_ISREG(original.st_mode)) {
+    ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(fileno(input.get()), original));
   }
   return copy;
 }
@@ -121,17 +126,22 @@ Result<InputFile> InputFile::Open(const std::string& path, InputOptions options)
       return !ResolveColumnName(column.name, file.options_);
     });
   }
-  std::error_code ignored_error;
-  if (path != "-" && std::filesystem::is_directory(path, ignored_error)) {
+  struct stat original{};
+  if (path != "-" && stat(path.c_str(), &original) != 0) {
+    return Status::Invalid(MakeSystemError("open", path).message());
+  }
+  if (S_ISDIR(original.st_mode)) {
     return Status::Invalid("'", path, "' is a directory; pass a file in it");
   }
-  if (path == "-" || !std::filesystem::is_regular_file(path, ignored_error)) {
+  if (!S_ISREG(original.st_mode)) {
     ARROW_ASSIGN_OR_RAISE(const AnonymousFile copy, CopyToTemporaryFile(path));
     // A new handle, because a ReadableFile takes its size when it is opened.
     ARROW_ASSIGN_OR_RAISE(file.temporary_copy_,
                           arrow::io::ReadableFile::Open(dup(copy.input->file_descriptor())));
   } else if (access(path.c_str(), R_OK) != 0) {
     return Status::Invalid(MakeSystemError("open", path).message());
+  } else {
+    file.regular_file_ = std::make_shared<UnchangedFile>(path, original);
   }
   return file;
 }
@@ -170,7 +180,7 @@ std::vector<std::string> InputFile::RemovePartitionColumnsExcept(
 
 Result<FilePointer> InputFile::OpenContents() const {
   if (temporary_copy_ != nullptr) return temporary_copy_;
-  return arrow::io::ReadableFile::Open(path_);
+  return regular_file_->OpenContents();
 }
 
 Status AddFileName(const Status& status, const std::string& path) {

@@ -10,6 +10,7 @@
 #include "input/block_reader.h"
 #include "input/input_options.h"
 #include "input/partition_columns.h"
+#include "input/unchanged_file.h"
 
 namespace buftree {
 
@@ -19,7 +20,7 @@ namespace buftree {
 class InputFile {
  public:
   // "-" is standard input. That, and any other pipe, is first copied to a temporary file. Returns
-  // Invalid if the file cannot be read.
+  // Invalid if the file cannot be read. Readers fail if the file has changed since this call.
   static Result<InputFile> Open(const std::string& path, InputOptions options = {});
 
   // The header of a CSV file is the line that has most of `expected_names`. Every error is
@@ -46,8 +47,8 @@ class InputFile {
   std::string path_;
   InputOptions options_;
   std::vector<PartitionColumn> partition_columns_;
-  // The copy of a pipe. Other files are opened for each reader, so that thousands of them need few
-  // file descriptors.
+  // Exactly one is set. The copy is of a pipe.
+  std::shared_ptr<UnchangedFile> regular_file_;
   std::shared_ptr<arrow::io::RandomAccessFile> temporary_copy_;
 };
 

@@ -1,0 +1,17 @@
+# A stray quote in CSV absorbed rows
+
+Found by an independent test of file input. In a file written without quoting, `"Corner Cafe` and a
+later `Pizza 12" large` made the 8,900 rows between them one value. The batch was acknowledged with
+1,100 of 10,000 rows. Backslash escapes and `"Blue" bar` lost their quotes.
+
+**Cause.** Arrow's parser accepts any text after a closing quote, and nothing checked it.
+
+**Fix.** `FindQuotingError` scans each chunk's quotes before it is parsed, and refuses text after a
+closing quote. If the second stray quote ends its field, the file is valid RFC 4180. It is then refused
+if every line of the value has the header's field count, from 4 lines on (2 with tabs). A lower bound
+for commas would refuse multi-line addresses in narrow files, so two stray quotes in one column within
+3 lines are still read as RFC 4180 defines them.
+
+**Cost.** One more pass over the quotes of a chunk; not measured. Files with such quotes are refused.
+
+**Test.** `WholeInputTest.RefusesQuotesThatMayBePartOfUnquotedValues` and `ReadsOrdinaryQuotes`.

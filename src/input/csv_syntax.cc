@@ -1,0 +1,100 @@
+#include "input/csv_syntax.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "input/column_names.h"
+#include "record/conversion.h"
+
+namespace buftree {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+bool IsLineEnd(char c) { return c == '\n' || c == '\r'; }
+
+// Returns the offset after the last line end in [begin, end), or `begin`.
+size_t FindLineStart(std::string_view text, size_t begin, size_t end) {
+  while (end > begin && !IsLineEnd(text[end - 1])) --end;
+  return end;
+}
+
+size_t FindClosingQuote(std::string_view text, size_t opening_offset) {
+  size_t offset = text.find('"', opening_offset + 1);
+  while (offset != kNotFound && text.substr(offset + 1).starts_with('"')) {
+    offset = text.find('"', offset + 2);
+  }
+  return offset;
+}
+
+// Permits white space, and the end-of-file mark of DOS.
+bool StartsWithFieldEnd(std::string_view text, char delimiter) {
+  for (const char c : text) {
+    if (c == delimiter || IsLineEnd(c)) return true;
+    if (c != ' ' && c != '\t' && c != '\x1a') return false;
+  }
+  return true;
+}
+
+// Whether every line of `lines` is a whole row if quotes are ordinary characters.
+bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_count) {
+  // A few lines of an address can have that many commas by chance.
+  const size_t min_line_count = delimiter == '\t' ? 2 : 4;
+  size_t line_count = 0;
+  for (const auto line : std::views::split(lines, '\n')) {
+    if (std::cmp_not_equal(std::ranges::count(line, delimiter) + 1, field_count)) return false;
+    ++line_count;
+  }
+  return field_count > 1 && line_count >= min_line_count;
+}
+
+}  // namespace
+
+arrow::csv::ParseOptions MakeParseOptions(char delimiter) {
+  auto options = arrow::csv::ParseOptions::Defaults();
+  options.delimiter = delimiter;
+  options.newlines_in_values = true;
+  return options;
+}
+
+std::string QuoteLineStart(std::string_view text) {
+  text = TrimSpace(text);
+  return QuoteBytes(text.substr(0, text.find_first_of("\r\n")));
+}
+
+std::optional<QuotingError> FindQuotingError(std::string_view text, char delimiter,
+                                             size_t field_count) {
+  size_t row_offset = 0;
+  size_t offset = 0;
+  bool row_has_line_break = false;
+  for (size_t opening = text.find('"'); opening != kNotFound; opening = text.find('"', offset)) {
+    if (const size_t start = FindLineStart(text, offset, opening); start > offset) {
+      row_offset = start;
+      row_has_line_break = false;
+    }
+    offset = opening + 1;
+    // Only a quote at the start of a field opens a quoted value.
+    if (opening != row_offset && text[opening - 1] != delimiter) continue;
+    const size_t closing = FindClosingQuote(text, opening);
+    if (closing == kNotFound) break;
+    offset = closing + 1;
+    if (!StartsWithFieldEnd(text.substr(offset), delimiter)) {
+      return QuotingError{row_offset,
+                          "has text after the closing quote of a value; enclose a value that "
+                          "starts with a quote in quotes, and write each quote within it twice"};
+    }
+    if (row_has_line_break || !text.substr(opening, closing - opening).contains('\n')) continue;
+    row_has_line_break = true;
+    const std::string_view lines = text.substr(row_offset, text.find('\n', closing) - row_offset);
+    if (ResemblesUnquotedRows(lines, delimiter, field_count)) {
+      return QuotingError{row_offset,
+                          "has a quoted value whose lines each have the fields of a whole row; "
+                          "quote the values that contain a quote, or use Parquet or JSON Lines "
+                          "if this is one value"};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace buftree

@@ -1,0 +1,132 @@
+// Input is read whole and exactly, or refused.
+
+#include <filesystem>
+#include <format>
+#include <fstream>
+
+#include <arrow/api.h>
+#include <arrow/io/api.h>
+#include <arrow/ipc/writer.h>
+#include <parquet/arrow/writer.h>
+
+#include "base/bytes.h"
+#include "base/status_matchers.h"
+#include "input/operation_reader.h"
+#include "os/temporary_directory.h"
+
+namespace buftree {
+namespace {
+
+constexpr std::string_view kSchema = R"json({"key": ["id"], "columns": [
+    {"name": "id", "type": "int64"}, {"name": "name", "type": "string"},
+    {"name": "cents", "type": "int64"}]})json";
+
+class WholeInputTest : public testing::Test {
+ protected:
+  InputFile OpenFile(std::string_view contents) {
+    return InputFile::Open(directory_.WriteFile("input", contents)).ValueOrDie();
+  }
+
+  Result<std::shared_ptr<arrow::Table>> ReadTable(const InputFile& file) {
+    ARROW_ASSIGN_OR_RAISE(const auto reader, OpenOperationReader(file, table_));
+    return reader->ToTable();
+  }
+
+  Result<std::shared_ptr<arrow::Table>> ReadTable(std::string_view contents) {
+    return ReadTable(OpenFile(contents));
+  }
+
+  int64_t CountRows(std::string_view contents) {
+    const auto rows = ReadTable(contents);
+    EXPECT_THAT(rows, IsOk()) << contents;
+    return rows.ok() ? (*rows)->num_rows() : -1;
+  }
+
+  TemporaryDirectory directory_;
+  TableSchema table_ = TableSchema::Parse(kSchema).ValueOrDie();
+};
+
+std::string MakeLargeCsv() {
+  std::string text = "id,name\n";
+  while (text.size() < 4 * kMiB) text += std::format("1,{:1000}\n", "a");
+  return text;
+}
+
+TEST_F(WholeInputTest, RefusesQuotesThatMayBePartOfUnquotedValues) {
+  for (const char* rows :
+       {"1,\"Corner Cafe,3\n2,shop,4\n3,Pizza 12\" large,5\n", "1,\"Blue\" bar,3\n",
+        "1,\"the \\\"Blue\\\" bar\",3\n", "\"1\"2,a,3\n"}) {
+    EXPECT_THAT(ReadTable(std::string("id,name,cents\n0,\"a\n\"\"\",1\n") + rows),
+                IsInvalidWith("row 1 has text after the closing quote"));
+  }
+  EXPECT_THAT(ReadTable("id,name,cents\n1,\"Cafe,3\n2,a,4\n3,b,5\n4,Pizza 12\",6\n"),
+              IsInvalidWith("row 0 has a quoted value whose lines"));
+  EXPECT_THAT(ReadTable("id\tname\n1\ta\n2\t\"\n3\t\"\n"), IsInvalidWith("row 1 has a quoted"));
+}
+
+TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
+  EXPECT_EQ(CountRows("id,name\n1,12\" pizza\n2,a \"b\" c\n3,\"a\" \r\n4,\"\"\"\"\n5,\"\""), 5);
+  EXPECT_EQ(CountRows("id,name\n1,\"Ann\n5, Main St\nBerlin, DE\"\n2,\"a,b\nc,d\ne,f\ng,h\"\n"), 2);
+}
+
+TEST_F(WholeInputTest, RefusesATableAboveAWiderHeader) {
+  for (const char* first_table : {"op,id\ndelete,1\n", "op,id\ndelete,1\n\n", "op;id\ndelete;1\n",
+                                  "id\n1\n2\n", "id,other\n1,2\n"}) {
+    EXPECT_THAT(ReadTable(std::string(first_table) + "op,id,cents\ninsert,7,5\n"),
+                IsInvalidWith("rows above the header"))
+        << first_table;
+  }
+  EXPECT_EQ(CountRows("Name;Ann\nPeriod;2024\n\nid;name;cents\n1;a;2\n"), 1);
+  EXPECT_EQ(CountRows("Name;Ann;\nPeriod;2024;\n;;\nid;name;cents\n1;a;2\n"), 1);
+}
+
+TEST_F(WholeInputTest, FailsIfTheFileIsModifiedDuringARead) {
+  for (const auto mode : {std::ios::trunc, std::ios::app}) {
+    const InputFile file = OpenFile(MakeLargeCsv());
+    const auto reader = OpenOperationReader(file, table_).ValueOrDie();
+    std::ofstream(file.path(), mode) << "2,b\n";
+    EXPECT_THAT(reader->ToTable(), IsInvalidWith("modified or replaced"));
+  }
+}
+
+TEST_F(WholeInputTest, NeverReadsTwoVersionsOfAReplacedFile) {
+  const std::string text = MakeLargeCsv();
+  const int64_t row_count = CountRows(text);
+  const InputFile file = OpenFile(text);
+  auto reader = OpenOperationReader(file, table_).ValueOrDie();
+  std::filesystem::rename(directory_.WriteFile("new", "id\n1\n"), file.path());
+  EXPECT_EQ(ReadTable(file).ValueOrDie()->num_rows(), row_count);
+  EXPECT_EQ(reader->ToTable().ValueOrDie()->num_rows(), row_count);
+  reader = nullptr;
+  EXPECT_THAT(ReadTable(file), IsInvalidWith("modified or replaced"));
+}
+
+TEST_F(WholeInputTest, RefusesEveryPrefixOfAnIpcStream) {
+  const auto rows = ReadTable("id\n1\n2\n").ValueOrDie();
+  const auto sink = arrow::io::BufferOutputStream::Create().ValueOrDie();
+  const auto writer = arrow::ipc::MakeStreamWriter(sink, rows->schema()).ValueOrDie();
+  ASSERT_THAT(writer->WriteTable(*rows, /*max_chunksize=*/1), IsOk());
+  ASSERT_THAT(writer->Close(), IsOk());
+  const std::string stream = sink->Finish().ValueOrDie()->ToString();
+  EXPECT_EQ(CountRows(stream), 2);
+  for (size_t size = 0; size < stream.size(); ++size) {
+    EXPECT_TRUE(ReadTable(stream.substr(0, size)).status().IsInvalid()) << size;
+  }
+}
+
+TEST_F(WholeInputTest, RefusesAConcatenationWhoseLastFileHasUnreferencedBytes) {
+  const auto sink = arrow::io::BufferOutputStream::Create().ValueOrDie();
+  ASSERT_THAT(parquet::arrow::WriteTable(*ReadTable("id\n1\n").ValueOrDie(),
+                                         arrow::default_memory_pool(), sink),
+              IsOk());
+  const std::string file = sink->Finish().ValueOrDie()->ToString();
+  uint32_t footer_bytes = 0;
+  file.copy(reinterpret_cast<char*>(&footer_bytes), sizeof footer_bytes, file.size() - 8);
+  const std::string padded_file =
+      std::string(file).insert(file.size() - 8 - footer_bytes, 3 * kMiB, '\0');
+  EXPECT_EQ(CountRows(padded_file), 1);
+  EXPECT_THAT(ReadTable(file + padded_file), IsInvalidWith("concatenation of files"));
+}
+
+}  // namespace
+}  // namespace buftree
