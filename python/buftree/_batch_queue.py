@@ -39,8 +39,10 @@ class BatchQueue:
         """Adds batches as there is space. Returns when they end or the queue is closed."""
         try:
             for batch in batches:
+                # The iterable may refill the batch's buffers once it is resumed.
+                source = BatchSource(batch, copies_rows=self.max_in_flight > 1)
                 with self._changed:
-                    self._sources.append(BatchSource(batch))
+                    self._sources.append(source)
                     self._changed.notify_all()
                     self._changed.wait_for(lambda: self._is_closed or self._has_space())
                     if self._is_closed:

@@ -17,10 +17,12 @@ from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._credentials import Credentials
 from buftree._errors import (
     AccessDeniedError,
+    BuftreeError,
     InvalidInputError,
     RefusedError,
     ResultExpiredError,
     UnknownOutcomeError,
+    create_result_error,
 )
 from buftree._export import Export
 from buftree._gateways import GatewayPool, JsonObject
@@ -120,15 +122,15 @@ class Client:
         with self._open_temporary_session() as committer:
             # An invalid selection must not leave the batch applied.
             result_columns = self._select_columns(table, columns)
-            acknowledgement = Session(committer).submit(
+            acknowledgement = Session(committer, result_columns.id).submit(
                 table, batch, result_deadline=result_deadline
             )
         if not acknowledgement.has_queries:
             return _results.create_empty_result(result_columns)
-        ((_, result),) = _results.read_results(
-            self._gateways, result_columns, [acknowledgement.sequence]
-        )
-        self._gateways.release_resource("confirm", sequences=[acknowledgement.sequence])
+        sequence = acknowledgement.sequence
+        with _report_saved_batch(sequence):
+            ((_, result),) = _results.read_results(self._gateways, result_columns, [sequence])
+        self._gateways.confirm_returned_results([sequence])
         return result
 
     def execute_many(
@@ -158,7 +160,8 @@ class Client:
             Confirmer(self._gateways) as confirmer,
         ):
             for acknowledgement, future in items:
-                result = future.result()
+                with _report_saved_batch(acknowledgement.sequence):
+                    result = future.result()
                 if acknowledgement.has_queries:
                     confirmer.confirm_result(acknowledgement.sequence)
                 yield result
@@ -211,12 +214,23 @@ class Client:
     ) -> Iterator[Iterator[tuple[Acknowledgement, Future[pa.Table]]]]:
         empty_result: Future[pa.Table] = Future()
         empty_result.set_result(_results.create_empty_result(table_info))
+
+        def request_result(acknowledgement: Acknowledgement) -> Future[pa.Table]:
+            if not acknowledgement.has_queries:
+                return empty_result
+            try:
+                return stream.subscribe(acknowledgement.sequence)
+            except BuftreeError as error:
+                failed_result: Future[pa.Table] = Future()
+                failed_result.set_exception(error)
+                return failed_result
+
         with ResultStream(self._gateways, table_info) as stream:
             items = run_pipeline(
                 committer,
-                table_info.name,
+                table_info,
                 batches,
-                lambda item: stream.subscribe(item.sequence) if item.has_queries else empty_result,
+                request_result,
                 batch_queue,
                 max_pending_results,
             )
@@ -251,11 +265,11 @@ class Client:
 
     def confirm_results(self, sequences: Iterable[int]) -> None:
         """Releases results that are safely stored. They cannot be read again."""
-        self._gateways.call_action("confirm", sequences=list(sequences))
+        self._gateways.release_results("confirm", sequences)
 
     def cancel_queries(self, sequences: Iterable[int]) -> None:
         """Stops the batches' queries and discards their results. Their updates stay applied."""
-        self._gateways.call_action("cancel", sequences=list(sequences))
+        self._gateways.release_results("cancel", sequences)
 
     def list_pins(self) -> list[JsonObject]:
         """Returns the oldest 1,000 exports and groups of results that keep old versions."""
@@ -351,15 +365,25 @@ class Client:
         self.close()
 
 
-def _wait_for_unstored_result(sequence: int, future: Future[pa.Table]) -> pa.Table:
+@contextlib.contextmanager
+def _report_saved_batch(sequence: int) -> Iterator[None]:
+    """Replaces the errors of reading a result, whose classes could deny that its batch is saved."""
     try:
-        return future.result()
-    except AccessDeniedError:
-        raise
-    except InvalidInputError as error:
-        raise ResultExpiredError(
-            f"the result of batch {sequence} is neither stored nor available: {error}"
-        ) from error
+        yield
+    except BuftreeError as error:
+        raise create_result_error(sequence, error) from error
+
+
+def _wait_for_unstored_result(sequence: int, future: Future[pa.Table]) -> pa.Table:
+    with _report_saved_batch(sequence):
+        try:
+            return future.result()
+        except AccessDeniedError:
+            raise
+        except InvalidInputError as error:
+            raise ResultExpiredError(
+                f"the result of batch {sequence} is neither stored nor available: {error}"
+            ) from error
 
 
 def connect(

@@ -11,7 +11,8 @@ from concurrent.futures import Future
 from buftree._batch_queue import BatchQueue
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
 from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
-from buftree._upload import BatchSource, upload_batch
+from buftree._schema import format_table_reference
+from buftree._upload import BatchSource, SourceError, upload_batch
 
 
 @dataclasses.dataclass(frozen=True)
@@ -44,18 +45,28 @@ class BatchCommitter:
         self.gateways = gateways
         self._is_replayable = not resume
         self._attempt = self._open_attempt()
+        # The batches that were saved under this name before it was opened here.
+        self._repeated_batch_count = self._attempt.first_unsaved_counter
         if resume:
             self.next_counter = self._attempt.first_unsaved_counter
 
     def commit_queue(
-        self, table: str, queue: BatchQueue, on_acknowledgement: Callable[[Acknowledgement], object]
+        self,
+        table: str,
+        queue: BatchQueue,
+        on_acknowledgement: Callable[[Acknowledgement], object],
+        table_id: str | None = None,
     ) -> None:
-        """Commits the batches of `queue` as they arrive, and closes it."""
+        """Commits the batches of `queue` as they arrive, and closes it.
+
+        With `table_id`, they are invalid for any other table of that name.
+        """
+        table_reference = format_table_reference(table, table_id)
         try:
             if self._attempt.cancellation.is_set():
                 self._attempt = self._open_attempt()
             while source := queue.wait_for_source():
-                on_acknowledgement(self._commit_first_batch(table, queue, source))
+                on_acknowledgement(self._commit_first_batch(table_reference, queue, source))
         except BaseException:
             self._attempt.cancellation.set()
             raise
@@ -63,24 +74,29 @@ class BatchCommitter:
             queue.close()
 
     def _commit_first_batch(
-        self, table: str, queue: BatchQueue, source: BatchSource
+        self, table_reference: JsonObject, queue: BatchQueue, source: BatchSource
     ) -> Acknowledgement:
         retry_policy = self.gateways.create_retry_policy()
         max_in_flight = queue.max_in_flight
 
         def advance_uploads() -> bool:
-            self._start_uploads(table, queue, max_in_flight)
+            self._start_uploads(table_reference, queue, max_in_flight)
             return self._attempt.uploads[0].done()
 
         while True:
             queue.wait_until(advance_uploads)
-            try:
-                reply = self._attempt.uploads.popleft().result()
-            except BuftreeError as error:
+            upload = self._attempt.uploads.popleft()
+            error = upload.exception()
+            if isinstance(error, BuftreeError):
                 self._prepare_retry(error, source, retry_policy)
                 # An invalid successor ends the attempt, and could do so on every retry.
                 max_in_flight = 1
                 continue
+            if isinstance(error, SourceError):
+                if self.next_counter < self._attempt.first_unsaved_counter:
+                    raise self._create_repetition_error(error.error) from error.error
+                raise error.error
+            reply = upload.result()
             queue.remove_source()
             self.next_counter += 1
             return Acknowledgement(reply["sequence"], reply["operations"], reply["has_queries"])
@@ -91,6 +107,9 @@ class BatchCommitter:
         """Starts a new attempt, or raises the error that states the batch's outcome."""
         self._attempt.cancellation.set()
         if isinstance(error, InvalidInputError):
+            saved_counters = range(self._repeated_batch_count, self._attempt.first_unsaved_counter)
+            if self.next_counter in saved_counters:
+                raise self._create_repetition_error(error) from error
             raise error
         message = f"batch {self.next_counter} of session {self.name!r}: {error}"
         try:
@@ -105,13 +124,21 @@ class BatchCommitter:
             )
         retry_policy.wait_or_raise(error_class(message))
 
+    def _create_repetition_error(self, cause: Exception) -> UnknownOutcomeError:
+        return UnknownOutcomeError(
+            f"batch {self.next_counter} of session {self.name!r} is saved, "
+            f"but repeating it for its acknowledgement failed: {cause}"
+        )
+
     def _open_attempt(self) -> _Attempt:
         reply = self.gateways.call_action("open_session", session=self.name)
         if reply["next_counter"] < self.next_counter:
             raise UnknownOutcomeError(f"session {self.name!r} was closed or has expired")
         return _Attempt(reply["attempt"], reply["next_counter"])
 
-    def _start_uploads(self, table: str, queue: BatchQueue, max_in_flight: int) -> None:
+    def _start_uploads(
+        self, table_reference: JsonObject, queue: BatchQueue, max_in_flight: int
+    ) -> None:
         attempt = self._attempt
         # A new batch must not commit before the repeated ones are known to equal the saved ones.
         if self.next_counter < attempt.first_unsaved_counter:
@@ -119,7 +146,7 @@ class BatchCommitter:
         sources = queue.get_concurrent_sources()[:max_in_flight]
         for index in range(len(attempt.uploads), len(sources)):
             command = {
-                "table": table,
+                **table_reference,
                 "session": self.name,
                 "attempt": attempt.number,
                 "counter": self.next_counter + index,
@@ -132,7 +159,7 @@ class BatchCommitter:
 
     def _start_upload(self, command: JsonObject, source: BatchSource) -> Future[JsonObject]:
         """Runs the call in a daemon thread, because nothing waits for a cancelled attempt."""
-        gateway = self.gateways.select_gateway()
+        gateway = self.gateways.select_gateway(is_upload=True)
         return self.gateways.upload_threads.start_call(
             functools.partial(upload_batch, gateway, command, source, self._attempt.cancellation)
         )

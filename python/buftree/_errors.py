@@ -6,6 +6,9 @@ import re
 class BuftreeError(Exception):
     """The base class of every error, and the class of errors that have no more specific one."""
 
+    # Set if the batch is saved under this sequence number, and only its result is missing.
+    sequence: int | None = None
+
 
 class InvalidInputError(BuftreeError):
     """The input is invalid. Nothing was applied."""
@@ -25,6 +28,22 @@ class UnknownOutcomeError(BuftreeError):
 
 class ResultExpiredError(BuftreeError):
     """A result was confirmed elsewhere, cancelled, released or expired before it was complete."""
+
+
+class ClientClosedError(BuftreeError):
+    """The client was closed, so no retry can succeed."""
+
+
+def create_result_error(sequence: int, error: BuftreeError) -> BuftreeError:
+    """Returns the error for a saved batch whose result could not be read because of `error`."""
+    error_class = (
+        ResultExpiredError if isinstance(error, ResultExpiredError) else UnknownOutcomeError
+    )
+    result_error = error_class(
+        f"the batch is saved as sequence {sequence}, but its result could not be read: {error}"
+    )
+    result_error.sequence = sequence
+    return result_error
 
 
 _ERROR_CLASSES: dict[str, type[BuftreeError]] = {

@@ -3,8 +3,12 @@
 import contextlib
 import itertools
 import json
+import operator
+import os
+import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import pyarrow as pa
@@ -13,6 +17,7 @@ from pyarrow import flight
 from buftree._credentials import Credentials
 from buftree._errors import (
     BuftreeError,
+    ClientClosedError,
     InvalidInputError,
     RefusedError,
     UnknownOutcomeError,
@@ -23,10 +28,15 @@ from buftree._threads import DaemonPool
 JsonObject = dict[str, Any]
 _T = TypeVar("_T")
 
+MAX_SEQUENCES_PER_ACTION = 4096
+
 _PING_INTERVAL_MILLISECONDS = 2000
 _PING_TIMEOUT_MILLISECONDS = 3000
 _UNARY_TIMEOUT_SECONDS = 60
 _FAILED_GATEWAY_EXCLUSION_SECONDS = 30.0
+# How the errors of a gateway start that is cut off from the coordinators.
+_CUT_OFF_PREFIXES = ("the gateway cannot use", "the gateway has not joined", "the gateway was cut")
+_MAX_RELEASE_TRY_COUNT = 4
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 1.0
 
@@ -45,7 +55,8 @@ _CHANNEL_OPTIONS = [
 
 
 def encode_json(value: JsonObject) -> bytes:
-    return json.dumps(value).encode()
+    """Also accepts NumPy's integers."""
+    return json.dumps(value, default=operator.index).encode()
 
 
 def decode_json(buffer: pa.Buffer | None) -> JsonObject:
@@ -54,10 +65,34 @@ def decode_json(buffer: pa.Buffer | None) -> JsonObject:
     return value
 
 
+class _ForkDetector:
+    """gRPC's threads do not exist after a fork, so every call there would block forever."""
+
+    def __init__(self) -> None:
+        # Those whose Flight client is open.
+        self.open_gateways: weakref.WeakSet[Gateway] = weakref.WeakSet()
+        self.is_forked = False
+        os.register_at_fork(after_in_child=self._record_fork)
+
+    def _record_fork(self) -> None:
+        self.is_forked = self.is_forked or bool(self.open_gateways)
+
+    def check_is_not_forked(self) -> None:
+        if self.is_forked:
+            raise InvalidInputError(
+                "this process was forked while a client was open, which gRPC does not support; "
+                'use the start method "spawn" or "forkserver", or close every client first'
+            )
+
+
+_fork_detector = _ForkDetector()
+
+
 class Gateway:
-    """The connection to one gateway."""
+    """The connection to one gateway. Thread-safe."""
 
     def __init__(self, address: str, credentials: Credentials | None) -> None:
+        _fork_detector.check_is_not_forked()
         self.address = address
         self.excluded_until = 0.0
         headers = [(b"authorization", b"Bearer " + credentials.token)] if credentials else []
@@ -69,13 +104,49 @@ class Gateway:
         )
         self._unary_options = flight.FlightCallOptions(_UNARY_TIMEOUT_SECONDS, headers=headers)
         try:
-            self.client = flight.connect(
+            self._client = flight.connect(
                 f"grpc+tls://{address}" if credentials else f"grpc://{address}",
                 tls_root_certs=credentials.authorities if credentials else None,
                 generic_options=_CHANNEL_OPTIONS,
             )
         except pa.ArrowException as error:
             raise InvalidInputError(f"gateway address {address!r} is not HOST:PORT") from error
+        _fork_detector.open_gateways.add(self)
+        # Guards the attributes below.
+        self._lock = threading.Lock()
+        self._user_count = 0
+        self._is_closed = False
+
+    @contextlib.contextmanager
+    def use_client(self) -> Iterator[flight.FlightClient]:
+        """Defers `close`, which would free the transport under a call that is starting."""
+        _fork_detector.check_is_not_forked()
+        with self._lock:
+            if self._is_closed:
+                raise ClientClosedError("the client is closed")
+            self._user_count += 1
+        try:
+            with self.translate_errors():
+                yield self._client
+        finally:
+            with self._lock:
+                self._user_count -= 1
+                self._close_if_unused()
+
+    def close(self) -> None:
+        if _fork_detector.is_forked:
+            return
+        with self._lock:
+            self._is_closed = True
+            self._close_if_unused()
+
+    def _close_if_unused(self) -> None:
+        if self._is_closed and self._user_count == 0:
+            self._client.close()
+            _fork_detector.open_gateways.discard(self)
+
+    def _exclude(self) -> None:
+        self.excluded_until = time.monotonic() + _FAILED_GATEWAY_EXCLUSION_SECONDS
 
     @contextlib.contextmanager
     def translate_errors(self) -> Iterator[None]:
@@ -84,28 +155,31 @@ class Gateway:
             yield
         except (flight.FlightError, pa.ArrowException, OSError) as error:
             if gateway_error := parse_gateway_error(str(error)):
+                if str(gateway_error).startswith(_CUT_OFF_PREFIXES):
+                    self._exclude()
                 raise gateway_error from None
-            self.excluded_until = time.monotonic() + _FAILED_GATEWAY_EXCLUSION_SECONDS
+            self._exclude()
             raise UnknownOutcomeError(f"connection to {self.address} failed: {error}") from error
 
     def call_action(self, action: str, body: JsonObject) -> JsonObject:
         request = flight.Action(action, encode_json(body))
-        with self.translate_errors():
-            (result,) = self.client.do_action(request, self._unary_options)
+        with self.use_client() as client:
+            (result,) = client.do_action(request, self._unary_options)
         return decode_json(result.body)
 
     def get_flight_info(self, command: JsonObject) -> flight.FlightInfo:
         descriptor = flight.FlightDescriptor.for_command(encode_json(command))
-        with self.translate_errors():
-            return self.client.get_flight_info(descriptor, self._unary_options)
+        with self.use_client() as client:
+            return client.get_flight_info(descriptor, self._unary_options)
 
     def read_stream(
         self, ticket: bytes, *, aligns_buffers: bool = False
     ) -> Iterator[flight.FlightStreamChunk]:
         """Yields the messages of a DoGet call, and cancels the call if closed early."""
         options = self.aligned_stream_options if aligns_buffers else self.stream_options
+        with self.use_client() as client:
+            reader = client.do_get(flight.Ticket(ticket), options)
         with self.translate_errors():
-            reader = self.client.do_get(flight.Ticket(ticket), options)
             try:
                 yield from reader
             finally:
@@ -130,7 +204,7 @@ class RetryPolicy:
             self._deadline = time.monotonic() + self._timeout
         self._failure_count += 1
         is_exhausted = self._failure_count > self._min_count and time.monotonic() >= self._deadline
-        if is_exhausted or isinstance(error, InvalidInputError):
+        if is_exhausted or isinstance(error, InvalidInputError | ClientClosedError):
             raise error
         time.sleep(min(_MIN_BACKOFF_SECONDS * self._failure_count**2, _MAX_BACKOFF_SECONDS))
 
@@ -143,17 +217,20 @@ class GatewayPool:
     ) -> None:
         self._gateways = [Gateway(address, credentials) for address in addresses]
         self._retry_timeout = retry_timeout
+        # A retry of a batch makes one call of each kind, so a shared counter would skip gateways.
         self._call_counter = itertools.count()
+        self._upload_counter = itertools.count()
         self.upload_threads = DaemonPool("buftree-upload")
 
-    def select_gateway(self) -> Gateway:
+    def select_gateway(self, *, is_upload: bool = False) -> Gateway:
         now = time.monotonic()
         candidates = [gateway for gateway in self._gateways if gateway.excluded_until <= now]
         if not candidates:
             gateway = min(self._gateways, key=lambda gateway: gateway.excluded_until)
             gateway.excluded_until = 0.0
             return gateway
-        return candidates[next(self._call_counter) % len(candidates)]
+        counter = self._upload_counter if is_upload else self._call_counter
+        return candidates[next(counter) % len(candidates)]
 
     def create_retry_policy(self) -> RetryPolicy:
         return RetryPolicy(self._retry_timeout, min_count=len(self._gateways))
@@ -175,10 +252,23 @@ class GatewayPool:
         return self.call_with_retries(lambda gateway: gateway.call_action(action, body))
 
     def release_resource(self, action: str, **body: object) -> None:
-        """Calls `action` once and ignores errors, for a resource that also expires by itself."""
+        """Tries several gateways and ignores errors, for a resource that also expires by itself."""
+        for _ in range(min(len(self._gateways), _MAX_RELEASE_TRY_COUNT)):
+            with contextlib.suppress(BuftreeError):
+                self.select_gateway().call_action(action, body)
+                return
+
+    def release_results(self, action: str, sequences: Iterable[int]) -> None:
+        """Calls `action`, which is "confirm" or "cancel", in requests of bounded size."""
+        remaining = iter(sequences)
+        while request_sequences := list(itertools.islice(remaining, MAX_SEQUENCES_PER_ACTION)):
+            self.call_action(action, sequences=request_sequences)
+
+    def confirm_returned_results(self, sequences: Iterable[int]) -> None:
+        """Ignores a final error, because the caller has the results, and they also expire."""
         with contextlib.suppress(BuftreeError):
-            self.select_gateway().call_action(action, body)
+            self.release_results("confirm", sequences)
 
     def close(self) -> None:
         for gateway in self._gateways:
-            gateway.client.close()
+            gateway.close()

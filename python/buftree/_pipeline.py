@@ -12,7 +12,7 @@ from buftree._batch_queue import BatchQueue
 from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._errors import InvalidInputError
 from buftree._gateways import GatewayPool
-from buftree._result_stream import MAX_SEQUENCES_PER_ACTION
+from buftree._schema import TableInfo
 from buftree._upload import Batch
 
 # An acknowledged batch; None after the last one; or the error that ended the submission.
@@ -38,14 +38,13 @@ class Confirmer:
         self._executor.shutdown()
 
     def _send_confirmations(self) -> None:
-        count = min(self._sequences.qsize(), MAX_SEQUENCES_PER_ACTION)
-        if sequences := [self._sequences.get() for _ in range(count)]:
-            self._gateways.release_resource("confirm", sequences=sequences)
+        count = self._sequences.qsize()
+        self._gateways.confirm_returned_results([self._sequences.get() for _ in range(count)])
 
 
 def run_pipeline(
     committer: BatchCommitter,
-    table: str,
+    table: TableInfo,
     batches: Iterable[Batch],
     request_result: Callable[[Acknowledgement], Future[pa.Table]],
     batch_queue: BatchQueue,
@@ -65,7 +64,7 @@ def run_pipeline(
 
     def run_submission() -> None:
         try:
-            committer.commit_queue(table, batch_queue, handle_acknowledgement)
+            committer.commit_queue(table.name, batch_queue, handle_acknowledgement, table.id)
             items.put(None)
         except BaseException as error:
             items.put(error)

@@ -47,6 +47,8 @@ def _sort_by_radix(rows: pa.Table) -> pa.Array:
 
 def _sort_by_comparison(rows: pa.Table) -> pa.Array:
     """Returns the indices of a sort by all columns, with null for each repetition of a row."""
+    # sort_indices reads a name that starts with a dot as a path.
+    rows = rows.rename_columns([str(index) for index in range(rows.num_columns)])
     indices = pc.sort_indices(rows, [(name, "ascending") for name in rows.column_names])
     return pc.if_else(find_run_starts(rows.take(indices)), indices, None)
 

@@ -15,12 +15,19 @@ from buftree._errors import (
     ResultExpiredError,
     UnknownOutcomeError,
 )
-from buftree._gateways import Gateway, GatewayPool, RetryPolicy, decode_json, encode_json
+from buftree._gateways import (
+    MAX_SEQUENCES_PER_ACTION,
+    Gateway,
+    GatewayPool,
+    RetryPolicy,
+    decode_json,
+    encode_json,
+)
 from buftree._results import RawResult, RawRows, build_results, take_group
+from buftree._schema import format_table_reference
 from buftree._selection import ResultColumns
 
 _MAX_SORT_THREAD_COUNT = 16
-MAX_SEQUENCES_PER_ACTION = 4096
 
 
 @dataclasses.dataclass
@@ -30,6 +37,7 @@ class _Call:
     gateway: Gateway
     reader: flight.FlightStreamReader
     unsubscribed_sequences: list[int]
+    has_subscribed: bool = False
     # Set to end the call.
     error: BuftreeError | None = None
 
@@ -118,13 +126,13 @@ class ResultStream:
         ticket = encode_json(
             {
                 "type": "results",
-                "table": self._table.name,
+                **format_table_reference(self._table.name, self._table.id),
                 "follow": True,
                 "columns": self._table.requested_names,
             }
         )
-        with gateway.translate_errors():
-            reader = gateway.client.do_get(flight.Ticket(ticket), gateway.stream_options)
+        with gateway.use_client() as client:
+            reader = client.do_get(flight.Ticket(ticket), gateway.stream_options)
             stream_id = decode_json(reader.read_chunk().app_metadata)["stream"]
         with self._changed:
             call = self._call = _Call(gateway, reader, sorted(self._futures))
@@ -150,7 +158,7 @@ class ResultStream:
                     metadata = decode_json(message.app_metadata)
                     self._finish_batches(metadata, raw_rows)
                     # Heartbeats alone do not show that subscriptions succeed.
-                    if metadata or message.data.num_rows > 0 or not self._futures:
+                    if metadata or call.has_subscribed or not self._futures:
                         retry_policy.record_progress()
             except flight.FlightCancelledError:
                 if not call.error:
@@ -198,6 +206,7 @@ class ResultStream:
                     sequences = call.unsubscribed_sequences[:MAX_SEQUENCES_PER_ACTION]
                     del call.unsubscribed_sequences[:MAX_SEQUENCES_PER_ACTION]
                 self._send_subscription(call.gateway, stream_id, sequences)
+                call.has_subscribed = True
         except BuftreeError as error:
             self._end_call(call, error)
 

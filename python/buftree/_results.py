@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from buftree._errors import BuftreeError, ResultExpiredError, UnknownOutcomeError
-from buftree._gateways import Gateway, GatewayPool, decode_json, encode_json
+from buftree._gateways import Gateway, GatewayPool, RetryPolicy, decode_json, encode_json
 from buftree._result_order import find_run_starts, sort_distinct_rows
-from buftree._schema import TableInfo
+from buftree._schema import TableInfo, format_table_reference
 from buftree._selection import ResultColumns
 from buftree._threads import DaemonPool
 
@@ -141,19 +141,22 @@ class RawRows:
 
 
 def _read_result_stream(
-    gateway: Gateway, table: ResultColumns, sequences: list[int]
+    gateway: Gateway, table: ResultColumns, sequences: list[int], retry_policy: RetryPolicy
 ) -> Iterator[tuple[int, pa.Table]]:
     incomplete = set(sequences)
     raw_rows = RawRows()
     ticket = encode_json(
         {
             "type": "results",
-            "table": table.name,
+            **format_table_reference(table.name, table.id),
             "sequences": sequences,
             "columns": table.requested_names,
         }
     )
-    for message in gateway.read_stream(ticket):
+    for message_index, message in enumerate(gateway.read_stream(ticket)):
+        # The first message alone does not show that the gateway can deliver results.
+        if message_index > 0:
+            retry_policy.record_progress()
         raw_rows.add_rows(message.data)
         metadata = decode_json(message.app_metadata)
         completed: collections.deque[RawResult] = collections.deque()
@@ -179,7 +182,9 @@ def read_results(
     while remaining:
         gateway = gateways.select_gateway()
         try:
-            for sequence, result in _read_result_stream(gateway, table, sorted(remaining)):
+            for sequence, result in _read_result_stream(
+                gateway, table, sorted(remaining), retry_policy
+            ):
                 remaining.remove(sequence)
                 retry_policy.record_progress()
                 yield sequence, result

@@ -33,6 +33,13 @@ class TableInfo:
     name: str
     schema: pa.Schema
     key: tuple[str, ...]
+    # Differs for each table that is created, in any cluster. None from a gateway before 0.3.0.
+    id: str | None = dataclasses.field(default=None, compare=False, repr=False, kw_only=True)
+
+
+def format_table_reference(name: str, table_id: str | None) -> JsonObject:
+    """Returns the fields of a request that must not reach a later table of the same name."""
+    return {"table": name} | ({"table_id": table_id} if table_id else {})
 
 
 def _format_type(column_name: str, arrow_type: pa.DataType) -> str:
@@ -84,4 +91,4 @@ def parse_table_info(description: JsonObject) -> TableInfo:
         pa.field(column["name"], _parse_type(column["type"]), nullable=column["name"] not in key)
         for column in description["schema"]["columns"]
     ]
-    return TableInfo(description["table"], pa.schema(fields), key)
+    return TableInfo(description["table"], pa.schema(fields), key, id=description.get("table_id"))

@@ -31,7 +31,7 @@ def _list_names(columns: Sequence[str]) -> list[str]:
 
 def select_result_columns(table: TableInfo, columns: Sequence[str] | None) -> ResultColumns:
     if columns is None:
-        return ResultColumns(table.name, table.schema, table.key)
+        return ResultColumns(table.name, table.schema, table.key, id=table.id)
     names = _list_names(columns)
     for name in names:
         if name not in table.schema.names:
@@ -39,7 +39,7 @@ def select_result_columns(table: TableInfo, columns: Sequence[str] | None) -> Re
                 f"cannot select column {name!r}; the columns are {', '.join(table.schema.names)}"
             )
     schema = pa.schema(field for field in table.schema if field.name in (*table.key, *names))
-    return ResultColumns(table.name, schema, table.key, names)
+    return ResultColumns(table.name, schema, table.key, names, id=table.id)
 
 
 def _format_bound(name: str, value: object) -> str | JsonObject:

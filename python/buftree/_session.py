@@ -1,11 +1,13 @@
 """The public interface of a session."""
 
 import functools
+import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import wait
 
 from buftree._batch_queue import BatchQueue
 from buftree._committer import Acknowledgement, BatchCommitter
+from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
 from buftree._upload import Batch
 
 DEFAULT_MAX_IN_FLIGHT = 8
@@ -14,12 +16,14 @@ DEFAULT_MAX_IN_FLIGHT = 8
 class Session:
     """Commits batches in order, each at most once. Created by Client.open_session.
 
-    Not thread-safe.
+    It runs one call at a time, and raises BuftreeError for a nested or concurrent one.
     """
 
-    def __init__(self, committer: BatchCommitter) -> None:
+    def __init__(self, committer: BatchCommitter, table_id: str | None = None) -> None:
         self.name = committer.name
         self._committer = committer
+        self._table_id = table_id
+        self._call_lock = threading.Lock()
 
     @property
     def next_counter(self) -> int:
@@ -56,16 +60,40 @@ class Session:
         `result_deadline` is the number of seconds after its commit within which each batch's
         results are needed. Without it, they are computed at once if that is cheap.
         """
+        queue = BatchQueue(max_in_flight, result_deadline)
+        if not self._call_lock.acquire(blocking=False):
+            # A class that states an outcome would be wrong for the outer call, which it may reach.
+            raise BuftreeError(
+                f"session {self.name!r} is in another call, so this one has sent nothing; "
+                "use Client.submit or another session"
+            )
+        try:
+            return self._commit_batches(table, batches, queue, on_acknowledgement)
+        finally:
+            self._call_lock.release()
+
+    def _commit_batches(
+        self,
+        table: str,
+        batches: Iterable[Batch],
+        queue: BatchQueue,
+        on_acknowledgement: Callable[[Acknowledgement], object] | None,
+    ) -> list[Acknowledgement]:
         acknowledgements = []
 
         def handle_acknowledgement(acknowledgement: Acknowledgement) -> None:
             acknowledgements.append(acknowledgement)
-            if on_acknowledgement:
-                on_acknowledgement(acknowledgement)
+            try:
+                if on_acknowledgement:
+                    on_acknowledgement(acknowledgement)
+            except (InvalidInputError, RefusedError) as error:
+                raise UnknownOutcomeError(
+                    f"on_acknowledgement failed for sequence {acknowledgement.sequence}, "
+                    f"and later batches may be saved: {error}"
+                ) from error
 
-        queue = BatchQueue(max_in_flight, result_deadline)
         commit_batches = functools.partial(
-            self._committer.commit_queue, table, queue, handle_acknowledgement
+            self._committer.commit_queue, table, queue, handle_acknowledgement, self._table_id
         )
         if isinstance(batches, list | tuple):
             queue.add_all(batches)

@@ -7,9 +7,10 @@ from concurrent.futures import CancelledError
 from typing import TypeAlias
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from pyarrow import flight
 
-from buftree._errors import BuftreeError, UnknownOutcomeError
+from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._gateways import Gateway, JsonObject, decode_json, encode_json
 
 _ArrowData: TypeAlias = pa.Table | pa.RecordBatch | pa.RecordBatchReader
@@ -24,12 +25,30 @@ _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.
 _PLAIN_REPLACEMENTS = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
 
 
+class SourceError(Exception):
+    """Carries an exception of the caller's function or reader past the retry logic."""
+
+    def __init__(self, error: Exception) -> None:
+        super().__init__(error)
+        self.error = error
+
+
+@contextlib.contextmanager
+def _wrap_source_errors() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise SourceError(error) from None
+
+
 class BatchSource:
     """Reads a Batch once per attempt."""
 
-    def __init__(self, batch: Batch) -> None:
-        self._batch = batch
-        self.is_repeatable = callable(batch) or isinstance(batch, pa.Table | pa.RecordBatch)
+    def __init__(self, batch: Batch, *, copies_rows: bool = False) -> None:
+        """With `copies_rows`, later changes to the buffers of a table or record batch are safe."""
+        is_in_memory = isinstance(batch, pa.Table | pa.RecordBatch)
+        self._batch = _copy_rows(batch) if is_in_memory and copies_rows else batch
+        self.is_repeatable = callable(batch) or is_in_memory
         self.is_consumed = False
 
     def open_reader(self) -> pa.RecordBatchReader:
@@ -43,12 +62,54 @@ class BatchSource:
         self.is_consumed = not self.is_repeatable
 
 
+def _copy_rows(rows: pa.Table | pa.RecordBatch) -> pa.Table:
+    """Returns the messages of `rows` in new buffers."""
+    reader = pa.RecordBatchReader.from_stream(rows)
+    schema = _get_message_schema(reader)
+    messages = [pa.concat_batches([message]) for message in _read_messages(reader, schema)]
+    return pa.Table.from_batches(messages, schema)
+
+
 def _get_message_field(field: pa.Field) -> pa.Field:
     """Replaces the types whose slices share a buffer that every message would have to carry."""
-    if pa.types.is_dictionary(field.type) and field.name != "op":
-        value_type = field.type.value_type
-        return field.with_type(_PLAIN_REPLACEMENTS.get(value_type, value_type))
-    return field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type))
+    if not pa.types.is_dictionary(field.type):
+        return field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type))
+    value_type = field.type.value_type
+    if field.name == "op" and value_type not in _VIEW_REPLACEMENTS:
+        return field
+    return field.with_type((_PLAIN_REPLACEMENTS | _VIEW_REPLACEMENTS).get(value_type, value_type))
+
+
+def _get_message_schema(reader: pa.RecordBatchReader) -> pa.Schema:
+    return pa.schema(map(_get_message_field, reader.schema))
+
+
+def _convert_column(column: pa.Array, field: pa.Field) -> pa.Array:
+    if pa.types.is_dictionary(column.type) and column.type.value_type in _VIEW_REPLACEMENTS:
+        # Arrow cannot decode a dictionary of views.
+        dictionary = column.dictionary.cast(_VIEW_REPLACEMENTS[column.type.value_type])
+        column = dictionary.take(column.indices)
+    return column.cast(field.type)
+
+
+def _convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
+    """A reader of Python may yield other types than its schema has, and a safe cast may round."""
+    if column.type == field.type or pa.types.is_null(column.type):
+        return column
+    with contextlib.suppress(pa.ArrowException):
+        converted = column.cast(field.type)
+        restored = converted.cast(column.type)
+        # NaN is unequal to itself.
+        if pa.types.is_floating(column.type):
+            column, restored = (pc.if_else(pc.is_nan(x), None, x) for x in (column, restored))
+        if pa.types.is_dictionary(column.type):
+            column, restored = column.dictionary_decode(), restored.dictionary_decode()
+        if restored.equals(column):
+            return converted
+    raise InvalidInputError(
+        f"column {field.name!r} has values of type {column.type} that change in the type "
+        f"{field.type} of the reader's schema"
+    )
 
 
 def _split_by_bytes(record_batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
@@ -67,9 +128,16 @@ def _read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[
         if record_batch.schema == schema:
             yield from _split_by_bytes(record_batch)
             continue
+        if record_batch.schema.names != schema.names:
+            raise InvalidInputError(
+                f"a record batch has the columns {record_batch.schema.names}, "
+                f"but the reader's schema has {schema.names}"
+            )
         for offset in range(0, record_batch.num_rows, _DECODED_SLICE_ROW_COUNT):
             rows = record_batch.slice(offset, _DECODED_SLICE_ROW_COUNT)
-            yield from _split_by_bytes(rows.cast(schema))
+            declared_columns = map(_convert_to_declared_type, rows.columns, reader.schema)
+            columns = list(map(_convert_column, declared_columns, schema))
+            yield from _split_by_bytes(pa.RecordBatch.from_arrays(columns, schema=schema))
 
 
 def upload_batch(
@@ -77,17 +145,23 @@ def upload_batch(
 ) -> JsonObject:
     """Sends one batch and returns its acknowledgement.
 
-    An exception from `source` propagates unchanged. It prevents the commit marker, and so does
-    setting `cancellation` while rows remain.
+    An exception from `source` is raised in a SourceError. It prevents the commit marker, and so
+    does setting `cancellation` while rows remain.
     """
-    reader = source.open_reader()
-    schema = pa.schema(map(_get_message_field, reader.schema))
+    with _wrap_source_errors():
+        reader = source.open_reader()
+    schema = _get_message_schema(reader)
+
+    def read_source() -> Iterator[pa.RecordBatch]:
+        with _wrap_source_errors():
+            yield from _read_messages(reader, schema)
+
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
-    with gateway.translate_errors():
-        writer, metadata_reader = gateway.client.do_put(descriptor, schema, gateway.stream_options)
+    with gateway.use_client() as client:
+        writer, metadata_reader = client.do_put(descriptor, schema, gateway.stream_options)
     try:
         source.mark_started()
-        for message in _read_messages(reader, schema):
+        for message in read_source():
             if cancellation.is_set():
                 raise CancelledError
             with gateway.translate_errors():

@@ -20,8 +20,7 @@ struct ResultsOptions {
 Status FetchResults(const ResultsOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
   ARROW_ASSIGN_OR_RAISE(const TableDescription table, client.FindResultTable(options.sequence));
-  ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema.dump()));
-  ARROW_ASSIGN_OR_RAISE(const auto results, ResultDirectory::Open(client, table.name, schema,
+  ARROW_ASSIGN_OR_RAISE(const auto results, ResultDirectory::Open(client, table,
                                                                   {.directory = options.directory,
                                                                    .columns = options.columns}));
   ProgressBar progress("results:");

@@ -131,7 +131,7 @@ class Submission {
                           Session::Open(client, {.name = options_.session_name,
                                                  .max_pending_batch_count = kMaxPendingFileCount,
                                                  .result_deadline = options_.result_deadline}));
-    Status status = PrepareTable(client);
+    Status status = PrepareTable(client, *session);
     if (IsRefusal(status) && !options_.session_name.empty()) {
       return MakeUnknownOutcome(status.message());
     }
@@ -139,7 +139,7 @@ class Submission {
     return status;
   }
 
-  Status PrepareTable(const Client& client) {
+  Status PrepareTable(const Client& client, Session& session) {
     Result<TableDescription> table = client.DescribeTable(options_.table);
     if (table.status().IsInvalid() && !export_schema_.is_null()) {
       ARROW_RETURN_NOT_OK(client.CreateTable(options_.table, export_schema_));
@@ -154,8 +154,10 @@ class Submission {
           options_.table, "' to null; if that is intended, name its parts instead");
     }
     ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
+    // The files are converted with this table's types.
+    session.RequireTableId(table->id);
     if (options_.results_directory.empty()) return Status::OK();
-    return ResultDirectory::Open(client, options_.table, *schema_,
+    return ResultDirectory::Open(client, *table,
                                  {.directory = options_.results_directory,
                                   .accepts_existing_files = true,
                                   .columns = options_.result_columns})

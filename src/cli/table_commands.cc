@@ -108,7 +108,7 @@ Status ListTables(const TableOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const auto tables, client.ListTables());
   auto documents = nlohmann::json::array();
   TextTable rows = {{"TABLE", "COLUMNS", "KEY"}};
-  for (const auto& [name, schema] : tables) {
+  for (const auto& [name, schema, id] : tables) {
     documents.push_back({{"table", name}, {"schema", schema}});
     const auto key_names = schema.at("key").get<std::vector<std::string>>();
     rows.push_back({name, std::to_string(schema.at("columns").size()),

@@ -29,6 +29,8 @@ struct ClientOptions {
 struct TableDescription {
   std::string name;
   nlohmann::json schema;  // {"columns": [{"name", "type"}], "key": [...]}
+  // Differs for each table that is created, in any cluster. Empty from a gateway before 0.3.0.
+  std::string id;
 };
 
 // A handle to a cluster; copies share their connections. Requests rotate over the gateways and are

@@ -20,6 +20,8 @@ constexpr milliseconds kSilenceTimeout(550);
 constexpr milliseconds kLongSilenceTimeout(5000);
 constexpr int kFailuresBeforeLongTimeout = 3;
 constexpr milliseconds kExclusionTime(3000);
+// Longer, because each refusal of such a gateway takes 10 s.
+constexpr milliseconds kCutOffExclusionTime(30'000);
 constexpr flight::TimeoutDuration kUnaryCallTimeout(30);
 constexpr int kStreamWindowBytes = 4 * kMiB;
 
@@ -95,6 +97,14 @@ std::optional<Status> ParseGatewayError(std::string_view message) {
   return std::nullopt;
 }
 
+// Returns whether `error` is from a gateway that is cut off from the coordinators.
+bool IsCutOffError(const Status& error) {
+  const std::string& message = error.message();
+  return message.starts_with("the gateway cannot use") ||
+         message.starts_with("the gateway has not joined") ||
+         message.starts_with("the gateway was cut");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Make(
@@ -116,7 +126,11 @@ Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Make(
 
 Result<nlohmann::json> GatewayConnection::CallAction(const std::string& type,
                                                      const nlohmann::json& body) {
-  const flight::Action action(type, MakeBytes(SerializeJson(body)));
+  const std::string text = SerializeJson(body);
+  if (text != body.dump(-1, ' ', false, nlohmann::json::error_handler_t::ignore)) {
+    return Status::Invalid("a name is not valid UTF-8: ", text);
+  }
+  const flight::Action action(type, MakeBytes(text));
   ARROW_ASSIGN_OR_RAISE(const auto replies,
                         TranslateError(flight_client_->DoAction(GetUnaryCallOptions(), action)));
   ARROW_ASSIGN_OR_RAISE(const auto reply, TranslateError(replies->Next()));
@@ -130,7 +144,10 @@ Result<nlohmann::json> GatewayConnection::CallAction(const std::string& type,
 Status GatewayConnection::TranslateError(const Status& flight_status) {
   if (flight_status.ok()) return flight_status;
   const std::string_view message = UnwrapMessage(flight_status.message());
-  if (auto error = ParseGatewayError(message)) return *std::move(error);
+  if (auto error = ParseGatewayError(message)) {
+    if (IsCutOffError(*error)) exclusion_end_time_ = steady_clock::now() + kCutOffExclusionTime;
+    return *std::move(error);
+  }
   if (!flight_status.IsCancelled()) exclusion_end_time_ = steady_clock::now() + kExclusionTime;
   const bool may_need_tls = !uses_tls_ && !message.contains("Connection refused");
   return MakeUnknownOutcome("gateway ", address_, " is unreachable (", message, ")",

@@ -32,7 +32,8 @@ class GatewayConnection {
   Result<nlohmann::json> CallAction(const std::string& type, const nlohmann::json& body);
 
   // Maps an error of a Flight call to the classes of base/status.h. An error of the connection is
-  // an unknown outcome, and makes the pool avoid this gateway for a while.
+  // an unknown outcome, and makes the pool avoid this gateway for a while, as does a gateway's
+  // report that it is cut off.
   Status TranslateError(const Status& flight_status);
 
   template <typename Value>
@@ -74,7 +75,7 @@ class GatewayPool {
   // Sends an action that only frees resources which also expire by themselves. Ignores errors.
   void CallCleanupAction(const std::string& type, const nlohmann::json& body);
 
-  RetryPolicy MakeRetryPolicy() const { return RetryPolicy(options_); }
+  RetryPolicy MakeRetryPolicy() const { return RetryPolicy(options_, gateway_count()); }
   size_t gateway_count() const { return connections_.size(); }
 
  private:

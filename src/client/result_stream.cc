@@ -263,15 +263,22 @@ class FollowingResultStream final : public ResultStream {
 
 }  // namespace
 
-Result<std::unique_ptr<ResultStream>> ResultStream::Open(const Client& client,
-                                                         const std::string& table,
-                                                         ResultHandlers handlers,
-                                                         const ColumnNames& columns) {
-  nlohmann::json ticket = {{"type", "results"}, {"table", table}, {"follow", true}};
+std::unique_ptr<ResultStream> ResultStream::Open(const Client& client,
+                                                 const TableDescription& table,
+                                                 ResultHandlers handlers,
+                                                 const ColumnNames& columns) {
+  nlohmann::json ticket = {{"type", "results"}, {"table", table.name}, {"follow", true}};
+  if (!table.id.empty()) ticket["table_id"] = table.id;
   if (columns) ticket["columns"] = *columns;
-  ARROW_RETURN_NOT_OK(client.DescribeTable(table));
   return std::make_unique<FollowingResultStream>(client, SerializeJson(ticket),
                                                  std::move(handlers));
+}
+
+Result<std::unique_ptr<ResultStream>> ResultStream::Open(const Client& client,
+                                                         const std::string& table,
+                                                         ResultHandlers handlers) {
+  ARROW_ASSIGN_OR_RAISE(const TableDescription description, client.DescribeTable(table));
+  return Open(client, description, std::move(handlers), std::nullopt);
 }
 
 }  // namespace buftree

@@ -36,10 +36,13 @@ struct ResultHandlers {
 // several to spread the load over gateways and threads. Thread-safe.
 class ResultStream {
  public:
-  // The rows have the key columns and `columns`.
+  // The rows have the key columns and `columns`. The stream never moves to a later table of the
+  // same name.
+  static std::unique_ptr<ResultStream> Open(const Client& client, const TableDescription& table,
+                                            ResultHandlers handlers, const ColumnNames& columns);
+  // For all columns of the table that has this name now.
   static Result<std::unique_ptr<ResultStream>> Open(const Client& client, const std::string& table,
-                                                    ResultHandlers handlers,
-                                                    const ColumnNames& columns = std::nullopt);
+                                                    ResultHandlers handlers);
 
   // Abandons incomplete batches without calling their handler, and unsent confirmations.
   virtual ~ResultStream() = default;

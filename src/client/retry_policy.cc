@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 namespace buftree {
 namespace {
 
 constexpr Duration kMinBackoff = std::chrono::milliseconds(10);
 constexpr int kMaxBackoffDoublings = 5;
+constexpr size_t kMinTriedGatewayCount = 4;
 
 }  // namespace
 
@@ -19,7 +21,9 @@ bool RetryPolicy::WaitForRetry(const Status& error) {
     return true;
   }
   const Duration timeout = IsRefusal(error) ? options_.refusal_timeout : options_.retry_timeout;
-  if (now - first_failure_time_ >= timeout) return false;
+  const bool has_tried_gateways =
+      std::cmp_greater_equal(failure_count_, std::min(gateway_count_, kMinTriedGatewayCount));
+  if (has_tried_gateways && now - first_failure_time_ >= timeout) return false;
   const int doublings = std::min(failure_count_ - 2, kMaxBackoffDoublings);
   std::this_thread::sleep_for(kMinBackoff * (1 << doublings));
   return true;

@@ -68,6 +68,8 @@ class PipelinedSession final : public Session {
         });
   }
 
+  void RequireTableId(std::string table_id) override { table_id_ = std::move(table_id); }
+
   Status Finish() override {
     std::unique_lock lock(mutex_);
     state_changed_.wait(lock, [&] { return head_counter_ == next_counter_; });
@@ -141,6 +143,7 @@ class PipelinedSession final : public Session {
         {"attempt", attempt_number},
         {"counter", batch.counter},
         {"forget_below", options_.forgets_acknowledged_batches ? head_counter_ : 0}};
+    if (!table_id_.empty()) command["table_id"] = table_id_;
     if (options_.result_deadline) {
       command["result_deadline_milliseconds"] =
           std::chrono::ceil<std::chrono::milliseconds>(*options_.result_deadline).count();
@@ -198,6 +201,7 @@ class PipelinedSession final : public Session {
   const bool has_random_name_;
   // The batches that were saved under this name before the session was opened.
   const uint64_t repeated_batch_count_;
+  std::string table_id_;
 
   std::mutex mutex_;
   std::condition_variable state_changed_;

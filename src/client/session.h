@@ -45,6 +45,10 @@ class Session {
   virtual Status SubmitBatch(std::string table, BatchSource source,
                              AcknowledgementHandler handle_outcome) = 0;
 
+  // Makes every batch invalid whose table has another TableDescription::id.
+  // REQUIRES: no batch has been submitted.
+  virtual void RequireTableId(std::string table_id) = 0;
+
   // Waits for every outcome, and returns the first error. No batch may be submitted afterwards.
   virtual Status Finish() = 0;
 

@@ -10,6 +10,7 @@
 
 #include "flight/caller_scope.h"
 #include "flight/json_request.h"
+#include "flight/table_id.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -24,6 +25,7 @@ Result<Json> MakeEmptyReply(const Status& status) {
 
 Json DescribeTableInfo(const TableInfo& table) {
   return {{"table", table.name},
+          {"table_id", FormatTableId(table)},
           {"schema", Json::parse(table.schema, nullptr, /*allow_exceptions=*/false)}};
 }
 

@@ -8,6 +8,7 @@
 #include "flight/export_range.h"
 #include "flight/flight_data.h"
 #include "flight/message_size.h"
+#include "flight/table_id.h"
 #include "record/column_selection.h"
 
 namespace buftree {
@@ -79,13 +80,14 @@ Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& req
     if (!part.IsEmpty()) endpoints.emplace_back().ticket.ticket = scope.FormatTicket(part);
   }
   if (endpoints.empty()) endpoints.emplace_back().ticket.ticket = scope.FormatTicket(keys);
-  ARROW_ASSIGN_OR_RAISE(
-      const auto info,
-      arrow::flight::FlightInfo::Make(
-          *selection.output().GetArrowSchema(), descriptor, endpoints, /*total_records=*/-1,
-          /*total_bytes=*/-1,
-          /*ordered=*/true,
-          FormatJson({{"export", std::to_string(pin.id)}, {"sequence", pin.sequence}})));
+  ARROW_ASSIGN_OR_RAISE(const auto info, arrow::flight::FlightInfo::Make(
+                                             *selection.output().GetArrowSchema(), descriptor,
+                                             endpoints, /*total_records=*/-1,
+                                             /*total_bytes=*/-1,
+                                             /*ordered=*/true,
+                                             FormatJson({{"export", std::to_string(pin.id)},
+                                                         {"sequence", pin.sequence},
+                                                         {"table_id", FormatTableId(pin.table)}})));
   return info.SerializeToString();
 }
 

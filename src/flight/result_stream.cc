@@ -7,6 +7,7 @@
 
 #include "flight/flight_data.h"
 #include "flight/result_encoder.h"
+#include "flight/table_id.h"
 
 namespace buftree {
 namespace {
@@ -124,7 +125,8 @@ Task<Result<TableInfo>> FindTable(ServerContext& context, const JsonRequest& tic
 
 Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner,
                           JsonRequest ticket, Budget::Reservation memory) {
-  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "sequences", "table", "follow", "columns"}));
+  BUFTREE_CO_RETURN_NOT_OK(
+      ticket.CheckFields({"type", "sequences", "table", "table_id", "follow", "columns"}));
   BUFTREE_CO_ASSIGN(const bool is_following, ticket.GetBool("follow", false));
   std::vector<uint64_t> sequences;
   if (!is_following || ticket.Has("sequences")) {
@@ -132,6 +134,8 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
   }
   if (!is_following && sequences.empty()) co_return Status::Invalid("\"sequences\" is empty");
   BUFTREE_CO_ASSIGN(const TableInfo table, co_await FindTable(context, ticket, sequences));
+  BUFTREE_CO_ASSIGN(const std::string table_id, ticket.GetString("table_id", ""));
+  BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(table, table_id));
   BUFTREE_CO_ASSIGN(const ColumnNames names, ticket.GetStrings("columns"));
   ticket.Clear();
   BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(table.schema));

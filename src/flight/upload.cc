@@ -12,6 +12,7 @@
 #include "flight/flight_data.h"
 #include "flight/json_request.h"
 #include "flight/segment_pipeline.h"
+#include "flight/table_id.h"
 #include "record/operation_rows.h"
 
 namespace buftree {
@@ -93,8 +94,9 @@ class Upload {
     }
     ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(descriptor->cmd));
     ARROW_RETURN_NOT_OK(request.CheckFields(
-        {"table", "session", "attempt", "counter", "forget_below", kDeadlineField}));
+        {"table", "table_id", "session", "attempt", "counter", "forget_below", kDeadlineField}));
     ARROW_ASSIGN_OR_RAISE(table_name_, request.GetString("table"));
+    ARROW_ASSIGN_OR_RAISE(expected_table_id_, request.GetString("table_id", ""));
     ARROW_ASSIGN_OR_RAISE(const std::string session, request.GetString("session", ""));
     if (session.size() > kMaxNameBytes) {
       return Status::Invalid("the session name has more than ", kMaxNameBytes, " bytes");
@@ -216,6 +218,7 @@ class Upload {
 
   // Starts to store every row, and succeeds if the stream ends with the commit marker.
   Task<Status> ReceiveBatch(const UploadInfo& upload, std::optional<Message> message) {
+    BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(upload.table, expected_table_id_));
     BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(upload.table.schema));
     const auto table = std::make_shared<const TableSchema>(std::move(schema));
     pipeline_.emplace(context_, upload, table, caller_);
@@ -265,6 +268,7 @@ class Upload {
   const std::shared_ptr<GrpcCall> call_;
   const Caller caller_;
   std::string table_name_;
+  std::string expected_table_id_;
   BatchId batch_id_;
   std::optional<Duration> result_deadline_;
   std::optional<SegmentPipeline> pipeline_;

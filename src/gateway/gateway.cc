@@ -21,10 +21,6 @@ Status CheckName(std::string_view kind, const std::string& name) {
                          kMaxNameBytes);
 }
 
-TableInfo ToTableInfo(const wire::TableRecord& table) {
-  return {table.id(), table.name(), table.schema()};
-}
-
 class GatewayProcess final : public Gateway {
  public:
   GatewayProcess(Runtime& runtime, Transport& transport, GatewayOptions options)
@@ -222,6 +218,10 @@ class GatewayProcess final : public Gateway {
   }
 
   // REQUIRES: the table exists. Dropping a table ends its results and exports.
+  TableInfo ToTableInfo(const wire::TableRecord& table) const {
+    return {table.id(), table.name(), table.schema(), state_.cluster.cluster_id()};
+  }
+
   TableInfo FindTable(uint32_t table_id) const { return ToTableInfo(*state_.FindTable(table_id)); }
 
   Rpc rpc_;

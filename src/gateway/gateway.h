@@ -37,6 +37,7 @@ struct TableInfo {
   uint32_t id = 0;
   std::string name;
   std::string schema;  // Opaque to the cluster.
+  uint64_t cluster_id = 0;
 };
 
 enum class NodeMode : uint8_t { kActive, kDraining, kRemoved };

@@ -14,6 +14,8 @@ constexpr size_t kMemoryDivisor = 16;
 constexpr size_t kMaxStreamBytes = 2 * kMiB;
 // Short, because the other streams of a call wait with it.
 constexpr Duration kQueueTimeout = std::chrono::milliseconds(250);
+// Without a control entry for this long, a gateway with streams checks that it is not cut off.
+constexpr Duration kLinkCheckInterval = std::chrono::seconds(3);
 
 bool HasBatchEvents(const ResultEvents& events) {
   return !events.subscribed.empty() || !events.completed_sequences.empty() ||
@@ -34,6 +36,7 @@ ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
     return ServeDeliveries(rpc.runtime(), std::move(request), accept_rows);
   });
   scope_.Spawn(WatchControlState());
+  scope_.Spawn(EndStreamsWhileCutOff(rpc.runtime()));
 }
 
 Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owner) {
@@ -113,6 +116,7 @@ Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duratio
         return HasBatchEvents(stream->events) || IsHalfFull(*stream) || stream->is_closed;
       },
       timeout);
+  BUFTREE_CO_RETURN_NOT_OK(stream->link_error);
   // Nodes drop the rows of a fenced stream.
   BUFTREE_CO_RETURN_NOT_OK(FindStream(stream_id).status());
   stream->queued_bytes = stream->urgent_bytes = 0;
@@ -157,6 +161,17 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
   }
   if (IsHalfFull(*stream)) changed_.NotifyAll();
   co_return wire::DeliverResults::OUTCOME_ACCEPTED;
+}
+
+Task<> ResultRouter::EndStreamsWhileCutOff(Runtime& runtime) {
+  while (true) {
+    const uint64_t index = link_.state().cluster.index();
+    co_await Sleep(runtime, kLinkCheckInterval);
+    if (streams_.empty() || link_.state().cluster.index() != index) continue;
+    const Status status = co_await link_.Refresh();
+    if (status.ok() || link_.state().cluster.index() != index) continue;
+    for (const auto& [id, stream] : streams_) stream->link_error = status;
+  }
 }
 
 Task<> ResultRouter::WatchControlState() {

@@ -41,6 +41,8 @@ class ResultRouter {
     // The subscription revision at which `open_sequences` was last compared with the control state.
     std::optional<uint64_t> checked_revision;
     bool is_closed = false;
+    // Ends the stream.
+    Status link_error;
   };
 
   Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
@@ -48,6 +50,8 @@ class ResultRouter {
   bool IsHalfFull(const Stream& stream) const;
   void CollectCompletions(uint64_t stream_id, Stream& stream);
   Task<DeliveryOutcome> AcceptRows(StreamRows rows, bool is_compressed);
+  // Completions arrive through the control log, so without it clients must use another gateway.
+  Task<> EndStreamsWhileCutOff(Runtime& runtime);
   Task<> WatchControlState();
 
   ClusterLink& link_;

@@ -26,9 +26,9 @@ size_t ComputeWriterCount(size_t sorter_memory_bytes) {
 }  // namespace
 
 Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& client,
-                                                               const std::string& table,
-                                                               const TableSchema& table_schema,
+                                                               const TableDescription& table,
                                                                Options options) {
+  ARROW_ASSIGN_OR_RAISE(const TableSchema table_schema, TableSchema::Parse(table.schema.dump()));
   ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table_schema, options.columns));
   const TableSchema& schema = selection.output();
   ARROW_RETURN_NOT_OK(PrepareOutputDirectory(options.directory));
@@ -47,20 +47,11 @@ Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& cli
 
   ResultHandlers handlers;
   handlers.handle_rows = [self = results.get()](const std::shared_ptr<arrow::RecordBatch>& rows) {
-    const arrow::FieldVector& actual = rows->schema()->fields();
-    const arrow::FieldVector& expected = self->file_schema_->fields();
-    const auto has_same_type = [](const auto& left, const auto& right) {
-      return left->type()->Equals(right->type());
-    };
-    if (!std::equal(actual.begin() + kResultFirstTableColumn, actual.end(), expected.begin() + 1,
-                    expected.end(), has_same_type)) {
-      return Status::IOError("the table was replaced by one with other columns");
-    }
     return self->sorter_->AddRows(rows);
   };
   handlers.handle_completion = std::bind_front(&ResultDirectory::HandleCompletion, results.get());
-  ARROW_ASSIGN_OR_RAISE(results->stream_, ResultStream::Open(client, table, std::move(handlers),
-                                                             results->options_.columns));
+  results->stream_ =
+      ResultStream::Open(client, table, std::move(handlers), results->options_.columns);
   return results;
 }
 

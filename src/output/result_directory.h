@@ -34,8 +34,7 @@ class ResultDirectory {
 
   // Creates the directory if necessary.
   static Result<std::unique_ptr<ResultDirectory>> Open(const Client& client,
-                                                       const std::string& table,
-                                                       const TableSchema& table_schema,
+                                                       const TableDescription& table,
                                                        Options options);
 
   ~ResultDirectory();

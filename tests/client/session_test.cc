@@ -172,6 +172,20 @@ TEST_F(SessionTest, RepeatingASessionAppliesNothingTwice) {
   EXPECT_THAT(gateway_.GetSavedValues(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(SessionTest, AGatewayThatIsCutOffIsAvoided) {
+  const std::string address = "127.0.0.1:" + std::to_string(gateway_.port());
+  const auto pool = GatewayPool::Make({address, address}, {}).ValueOrDie();
+  const auto select_gateway = [&] {
+    return &pool->SelectGateway(GatewayPool::Rotation::kUploads, pool->MakeRetryPolicy());
+  };
+  GatewayConnection* gateway = select_gateway();
+  EXPECT_TRUE(IsRefusal(gateway->TranslateError(Status::IOError("refused: the disks are full"))));
+  EXPECT_FALSE(gateway->HasFailedRecently());
+  const Status error = Status::IOError("refused: the gateway cannot use the control log: timeout");
+  EXPECT_TRUE(IsRefusal(gateway->TranslateError(error)));
+  for (int count = 0; count < 2; ++count) EXPECT_NE(select_gateway(), gateway);
+}
+
 TEST_F(SessionTest, ExitCode3MeansNotApplied) {
   for (const Fault fault : {Fault::kRefuse, Fault::kFailBeforeCommit}) {
     FailAlways(1, fault);

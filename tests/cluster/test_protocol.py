@@ -63,6 +63,7 @@ def _open_session(gateway: PlainClient, table: str, expected_counter: int) -> di
 def test_table_actions(gateways: list[PlainClient], table: str) -> None:
     description = {"table": table, "schema": payments.SCHEMA_JSON}
     assert gateways[0].call_action("create_table", version=1, **description) == {}
+    description["table_id"] = gateways[0].call_action("describe_table", table=table)["table_id"]
     assert gateways[1].call_action("describe_table", table=table) == description
     assert description in gateways[1].call_action("list_tables")["tables"]
     assert gateways[0].call_action("drop_table", table=table) == {}

@@ -34,11 +34,18 @@ class ScriptedGateway(flight.FlightServerBase):
         self.streams: list[list[_Message]] = []
         self.tickets: list[dict[str, Any]] = []
         self.action_errors: list[str] = []
+        self.confirm_errors: list[str] = []
+        self.action_types: list[str] = []
+        self.has_queries = False
+        # If set, the class of the error that every DoGet call reports.
+        self.get_error = ""
         self._attempt = 0
 
     def do_action(self, context: object, action: flight.Action) -> list[bytes]:
-        if self.action_errors:
-            raise flight.FlightServerError(f"{self.action_errors.pop(0)}: scripted error")
+        self.action_types.append(action.type)
+        errors = self.confirm_errors if action.type == "confirm" else self.action_errors
+        if errors:
+            raise flight.FlightServerError(f"{errors.pop(0)}: scripted error")
         self._attempt += action.type == "open_session"
         schema = {"columns": [{"name": "name", "type": "string"}], "key": ["name"]}
         replies = {
@@ -55,7 +62,11 @@ class ScriptedGateway(flight.FlightServerBase):
         self.saved_count = max(self.saved_count, command["counter"] + is_saved)
         if error_class:
             raise flight.FlightServerError(f"{error_class}: scripted error")
-        reply = {"sequence": 10 + command["counter"], "operations": 1, "has_queries": False}
+        reply = {
+            "sequence": 10 + command["counter"],
+            "operations": 1,
+            "has_queries": self.has_queries,
+        }
         writer.write(pa.py_buffer(json.dumps(reply).encode()))
 
     def get_flight_info(self, context: object, descriptor: Any) -> flight.FlightInfo:
@@ -65,6 +76,8 @@ class ScriptedGateway(flight.FlightServerBase):
 
     def do_get(self, context: object, ticket: flight.Ticket) -> flight.GeneratorStream:
         self.tickets.append(json.loads(ticket.ticket))
+        if self.get_error:
+            raise flight.FlightServerError(f"{self.get_error}: scripted error")
         messages = self.streams.pop(0)
 
         def generate_messages() -> Iterator[tuple[pa.RecordBatch, bytes]]:
@@ -221,3 +234,93 @@ def test_connect_refuses_what_is_not_a_cluster(
     for argument in (None, tmp_path, tmp_path / "absent"):
         with pytest.raises(buftree.InvalidInputError, match="cluster"):
             buftree.connect(argument)
+
+
+@pytest.mark.parametrize("error_class", ["refused", "denied", "invalid"])
+@pytest.mark.parametrize("method", ["execute", "execute_many", "execute_resumable"])
+def test_result_error_reports_the_saved_batch(
+    gateway: ScriptedGateway, client: buftree.Client, method: str, error_class: str
+) -> None:
+    gateway.has_queries, gateway.get_error = True, error_class
+    calls = {
+        "execute": lambda: client.execute("names", _BATCH),
+        "execute_many": lambda: list(client.execute_many("names", [_BATCH])),
+        "execute_resumable": lambda: list(
+            client.execute_resumable("names", [_BATCH], session="job", is_stored=lambda _: False)
+        ),
+    }
+    with pytest.raises((buftree.UnknownOutcomeError, buftree.ResultExpiredError)) as error:
+        calls[method]()
+    assert error.value.sequence == 10
+
+
+@pytest.mark.parametrize("error_class", ["invalid", "denied"])
+def test_invalid_repetition_of_a_saved_batch_is_an_unknown_outcome(
+    gateway: ScriptedGateway, client: buftree.Client, error_class: str
+) -> None:
+    gateway.put_errors = [("unknown", True), (error_class, False)]
+    with pytest.raises(buftree.UnknownOutcomeError, match="is saved"):
+        client.submit("names", _BATCH)
+
+
+@pytest.mark.parametrize(
+    ("is_saved", "expected_class"), [(False, IndexError), (True, buftree.UnknownOutcomeError)]
+)
+def test_function_error_does_not_hide_a_saved_batch(
+    gateway: ScriptedGateway, client: buftree.Client, is_saved: bool, expected_class: type
+) -> None:
+    gateway.put_errors = [("unknown", is_saved)]
+    with pytest.raises(expected_class):
+        client.submit("names", [_BATCH].pop)
+
+
+def test_buftree_error_of_a_function_propagates_unchanged(client: buftree.Client) -> None:
+    expected = buftree.UnknownOutcomeError("from another cluster")
+
+    def open_batch() -> pa.Table:
+        raise expected
+
+    with pytest.raises(buftree.UnknownOutcomeError) as error:
+        client.submit("names", open_batch)
+    assert error.value is expected
+
+
+def test_callback_error_does_not_deny_later_batches(client: buftree.Client) -> None:
+    def record_progress(acknowledgement: buftree.Acknowledgement) -> None:
+        raise buftree.RefusedError("from another call")
+
+    with pytest.raises(buftree.UnknownOutcomeError, match="later batches may be saved"):
+        client.submit_many("names", [_BATCH], on_acknowledgement=record_progress)
+
+
+def test_working_result_stream_renews_the_retry_timeout(
+    gateway: ScriptedGateway, client: buftree.Client
+) -> None:
+    heartbeats = [_create_result_message()] * 2
+    gateway.streams = [*[heartbeats] * 3, [_create_result_message((1, 0, None, "a"), complete=[1])]]
+    assert client.read_result("names", 1)["name"].to_pylist() == ["a"]
+
+
+def test_confirmation_is_retried(gateway: ScriptedGateway, client: buftree.Client) -> None:
+    gateway.has_queries = True
+    gateway.streams = [[_create_result_message(complete=[10])]]
+    gateway.confirm_errors = ["unknown"]
+    client.execute("names", _BATCH)
+    assert gateway.action_types[-2:] == ["confirm", "confirm"]
+
+
+@pytest.mark.parametrize("message", ["the gateway cannot use the control log", "no node answers"])
+def test_batch_is_retried_through_another_gateway(gateway: ScriptedGateway, message: str) -> None:
+    class RefusingGateway(ScriptedGateway):
+        def do_put(self, context: object, descriptor: Any, reader: Any, writer: Any) -> None:
+            raise flight.FlightServerError(f"refused: {message}")
+
+        def do_action(self, context: object, action: flight.Action) -> list[bytes]:
+            return gateway.do_action(context, action)
+
+    with RefusingGateway() as refusing_gateway:
+        addresses = [f"127.0.0.1:{server.port}" for server in (gateway, refusing_gateway)]
+        for ordered_addresses in (addresses, addresses[::-1]):
+            with buftree.connect(ordered_addresses, retry_timeout=0) as client:
+                client.submit("names", _BATCH)
+    assert gateway.saved_count == 2

@@ -1,11 +1,13 @@
 """Nothing that describes a dropped table is answered from a later table of its name."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from local_cluster import LocalCluster, run_buftree
+from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, run_buftree, wait_until
+from model import read_export
 from plain_flight import FLIGHT_ERRORS, PlainClient, encode_json
 
 import buftree
@@ -66,3 +68,77 @@ def test_earlier_results_and_sessions_are_invalid(client: buftree.Client, table:
         client.read_result(table, sequence)
     with pytest.raises(buftree.InvalidInputError, match="use a new session"):
         client.open_session(table).submit(table, _ROWS)
+
+
+def test_earlier_table_id_is_invalid(
+    client: buftree.Client, plain: PlainClient, table: str
+) -> None:
+    table_id = plain.call_action("describe_table", table=table)["table_id"]
+    plain.submit(_ROWS, table=table, table_id=table_id)
+    _recreate_table(client, table)
+    with pytest.raises(FLIGHT_ERRORS, match=r"invalid: .*created again"):
+        plain.submit(_ROWS, table=table, table_id=table_id)
+    ticket = encode_json(type="results", table=table, table_id=table_id, follow=True)
+    with pytest.raises(FLIGHT_ERRORS, match=r"invalid: .*created again"):
+        plain.open_stream(ticket).read_chunk()
+    assert read_export(client, table).num_rows == 0
+
+
+@pytest.mark.usefixtures("plain")
+def test_pipeline_does_not_move_to_a_later_table(client: buftree.Client, table: str) -> None:
+    def generate_batches():
+        _recreate_table(client, table)
+        yield pa.table({"op": ["insert", "lookup"], "id": [1, 1]})
+
+    with pytest.raises(buftree.InvalidInputError, match="created again"):
+        list(client.execute_many(table, generate_batches()))
+    assert read_export(client, table).num_rows == 0
+
+
+def test_submit_does_not_move_to_a_later_table(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    results_directory = tmp_path / "results"
+    options = ["--cluster", cluster.directory, "--results", results_directory]
+    with subprocess.Popen(
+        [BINARY, "submit", table, "-", *options], stdin=subprocess.PIPE, stderr=subprocess.PIPE
+    ) as process:
+        # The directory is created once the command has the table's types.
+        wait_until(results_directory.exists, process.poll)
+        client.drop_table(table)
+        client.create_table(table, pa.schema({"id": pa.string()}), ["id"])
+        _, errors = process.communicate(b"id\n007\n", TIMEOUT_SECONDS)
+    assert process.returncode == 2
+    assert b"created again" in errors
+    assert read_export(client, table).num_rows == 0
+
+
+def test_result_stream_does_not_move_to_a_later_table(private_cluster: LocalCluster) -> None:
+    private_cluster.start(2)
+    with buftree.connect(private_cluster.directory) as client:
+        client.create_table("ids", _ROWS.schema, ["id"])
+        with client.open_result_stream("ids") as stream:
+            _recreate_table(client, "ids")
+            private_cluster.stop()
+            private_cluster.start(2)
+            sequence = client.submit("ids", pa.table({"op": ["range"]})).sequence
+            with pytest.raises(buftree.BuftreeError):
+                stream.subscribe(sequence).result()
+
+
+def test_names_that_are_not_utf8_are_invalid(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table + "\ufffd", _ROWS.schema, ["id"])
+    path = tmp_path / "rows.csv"
+    path.write_text("id\n1\n")
+    latin1_name = table + "\udce9"
+    for arguments in (
+        ["drop-table", latin1_name],
+        ["submit", latin1_name, path],
+        ["submit", table + "\ufffd", path, "--session", latin1_name],
+        ["export", latin1_name, "--output", tmp_path / "export"],
+    ):
+        assert "not valid UTF-8" in cluster.run(*arguments, expected_exit_code=2).stderr
+    assert read_export(client, table + "\ufffd").num_rows == 0

@@ -56,6 +56,20 @@ TEST_F(StaleGatewayTest, CommitForAReplacedTableIsRefused) {
   EXPECT_EQ(BeginUpload()->table.schema, "new schema");
 }
 
+TEST_F(StaleGatewayTest, ResultStreamEndsOnlyIfItsGatewayIsCutOff) {
+  const auto stream_id = CallGateway<uint64_t>(
+      0, [id = CreateTable(0)->id](Gateway& gateway) { return gateway.OpenResultStream(id, 0); });
+  ASSERT_TRUE(stream_id.ok()) << stream_id.status();
+  const auto read_results = [id = *stream_id](Gateway& gateway) {
+    return gateway.ReadResults(id, std::chrono::milliseconds(250));
+  };
+  RunFor(std::chrono::seconds(25));
+  EXPECT_TRUE(CallGateway<ResultEvents>(0, read_results).ok());
+  IsolateGateway();
+  RunFor(std::chrono::seconds(25));
+  EXPECT_TRUE(IsRefusal(CallGateway<ResultEvents>(0, read_results).status()));
+}
+
 TEST_F(StaleGatewayTest, GatewayWithoutRecentStateRefusesAnUpload) {
   IsolateGateway();
   RunFor(std::chrono::seconds(2));

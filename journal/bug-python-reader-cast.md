@@ -1,0 +1,13 @@
+# Python rounded the chunks of a reader
+
+**Found.** By an independent test of the clients. A reader that declared `float32` and yielded `float64`
+stored 16777217 as 16777216.
+
+**Cause.** The client cast each chunk to the declared schema, and Arrow's safe cast rounds floats.
+
+**Fix.** A chunk of another type is converted back and compared, and a change is `InvalidInputError`. The same
+code now decodes dictionaries of views, which Arrow cannot cast and which raised `ArrowNotImplementedError`.
+
+**Cost.** A second cast for such chunks only.
+
+**Test.** `test_reader_chunk_is_converted_only_without_loss`, `test_dictionaries_of_views_are_accepted`.

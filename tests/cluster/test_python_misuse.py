@@ -1,0 +1,167 @@
+"""Uses of the Python client that could change, lose or misorder rows, or end the process."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster
+from model import read_export
+
+import buftree
+
+_SCHEMA = pa.schema({"id": pa.int64(), "score": pa.float32(), "name": pa.string()})
+
+
+@pytest.fixture
+def scores(client: buftree.Client, table: str) -> str:
+    client.create_table(table, _SCHEMA, ["id"])
+    return table
+
+
+def _run_program(code: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [sys.executable, "-c", code, *map(str, arguments)],
+        cwd=REPOSITORY / "python",
+        capture_output=True,
+        text=True,
+        errors="replace",
+        timeout=TIMEOUT_SECONDS,
+    )
+
+
+@pytest.mark.parametrize("caller", ["callback", "iterable"])
+def test_nested_session_call_is_an_error(client: buftree.Client, scores: str, caller: str) -> None:
+    session = client.open_session(scores)
+
+    def submit_nested_batch(*_: object) -> None:
+        with pytest.raises(buftree.BuftreeError, match="is in another call"):
+            session.submit(scores, pa.table({"id": [-1]}))
+
+    def generate_batches() -> Iterator[pa.Table]:
+        for batch in batches:
+            yield batch
+            submit_nested_batch()
+
+    batches = [pa.table({"id": [index]}) for index in range(4)]
+    if caller == "callback":
+        session.submit_many(scores, batches, on_acknowledgement=submit_nested_batch)
+    else:
+        session.submit_many(scores, generate_batches())
+    session.submit(scores, pa.table({"id": [4]}))
+    assert read_export(client, scores)["id"].to_pylist() == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("method", ["submit_many", "execute_many", "reader"])
+def test_generator_may_refill_its_buffer(client: buftree.Client, scores: str, method: str) -> None:
+    ids = np.zeros(1000, np.int64)
+
+    def generate_batches() -> Iterator[pa.RecordBatch]:
+        for index in range(50):
+            ids[:] = np.arange(1000) + 1000 * index
+            yield pa.record_batch({"id": ids})
+
+    if method == "reader":
+        schema = pa.schema({"id": pa.int64()})
+        client.submit(scores, pa.RecordBatchReader.from_batches(schema, generate_batches()))
+    else:
+        list(getattr(client, method)(scores, generate_batches()))
+    assert read_export(client, scores)["id"].to_pylist() == list(range(50_000))
+
+
+def test_reader_chunk_is_converted_only_without_loss(client: buftree.Client, scores: str) -> None:
+    def submit_scores(*values: float | None) -> None:
+        chunk = pa.record_batch({"id": range(len(values)), "score": pa.array(values, pa.float64())})
+        client.submit(scores, pa.RecordBatchReader.from_batches(_SCHEMA.remove(2), [chunk]))
+
+    submit_scores(0.5, float("nan"), None)
+    with pytest.raises(buftree.InvalidInputError, match="column 'score'"):
+        submit_scores(16777217.0)
+    assert str(read_export(client, scores)["score"].to_pylist()) == "[0.5, nan, None]"
+
+
+def test_dictionaries_of_views_are_accepted(client: buftree.Client, scores: str) -> None:
+    def encode_values(value: str, indices: list[int | None]) -> pa.Array:
+        return pa.DictionaryArray.from_arrays(indices, pa.array([value], pa.string_view()))
+
+    columns = {"op": encode_values("insert", [0, 0]), "name": encode_values("a" * 20, [0, None])}
+    client.submit(scores, pa.table({"id": [1, 2]} | columns))
+    assert read_export(client, scores)["name"].to_pylist() == ["a" * 20, None]
+
+
+def test_sequences_may_be_many_numpy_integers(client: buftree.Client, scores: str) -> None:
+    sequence = np.uint64(client.submit(scores, pa.table({"op": ["lookup"], "id": [1]})).sequence)
+    assert client.read_result(scores, sequence).num_rows == 0
+    client.confirm_results(np.full(200_000, sequence))
+    with pytest.raises(buftree.InvalidInputError):
+        client.read_result(scores, sequence)
+
+
+def test_key_name_with_a_dot_is_not_a_path(client: buftree.Client, table: str) -> None:
+    rows = pa.table({".id": [1, 2], "id": [9, 8]})
+    client.create_table(table, rows.schema, [".id"])
+    client.submit(table, rows)
+    assert (
+        client.execute(table, pa.table({"op": ["range"]})).drop_columns("op_index").to_pydict()
+        == rows.to_pydict()
+    )
+
+
+_CLOSING_PROGRAM = """
+import sys, threading, time
+import buftree
+
+def call_until_closed(client):
+    try:
+        while True:
+            client.describe_table(sys.argv[2])
+    except buftree.BuftreeError as error:
+        messages.add(str(error))
+
+messages = set()
+for _ in range(50):
+    with buftree.connect(sys.argv[1], retry_timeout=0) as client:
+        threads = [threading.Thread(target=call_until_closed, args=[client]) for _ in range(8)]
+        for thread in threads:
+            thread.start()
+    for thread in threads:
+        thread.join()
+print(*messages)
+"""
+
+
+def test_closing_the_client_ends_the_calls_of_other_threads(
+    cluster: LocalCluster, scores: str
+) -> None:
+    process = _run_program(_CLOSING_PROGRAM, cluster.directory, scores)
+    assert (process.returncode, process.stdout) == (0, "the client is closed\n"), process.stderr
+
+
+_FORKING_PROGRAM = """
+import multiprocessing, sys
+import buftree
+
+def describe_table():
+    try:
+        with buftree.connect(sys.argv[1]) as client:
+            return client.describe_table(sys.argv[2]).name
+    except buftree.InvalidInputError as error:
+        return error
+
+def run_worker():
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        print(pool.apply(describe_table), flush=True)
+
+run_worker()
+with buftree.connect(sys.argv[1]) as client:
+    client.list_tables()
+    run_worker()
+"""
+
+
+def test_forked_worker_of_an_open_client_gets_an_error(cluster: LocalCluster, scores: str) -> None:
+    before, after = _run_program(_FORKING_PROGRAM, cluster.directory, scores).stdout.splitlines()
+    assert before == scores
+    assert "forked while a client was open" in after
