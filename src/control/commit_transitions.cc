@@ -1,7 +1,9 @@
 // The order and the numbering of batches.
 
 #include <optional>
+#include <utility>
 
+#include "control/copies.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -39,7 +41,7 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   if (state.FindTable(command.table_id()) == nullptr) {
     return MakeRefusal("the table was dropped during the upload");
   }
-  ARROW_RETURN_NOT_OK(CheckHolders(state, command.holders()));
+  ARROW_RETURN_NOT_OK(CheckHolders(state, command.holders(), command.segments()));
   if (!state.GetUnreachableKeys(command.table_id())
            .Subtract(FromWire(command.avoided_ranges()))
            .IsEmpty()) {
@@ -105,11 +107,24 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
 
 }  // namespace
 
-Status CheckHolders(const ControlState& state, const Holders& holders) {
+Status CheckHolders(const ControlState& state, const Holders& holders, const Segments& segments) {
   for (const auto& holder : holders) {
     const wire::NodeRecord* node = state.FindNode(holder.node());
     if (node == nullptr || node->incarnation() != holder.incarnation()) {
       return MakeRefusal("node ", holder.node(), " restarted while it held part of the batch");
+    }
+    if (state.entry_version >= 3 && !state.IsLasting(holder.node())) {
+      return MakeRefusal("node ", holder.node(),
+                         node->mode() == wire::NODE_MODE_ACTIVE ? " went down" : " was drained",
+                         " while it held part of the batch");
+    }
+  }
+  if (state.entry_version < 3) return Status::OK();
+  const NodeFilter is_lasting = [&](NodeId node) { return state.IsLasting(node); };
+  for (const wire::SegmentRecord& segment : segments) {
+    // The gateway may not have known yet that a node has moved to another host.
+    if (std::cmp_less(CountHosts(state, segment.holders(), is_lasting), segment.holders_size())) {
+      return MakeRefusal("two nodes that held the same part of the batch are on one host");
     }
   }
   return Status::OK();

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/data_scale.h"
+#include "control/copies.h"
 
 namespace buftree {
 namespace {
@@ -104,10 +105,7 @@ bool ControlState::IsLasting(NodeId node) const {
 }
 
 uint32_t ControlState::CountMissingCopies(const wire::Shard& shard) const {
-  const uint32_t copy_count = std::ranges::count_if(
-      shard.replicas(),
-      [&](const wire::Replica& replica) { return IsComplete(replica) && !IsDown(replica.node()); });
-  return cluster.replication_factor() - std::min(cluster.replication_factor(), copy_count);
+  return buftree::CountMissingCopies(*this, shard, [this](NodeId node) { return !IsDown(node); });
 }
 
 bool ControlState::SharesHost(NodeId node, std::span<const NodeId> others) const {
@@ -180,10 +178,9 @@ bool ControlState::IsBatchLive(const wire::BatchRecord& batch) const {
 
 bool ControlState::LacksHolders(const wire::BatchRecord& batch,
                                 const wire::SegmentRecord& segment) const {
+  const auto is_lasting = [this](NodeId holder) { return IsLasting(holder); };
   return IsSegmentLive(batch, segment) &&
-         std::ranges::count_if(segment.holders(), [&](NodeId holder) {
-           return IsLasting(holder);
-         }) < cluster.replication_factor();
+         buftree::CountMissingCopies(*this, segment, is_lasting) > 0;
 }
 
 bool ControlState::CanReadQueries(const wire::BatchRecord& batch) const {

@@ -87,7 +87,7 @@ struct ControlState {
   // Returns `chosen`, extended to replication_factor nodes on different hosts if possible. Takes
   // nodes that can take data in id order, starting at an offset that `seed` selects.
   std::vector<NodeId> ChooseNodes(std::vector<NodeId> chosen, uint64_t seed) const;
-  // Counts replicas that are incomplete or down as missing.
+  // Counts the copies, as control/copies.h defines them, on the nodes that are not down.
   uint32_t CountMissingCopies(const wire::Shard& shard) const;
   // Returns the addresses of the `node_ids` that are not down.
   std::vector<std::string> GetAddresses(std::span<const NodeId> node_ids) const;
@@ -101,7 +101,7 @@ struct ControlState {
   bool IsSegmentLive(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
   // Returns whether anything still needs the record.
   bool IsBatchLive(const wire::BatchRecord& batch) const;
-  // Returns whether `segment` is live and has fewer lasting holders than it should.
+  // Returns whether `segment` is live and has lasting holders on fewer hosts than it should.
   bool LacksHolders(const wire::BatchRecord& batch, const wire::SegmentRecord& segment) const;
   // Returns whether every query segment of `batch` has a holder that is not down.
   bool CanReadQueries(const wire::BatchRecord& batch) const;

@@ -36,9 +36,10 @@ bool IsValidChange(const ControlState& state, const wire::ChangeLayout& command)
     if (!IsValidReplicaSet(state, GetReplicaSet(state, command, index))) return false;
   }
   // The new replicas are complete at once, so each node must be known to have a checkpoint.
-  if (!std::ranges::all_of(command.nodes(), [&](NodeId node) { return state.IsUp(node); })) {
-    return false;
-  }
+  const auto is_usable = [&](NodeId node) {
+    return state.IsUp(node) && AcceptsNewReplicas(state, node);
+  };
+  if (!std::ranges::all_of(command.nodes(), is_usable)) return false;
   if (striping.stripe_count() != 0) return striping.hashed_bits() > 0;
   // A round must have made the previous owners drop these stored keys.
   return !state.cluster.has_directory_change() && !IsAssigned(*state.directory, range);
@@ -107,7 +108,7 @@ void ChangeLayout(ControlState& state, const wire::ChangeLayout& command) {
 }
 
 Status CommitCopy(ControlState& state, uint64_t upload_id, const wire::CommitCopy& command) {
-  ARROW_RETURN_NOT_OK(CheckHolders(state, command.holders()));
+  ARROW_RETURN_NOT_OK(CheckHolders(state, command.holders(), command.segments()));
   wire::LayoutChange* change = state.FindLayoutChange(command.layout_id());
   const RangeSet copied_ranges(FromWire(command.range()));
   if (change == nullptr || !copied_ranges.Subtract(FromWire(change->uncopied_ranges())).IsEmpty()) {

@@ -199,6 +199,20 @@ Status CheckRemoval(const ControlState& state, NodeId node) {
   return Status::OK();
 }
 
+// Returns the holders of `segment` that count as lasting copies. Before version 3, several on one
+// host did.
+std::vector<NodeId> FindLastingHolders(const ControlState& state,
+                                       const wire::SegmentRecord& segment) {
+  std::vector<NodeId> holders;
+  for (const NodeId holder : segment.holders()) {
+    if (state.IsLasting(holder) &&
+        (state.entry_version < 3 || !state.SharesHost(holder, holders))) {
+      holders.push_back(holder);
+    }
+  }
+  return holders;
+}
+
 uint64_t AllocateIncarnation(ControlState& state) {
   state.cluster.set_last_incarnation(state.cluster.last_incarnation() + 1);
   return state.cluster.last_incarnation();
@@ -263,16 +277,17 @@ void ReplaceHolder(ControlState& state, NodeId node) {
   uint64_t seed = 0;
   for (auto& [sequence, batch] : state.batches) {
     for (wire::SegmentRecord& segment : *batch.mutable_segments()) {
-      if (!state.LacksHolders(batch, segment) || !std::ranges::contains(segment.holders(), node)) {
+      if (!state.IsSegmentLive(batch, segment) || !std::ranges::contains(segment.holders(), node)) {
         continue;
       }
-      std::vector<NodeId> live_holders(segment.holders().begin(), segment.holders().end());
-      std::erase_if(live_holders, [&](NodeId holder) { return state.IsDown(holder); });
-      if (live_holders.empty()) continue;
-      std::erase_if(live_holders, [&](NodeId holder) { return !state.IsLasting(holder); });
+      const std::vector<NodeId> lasting_holders = FindLastingHolders(state, segment);
+      if (lasting_holders.size() >= state.cluster.replication_factor() ||
+          std::ranges::all_of(segment.holders(), [&](NodeId id) { return state.IsDown(id); })) {
+        continue;
+      }
       // The old holder stays listed: its copy may be the last one again before the new one exists.
-      for (const NodeId holder : state.ChooseNodes(live_holders, seed++)) {
-        if (std::ranges::contains(live_holders, holder)) continue;
+      for (const NodeId holder : state.ChooseNodes(lasting_holders, seed++)) {
+        if (std::ranges::contains(lasting_holders, holder)) continue;
         segment.add_holders(holder);
         state.changes.rewritten_sequences.insert(sequence);
         state.nodes.at(holder).set_holder_change_index(state.cluster.index());

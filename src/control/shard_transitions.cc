@@ -42,6 +42,10 @@ bool IsInEmptyTable(const ControlState& state, const KeyRange& range) {
 
 }  // namespace
 
+bool AcceptsNewReplicas(const ControlState& state, NodeId node) {
+  return state.entry_version < 3 || state.nodes.at(node).mode() == wire::NODE_MODE_ACTIVE;
+}
+
 bool IsValidReplicaSet(const ControlState& state, std::span<const NodeId> nodes) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (state.FindNode(nodes[index]) == nullptr ||
@@ -98,6 +102,10 @@ void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
   EditShards(state, RangeSet(range), [&](wire::Shard& shard) {
     if (shard.replicas().empty() && !(is_empty && range == GetTableRange(GetTableId(range.lower))))
       return;
+    const auto may_have_replica = [&](NodeId node) {
+      return FindReplica(shard, node) != nullptr || AcceptsNewReplicas(state, node);
+    };
+    if (!std::ranges::all_of(command.nodes(), may_have_replica)) return;
     google::protobuf::RepeatedPtrField<wire::Replica> replicas;
     for (const NodeId node : command.nodes()) {
       wire::Replica& replica = *replicas.Add();
@@ -196,8 +204,10 @@ bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeI
   if (replica == nullptr || !replica->is_retiring()) return false;
   // When a node leaves the up state, its queries are repeated elsewhere.
   if (state.IsUp(node) && delivered_round < replica->last_query_round()) return false;
+  const bool needs_intact_copies = state.entry_version >= 3 && !replica->is_damaged();
   return std::ranges::all_of(shard.replicas(), [&](const wire::Replica& other) {
-    return other.is_retiring() || CanAnswer(state, other);
+    return other.is_retiring() ||
+           (CanAnswer(state, other) && !(needs_intact_copies && other.is_damaged()));
   });
 }
 

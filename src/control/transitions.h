@@ -48,6 +48,8 @@ void StartBackfill(const ControlState& state, wire::Replica& replica);
 void MarkComplete(wire::Replica& replica);
 // Stops counting on the node's copy of `shard`: it is backfilled again, or removed if retiring.
 void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node);
+// Returns whether `node` may get a replica that it does not have. A drained node stays empty.
+bool AcceptsNewReplicas(const ControlState& state, NodeId node);
 bool IsValidReplicaSet(const ControlState& state, std::span<const NodeId> nodes);
 void SetReplicas(ControlState& state, const wire::SetReplicas& command);
 void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command);
@@ -73,9 +75,11 @@ inline constexpr std::string_view kLowDiskSpaceMessage =
     "a node is low on disk space; only batches without inserts are accepted";
 
 using Holders = google::protobuf::RepeatedPtrField<wire::CommitBatch::Holder>;
+using Segments = google::protobuf::RepeatedPtrField<wire::SegmentRecord>;
 
-// Returns a refusal if a holder may have lost the segments that it has stored.
-Status CheckHolders(const ControlState& state, const Holders& holders);
+// Returns a refusal unless every holder of `segments` still counts as a copy. Repairs and draining
+// know only committed segments, so this check is all that protects those of an open upload.
+Status CheckHolders(const ControlState& state, const Holders& holders, const Segments& segments);
 wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
                           const wire::CommitBatch& command);
 Status AbortBatch(ControlState& state, const wire::BatchId& id);

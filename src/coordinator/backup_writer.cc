@@ -32,7 +32,7 @@ void BackupWriter::StartTerm() {
 void BackupWriter::ChooseHolders(Time now) {
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
   const auto is_usable = [&](NodeId node) {
-    return !state_.IsDown(node) && !retry_times_.contains(state_.nodes.at(node).incarnation());
+    return state_.IsLasting(node) && !retry_times_.contains(state_.nodes.at(node).incarnation());
   };
   std::erase_if(holders_, [&](const auto& holder) {
     return !is_usable(holder->node) ||

@@ -10,6 +10,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/copies.h"
 #include "control/transitions.h"
 #include "coordinator/level_planner.h"
 
@@ -65,22 +66,33 @@ void Balancer::RemoveRetiredReplicas(std::vector<wire::Command>& commands) const
   }
 }
 
-void Balancer::ReplaceHolders(std::vector<wire::Command>& commands) const {
+void Balancer::ReplaceHolders(std::vector<wire::Command>& commands) {
   std::set<NodeId> leaving_nodes;
+  uint64_t holder_change_index = 0;
   for (const auto& [node, record] : state_.nodes) {
+    holder_change_index = std::max(holder_change_index, record.holder_change_index());
     if (record.mode() != wire::NODE_MODE_ACTIVE || IsLost(state_, options_, node)) {
       leaving_nodes.insert(node);
     }
   }
+  // A commit has its holders on different hosts, and only a registration changes a node's host.
+  if (leaving_nodes.empty() && holder_change_index == checked_holder_change_index_) return;
+  const NodeFilter is_staying = [&](NodeId node) { return !leaving_nodes.contains(node); };
+  std::set<NodeId> replaced_nodes;
   for (const auto& [sequence, batch] : state_.batches) {
-    if (leaving_nodes.empty()) break;
     for (const wire::SegmentRecord& segment : batch.segments()) {
-      for (const NodeId holder : segment.holders()) {
-        if (!leaving_nodes.contains(holder) || !state_.LacksHolders(batch, segment)) continue;
-        leaving_nodes.erase(holder);
-        commands.emplace_back().mutable_replace_holder()->set_node(holder);
+      if (!state_.IsSegmentLive(batch, segment) ||
+          CountMissingCopies(state_, segment, is_staying) == 0) {
+        continue;
       }
+      // If none is leaving, two of them share a host.
+      const auto leaving = std::ranges::find_if_not(segment.holders(), is_staying);
+      replaced_nodes.insert(leaving != segment.holders().end() ? *leaving : segment.holders(0));
     }
+  }
+  checked_holder_change_index_ = replaced_nodes.empty() ? holder_change_index : 0;
+  for (const NodeId node : replaced_nodes) {
+    commands.emplace_back().mutable_replace_holder()->set_node(node);
   }
 }
 

@@ -38,7 +38,7 @@ class Balancer {
 
  private:
   void RemoveRetiredReplicas(std::vector<wire::Command>& commands) const;
-  void ReplaceHolders(std::vector<wire::Command>& commands) const;
+  void ReplaceHolders(std::vector<wire::Command>& commands);
   void PaceCommits();
   std::vector<Move> PlanMoves();
 
@@ -49,6 +49,8 @@ class Balancer {
   const CoordinatorOptions& options_;
   RepairPacer repair_pacer_;
   bool is_restoring_copies_ = false;
+  // The highest holder_change_index of a node when every segment last had its copies.
+  uint64_t checked_holder_change_index_ = 0;
   LevelEstimator level_estimator_;
   // Until when a node is not the source of a kind of levelling.
   std::map<std::pair<Move::Kind, NodeId>, Time> retry_times_;

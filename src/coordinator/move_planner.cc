@@ -90,20 +90,20 @@ void RepairPlanner::AddIncomingCopy(NodeId node) {
   }
 }
 
-std::optional<Move> RepairPlanner::FindRepair(const wire::Shard& shard) const {
-  const auto leaving = std::ranges::find_if(shard.replicas(), [&](const wire::Replica& replica) {
-    return !replica.is_retiring() &&
-           (IsLost(state_, options_, replica.node()) || IsSuspended(replica) ||
-            state_.nodes.at(replica.node()).mode() != wire::NODE_MODE_ACTIVE);
-  });
-  if (leaving == shard.replicas().end()) return std::nullopt;
-  Move move{Move::Kind::kRepair, leaving->node()};
-  std::vector<NodeId> sources = GetCopySources(shard);
-  std::erase_if(sources, [&](NodeId node) { return !state_.IsUp(node); });
-  if (sources.empty()) return std::nullopt;
-  // The replica that is replaced will be retiring, and so the last choice.
-  move.source = sources.front() == move.from && sources.size() > 1 ? sources[1] : sources.front();
-  return move;
+std::vector<Move> RepairPlanner::FindRepairs(const wire::Shard& shard) const {
+  std::vector<Move> moves;
+  for (const wire::Replica& replica : shard.replicas()) {
+    const bool is_leaving = IsLost(state_, options_, replica.node()) || IsSuspended(replica) ||
+                            state_.nodes.at(replica.node()).mode() != wire::NODE_MODE_ACTIVE;
+    if (replica.is_retiring() || !is_leaving) continue;
+    std::vector<NodeId> sources = GetCopySources(shard);
+    std::erase_if(sources, [&](NodeId node) { return !state_.IsUp(node); });
+    if (sources.empty()) break;
+    Move& move = moves.emplace_back(Move::Kind::kRepair, replica.node());
+    // The replica that is replaced will be retiring, and so the last choice.
+    move.source = sources.front() == move.from && sources.size() > 1 ? sources[1] : sources.front();
+  }
+  return moves;
 }
 
 std::optional<NodeId> RepairPlanner::ChooseTarget(const wire::Shard& shard, Move move) const {
@@ -136,27 +136,37 @@ std::vector<Move> RepairPlanner::PlanMoves(bool lacks_copies) {
       lacks_copies ? &NodeLoad::outgoing_repair_count : &NodeLoad::outgoing_count;
   const auto incoming_count =
       lacks_copies ? &NodeLoad::incoming_repair_count : &NodeLoad::incoming_count;
-  const auto find_repair = [&](const wire::Shard& shard) {
-    std::optional<Move> move = FindRepair(shard);
-    return move && (state_.CountMissingCopies(shard) > 0) == lacks_copies ? move : std::nullopt;
+  const auto find_repairs = [&](const wire::Shard& shard) {
+    std::vector<Move> repairs = FindRepairs(shard);
+    if (!repairs.empty() && (state_.CountMissingCopies(shard) > 0) != lacks_copies) repairs.clear();
+    return repairs;
+  };
+  // A leaving replica without a target must not block the shard's other ones.
+  const auto choose_repair = [&](const wire::Shard& shard) -> std::optional<Move> {
+    for (Move& move : find_repairs(shard)) {
+      if (needs_repair_ && loads_.at(move.source).*outgoing_count > 0) break;
+      if (const std::optional<NodeId> target = ChooseTarget(shard, move)) {
+        move.to = *target;
+        return std::move(move);
+      }
+    }
+    return std::nullopt;
   };
   std::vector<Move> moves;
   for (const auto& shard : state_.directory->shards()) {
-    std::optional<Move> move = find_repair(*shard);
-    if (!move || (needs_repair_ && loads_.at(move->source).*outgoing_count > 0)) continue;
-    const std::optional<NodeId> target = ChooseTarget(*shard, *move);
-    if (!target) continue;
+    std::optional<Move> move = choose_repair(*shard);
+    if (!move) continue;
     needs_repair_ = true;
     if (loads_.at(move->source).*outgoing_count > 0 ||
-        loads_.at(*target).*incoming_count >= kMaxRepairsPerTarget) {
+        loads_.at(move->to).*incoming_count >= kMaxRepairsPerTarget) {
       continue;
     }
-    move->to = *target;
     move->byte_count = GetMaxMoveBytes(loads_.at(move->source), options_);
     move->candidates =
         FindCandidates(state_, loads_.at(move->source), *move, [&](const wire::Shard& other) {
-          const std::optional<Move> repair = find_repair(other);
-          return repair && repair->from == move->from && repair->source == move->source;
+          return std::ranges::any_of(find_repairs(other), [&](const Move& repair) {
+            return repair.from == move->from && repair.source == move->source;
+          });
         });
     ++(loads_.at(move->source).*outgoing_count);
     AddIncomingCopy(move->to);

@@ -67,8 +67,8 @@ class RepairPlanner {
   TargetRank GetRank(NodeId node) const;
   // Plans for the shards that lack a copy, or for the others.
   std::vector<Move> PlanMoves(bool lacks_copies);
-  // Returns a repair without its target and candidates, if `shard` needs one and has a source.
-  std::optional<Move> FindRepair(const wire::Shard& shard) const;
+  // Returns a repair without target and candidates for each leaving replica, if there is a source.
+  std::vector<Move> FindRepairs(const wire::Shard& shard) const;
   std::optional<NodeId> ChooseTarget(const wire::Shard& shard, Move move) const;
   void AddIncomingCopy(NodeId node);
 

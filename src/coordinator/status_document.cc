@@ -9,10 +9,12 @@
 #include <ranges>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include <nlohmann/json.hpp>
 
 #include "base/work_counters.h"
+#include "control/copies.h"
 #include "coordinator/table_status.h"
 
 namespace buftree {
@@ -28,31 +30,45 @@ bool IsKnownUp(const ControlState& state, const ProcessMonitor& monitor, NodeId 
   return state.IsUp(node) && monitor.FindReport(wire::ROLE_NODE, node) != nullptr;
 }
 
-// Counts a holder only once it has reported that it lacks none of its segments.
-size_t CountUnderreplicatedSegments(const ControlState& state, const ProcessMonitor& monitor,
-                                    bool counts_draining_holders) {
-  const auto has_segments = [&](NodeId node) {
-    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
-    return (counts_draining_holders ? !state.IsDown(node) : state.IsLasting(node)) &&
-           report != nullptr &&
-           report->segments_complete_index() >= state.nodes.at(node).holder_change_index();
-  };
-  size_t count = 0;
+// A holder counts only once it has reported that it lacks none of its segments.
+bool HasAllSegments(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
+  const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+  return !state.IsDown(node) && report != nullptr &&
+         report->segments_complete_index() >= state.nodes.at(node).holder_change_index();
+}
+
+// Returns the live segments that lack copies on the nodes that satisfy `is_counted`.
+std::vector<const wire::SegmentRecord*> FindUnderreplicatedSegments(const ControlState& state,
+                                                                    const NodeFilter& is_counted) {
+  std::vector<const wire::SegmentRecord*> segments;
   for (const auto& [sequence, batch] : state.batches) {
-    count += std::ranges::count_if(batch.segments(), [&](const wire::SegmentRecord& segment) {
-      return state.IsSegmentLive(batch, segment) &&
-             std::ranges::count_if(segment.holders(), has_segments) <
-                 state.cluster.replication_factor();
-    });
+    for (const wire::SegmentRecord& segment : batch.segments()) {
+      if (state.IsSegmentLive(batch, segment) &&
+          CountMissingCopies(state, segment, is_counted) > 0) {
+        segments.push_back(&segment);
+      }
+    }
   }
-  return count;
+  return segments;
+}
+
+// Returns the holders of the segments that would lack copies without the draining nodes.
+std::set<NodeId> FindNeededHolders(const ControlState& state, const ProcessMonitor& monitor) {
+  const auto is_counted = [&](NodeId node) {
+    return state.IsLasting(node) && HasAllSegments(state, monitor, node);
+  };
+  std::set<NodeId> holders;
+  for (const wire::SegmentRecord* segment : FindUnderreplicatedSegments(state, is_counted)) {
+    holders.insert_range(segment->holders());
+  }
+  return holders;
 }
 
 // Returns the hosts that can hold a batch's segments.
 size_t CountAvailableHosts(const ControlState& state) {
   std::set<std::string_view> hosts;
   for (const auto& [node, record] : state.nodes) {
-    if (!state.IsDown(node)) hosts.insert(record.process().host());
+    if (state.IsLasting(node)) hosts.insert(record.process().host());
   }
   return hosts.size();
 }
@@ -81,7 +97,7 @@ Json DescribeProcess(std::string_view role, const wire::ProcessInfo& process,
 Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
                        const CoordinatorOptions& options, Time now) {
   Json processes = Json::array();
-  std::optional<bool> are_segments_drained;
+  std::optional<std::set<NodeId>> needed_holders;
   for (const auto& [id, node] : state.nodes) {
     if (node.mode() == wire::NODE_MODE_REMOVED) continue;
     const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, id);
@@ -93,11 +109,9 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     process["disk_fault"] = kDiskFaultNames.at(monitor.GetDiskFault(id));
     process["mode"] = "active";
     if (node.mode() == wire::NODE_MODE_ACTIVE) continue;
-    if (!are_segments_drained) {
-      are_segments_drained = CountUnderreplicatedSegments(state, monitor, false) == 0;
-    }
+    if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
     process["mode"] =
-        *are_segments_drained && !state.directory->HasReplicas(id) ? "drained" : "draining";
+        needed_holders->contains(id) || state.directory->HasReplicas(id) ? "draining" : "drained";
   }
   for (const auto& [id, gateway] : state.gateways) {
     const bool is_up = gateway.is_up() && monitor.IsReporting(wire::ROLE_GATEWAY, id, now);
@@ -153,11 +167,11 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       return !shard->replicas().empty() && is_counted(*shard);
     });
   };
+  const NodeFilter is_known_up = [&](NodeId node) { return IsKnownUp(state, monitor, node); };
   const auto is_underreplicated = [&](const wire::Shard& shard) {
-    return std::ranges::count_if(shard.replicas(), [&](const wire::Replica& replica) {
-             return IsComplete(replica) && IsKnownUp(state, monitor, replica.node());
-           }) < cluster.replication_factor();
+    return CountMissingCopies(state, shard, is_known_up) > 0;
   };
+  const auto has_all_segments = [&](NodeId node) { return HasAllSegments(state, monitor, node); };
   const auto is_up = [&](const auto& entry) {
     const auto& [node, record] = entry;
     if (record.mode() != wire::NODE_MODE_ACTIVE && !state.directory->HasReplicas(node)) return true;
@@ -198,7 +212,8 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"unreachable_shard_count",
        count_shards([](const wire::Shard& shard) { return !shard.has_query_node(); })},
       {"damaged_shard_count", count_shards(HasDamagedReplica)},
-      {"underreplicated_segment_count", CountUnderreplicatedSegments(state, monitor, true)},
+      {"underreplicated_segment_count",
+       FindUnderreplicatedSegments(state, has_all_segments).size()},
       {"processes", DescribeProcesses(state, monitor, options, now)},
   };
   AddTableStatus(state, monitor, traffic, document);

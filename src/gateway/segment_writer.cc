@@ -34,12 +34,13 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
   const auto write =
       std::make_shared<Write>(std::move(request), std::move(contents), Notifier(runtime));
   const Time deadline = runtime.GetTime() + ClusterLink::kUnavailableTimeout;
-  Status last_error = Status::IOError("too few hosts are up");
+  Status last_error = Status::IOError("too few hosts have a node that is up and not draining");
   while (runtime.GetTime() < deadline) {
     std::erase_if(write->copies, [&](const auto& copy) {
       const bool has_failed = copy->result && !copy->result->ok();
       if (has_failed) last_error = copy->result->status();
-      return has_failed;
+      // The commit would be refused.
+      return has_failed || (copy->result && !link_.state().IsLasting(copy->node));
     });
     StartCopies(write);
     co_await write->changed.Wait(kRetryDelay);
@@ -88,23 +89,19 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
   };
 
   std::optional<NodeId> best_node;
-  std::tuple<bool, bool, bool, bool, uint64_t, uint64_t> best_cost;
+  std::tuple<bool, bool, bool, uint64_t, uint64_t> best_cost;
   for (size_t offset = 0; offset < node_count; ++offset) {
-    // The other nodes matter only if no preferred one is both responsive and active.
-    if (offset == preferred_count && best_node && !std::get<0>(best_cost) &&
-        !std::get<1>(best_cost)) {
-      break;
-    }
+    // The other nodes matter only if no preferred one is responsive.
+    if (offset == preferred_count && best_node && !std::get<0>(best_cost)) break;
     const NodeId node = node_ids_[(first_position + offset) % node_count];
     const wire::NodeRecord& record = state.nodes.at(node);
     const NodeLoad& load = loads_[node];
     const std::tuple cost(rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
                               now < load.avoidance_end_time,
-                          record.mode() != wire::NODE_MODE_ACTIVE, offset >= preferred_count,
-                          is_misaligned(node), load.pending_bytes, load.written_bytes);
-    if ((best_node && cost >= best_cost) || record.state() == wire::NODE_STATE_DOWN ||
-        !CanTakeCopy(load) || state.SharesHost(node, holders) ||
-        std::ranges::contains(write.copies, node, &Copy::node)) {
+                          offset >= preferred_count, is_misaligned(node), load.pending_bytes,
+                          load.written_bytes);
+    if ((best_node && cost >= best_cost) || !state.IsLasting(node) || !CanTakeCopy(load) ||
+        state.SharesHost(node, holders) || std::ranges::contains(write.copies, node, &Copy::node)) {
       continue;
     }
     best_node = node;
@@ -132,7 +129,8 @@ SegmentWriter::Holders SegmentWriter::GetSyncedHolders(const Write& write) const
   Holders holders;
   std::vector<NodeId> nodes;
   for (const auto& copy : write.copies) {
-    if (copy->result && copy->result->ok() && !link_.state().SharesHost(copy->node, nodes) &&
+    if (copy->result && copy->result->ok() && link_.state().IsLasting(copy->node) &&
+        !link_.state().SharesHost(copy->node, nodes) &&
         nodes.size() < link_.state().cluster.replication_factor()) {
       nodes.push_back(copy->node);
       holders.push_back(**copy->result);

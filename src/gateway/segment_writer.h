@@ -14,8 +14,8 @@
 
 namespace buftree {
 
-// Writes segments to holders on different hosts. It picks holders by load, and replaces one that is
-// slow or refuses.
+// Writes segments to holders on different hosts that are neither down nor draining. It picks them
+// by load, and replaces one that is slow or refuses.
 class SegmentWriter {
  public:
   using Holders = std::vector<wire::StoreSegment::Response>;

@@ -55,5 +55,18 @@ TEST_F(RepairPlannerTest, DrainWaitsUntilEveryShardHasItsCopies) {
   EXPECT_FALSE(later_planner.is_restoring_copies());
 }
 
+TEST_F(RepairPlannerTest, LeavingReplicaWithoutTargetDoesNotBlockTheOtherOne) {
+  AddShard({0, 1});
+  // Only node 5, which shares its host with node 1, can take data.
+  for (const NodeId node : {2, 3, 4, 6, 7}) state_.nodes.at(node).set_state(wire::NODE_STATE_DOWN);
+  state_.nodes.at(0).set_state(wire::NODE_STATE_DOWN);
+  state_.nodes.at(1).set_mode(wire::NODE_MODE_DRAINING);
+  const std::vector<Move> moves = MakePlanner().PlanRepairs();
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(moves[0].from, 1);
+  EXPECT_EQ(moves[0].to, 5);
+  EXPECT_EQ(moves[0].candidates.size(), 1);
+}
+
 }  // namespace
 }  // namespace buftree

@@ -1,7 +1,7 @@
-add_library(buftree_simulation STATIC cost_model.cc fault_injector.cc history.cc scale_clients.cc
-                                      scale_report.cc scale_run.cc scenario.cc simulated_client.cc
-                                      simulated_cluster.cc simulated_control_store.cc
-                                      view_checker.cc)
+add_library(buftree_simulation STATIC copy_checker.cc cost_model.cc fault_injector.cc history.cc
+                                      scale_clients.cc scale_report.cc scale_run.cc scenario.cc
+                                      simulated_client.cc simulated_cluster.cc
+                                      simulated_control_store.cc view_checker.cc)
 target_link_libraries(buftree_simulation PUBLIC buftree_sim_runtime buftree_coordinator
                                                 buftree_gateway buftree_node)
 use_precompiled_header(buftree_simulation)

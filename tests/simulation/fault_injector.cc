@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -49,6 +50,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
        }) {
     if (random_.GenerateBool(0.5)) enabled_faults_.push_back(fault);
   }
+}
+
+void FaultInjector::EnableDrains() {
+  const size_t count = enabled_faults_.size() / 2 + 1;
+  enabled_faults_.insert(enabled_faults_.end(), count, {"drain", &FaultInjector::DrainNode});
 }
 
 Task<> FaultInjector::Run(Duration duration) {
@@ -366,6 +372,41 @@ Task<> FaultInjector::DestroyHost() {
     cluster_.KillProcess(*process);
     process->disk.Wipe();
   }
+}
+
+Task<bool> FaultInjector::WaitUntilDrained(uint32_t node_id) {
+  const auto is_drained = [node_id](const nlohmann::json& process) {
+    return process["id"] == node_id && process.value("mode", "") == "drained";
+  };
+  const Time deadline = cluster_.simulator().GetTime() + random_.GenerateDuration({}, seconds(30));
+  while (cluster_.simulator().GetTime() < deadline) {
+    co_await Sleep(cluster_.runtime(), milliseconds(200));
+    const auto status = co_await cluster_.GetStatus();
+    if (status.ok() && std::ranges::any_of(status->at("processes"), is_drained)) co_return true;
+  }
+  co_return false;
+}
+
+// Erasing a drained node is no fault, so it needs no expendable host.
+Task<> FaultInjector::DrainNode() {
+  Process& node = cluster_.PickProcess(Role::kNode);
+  if (!draining_node_ids_.insert(node.id).second) co_return;
+  spdlog::info("target: {}", node.address);
+  const Status status = co_await cluster_.SetNodeMode(node.id, NodeMode::kDraining);
+  if (status.ok() && co_await WaitUntilDrained(node.id)) {
+    ++fault_counts_["erased drained node"];
+    cluster_.KillProcess(node);
+    node.disk.Wipe();
+    co_await Wait();
+    std::ignore = co_await cluster_.SetNodeMode(node.id, NodeMode::kRemoved);
+    co_await Wait();
+    Restart({&node});
+  }
+  // A removed node is invalid until its registration makes it active.
+  for (Status result = MakeRefusal("not tried yet"); !result.ok() && !result.IsInvalid();) {
+    result = co_await cluster_.SetNodeMode(node.id, NodeMode::kActive);
+  }
+  draining_node_ids_.erase(node.id);
 }
 
 }  // namespace buftree

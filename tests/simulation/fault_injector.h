@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ bool IsFullyReplicated(const nlohmann::json& status);
 class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster);
+
+  // Adds drains to the faults. Some are cancelled, and after the others the node's disk is erased.
+  void EnableDrains();
 
   // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away.
   Task<> Run(Duration duration);
@@ -66,6 +70,8 @@ class FaultInjector {
   Task<> FailReads();
   Task<> FailAllReads();
   Task<> DestroyHost();
+  Task<> DrainNode();
+  Task<bool> WaitUntilDrained(uint32_t node_id);
 
   SimulatedCluster& cluster_;
   SeededRandom& random_;
@@ -75,6 +81,7 @@ class FaultInjector {
   // The hosts that may lack data. Silent damage is never known to be repaired.
   std::vector<uint32_t> expendable_hosts_;
   bool has_silent_damage_ = false;
+  std::set<uint32_t> draining_node_ids_;
   std::vector<Process*> once_unreadable_nodes_;
   size_t destructive_count_ = 0;
   Time last_destruction_time_{};

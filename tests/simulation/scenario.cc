@@ -12,6 +12,7 @@
 
 #include "control/invariants.h"
 #include "control/transitions.h"
+#include "simulation/copy_checker.h"
 #include "simulation/fault_injector.h"
 #include "simulation/view_checker.h"
 
@@ -84,8 +85,9 @@ ClusterShape GenerateShape(SeededRandom random) {
 
 class Scenario {
  public:
-  explicit Scenario(uint64_t seed)
-      : cluster_(seed, GenerateShape(SeededRandom(~seed))),
+  Scenario(uint64_t seed, bool has_drains)
+      : has_drains_(has_drains),
+        cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000)),
         injector_(cluster_),
@@ -94,6 +96,7 @@ class Scenario {
     for (int index = side_table_count_ == 0 ? 0 : 1; index < kClientCount; ++index) {
       clients_.emplace_back(cluster_, history_, std::format("client{}", index));
     }
+    if (has_drains) injector_.EnableDrains();
     cluster_.store().SetObserver([this](const std::string& entry) { CheckEntry(entry); });
   }
 
@@ -137,6 +140,7 @@ class Scenario {
   void CheckEntry(const std::string& entry) {
     Status status = ApplyEntry(control_state_, entry).status();
     status &= CheckShards(control_state_);
+    status &= copy_checker_.CheckEntry(control_state_);
     status &= view_checker_.CheckEntry(control_state_, entry);
     if (status.ok()) return;
     history_.violations.push_back(
@@ -185,6 +189,11 @@ class Scenario {
       client.set_result_deadline(random_.GenerateBool(0.2)
                                      ? std::optional(random_.GenerateDuration({}, seconds(6)))
                                      : std::nullopt);
+      if (has_drains_) {
+        client.set_commit_delay(random_.GenerateBool(0.3)
+                                    ? random_.GenerateDuration({}, seconds(10))
+                                    : Duration::zero());
+      }
       const size_t acknowledged_count = co_await client.SubmitBatches(batches);
       refused_count_ += batches.size() - acknowledged_count;
       co_await Pause(seconds(1));
@@ -292,6 +301,7 @@ class Scenario {
   // Waits for full replication and a truncated log, then has every replica answer for its keys.
   Task<> CheckRecovery() {
     SimulatedClient& client = clients_.front();
+    client.set_commit_delay({});
     while (co_await client.SubmitBatches({generator_.GenerateBatch(100)}) == 0) {
     }
     while (client.HasOutstandingResults()) co_await client.FetchResults();
@@ -312,12 +322,14 @@ class Scenario {
     co_await ExportAllTables();
   }
 
+  const bool has_drains_;
   History history_;
   std::list<SimulatedClient> clients_;
   // Each has a table of its own. Those in `side_tables_` are in use.
   std::list<SimulatedClient> side_clients_;
   std::vector<SimulatedClient*> side_tables_;
   ControlState control_state_;
+  CopyChecker copy_checker_;
   ViewChecker view_checker_;
   bool is_stopping_ = false;
   size_t running_count_ = 0;
@@ -372,6 +384,8 @@ SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count
   return batch;
 }
 
-ScenarioReport RunScenario(uint64_t seed) { return Scenario(seed).Run(); }
+ScenarioReport RunScenario(uint64_t seed, bool has_drains) {
+  return Scenario(seed, has_drains).Run();
+}
 
 }  // namespace buftree

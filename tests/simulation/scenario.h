@@ -37,7 +37,7 @@ struct ScenarioReport {
 };
 
 // Runs a cluster of a random shape under load and random faults, lets it recover, and checks the
-// history. The outcome depends on `seed` alone.
-ScenarioReport RunScenario(uint64_t seed);
+// history. The outcome depends on the arguments alone. `has_drains` adds drains and slow uploads.
+ScenarioReport RunScenario(uint64_t seed, bool has_drains = false);
 
 }  // namespace buftree

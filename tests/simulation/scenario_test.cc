@@ -30,6 +30,16 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, kSeedC
 // Damage blocks resumed queries, which have rows beyond it. See journal/isolation.md.
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568));
 
+class DrainScenarioTest : public ScenarioTest {};
+
+TEST_P(DrainScenarioTest, KeepsEveryPromiseWithDrainsDuringUploads) {
+  ScenarioReport report = RunScenario(GetParam(), /*has_drains=*/true);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["batches"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DrainScenarioTest, testing::Range<uint64_t>(0, kSeedCount / 3));
+
 TEST(ScenarioReplayTest, SeedDeterminesEveryEvent) {
   spdlog::set_level(spdlog::level::critical);
   const uint64_t trace_hash = RunScenario(7).trace_hash;

@@ -63,9 +63,9 @@ Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
   co_return Status::OK();
 }
 
-Task<Result<uint64_t>> UploadBatch(Gateway& gateway, std::string table_name,
+Task<Result<uint64_t>> UploadBatch(Gateway& gateway, Runtime& runtime, std::string table_name,
                                    SimulatedClient::Batch batch, BatchId id,
-                                   std::optional<Duration> result_deadline) {
+                                   std::optional<Duration> result_deadline, Duration commit_delay) {
   co_await gateway.WaitForUploadTurn(id);
   BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name));
   BatchSummary summary{.operation_count = batch.size(), .result_deadline = result_deadline};
@@ -74,6 +74,7 @@ Task<Result<uint64_t>> UploadBatch(Gateway& gateway, std::string table_name,
     BUFTREE_CO_RETURN_NOT_OK(co_await gateway.AbortUpload(upload.id, id));
     co_return status;
   }
+  if (commit_delay != Duration::zero()) co_await Sleep(runtime, commit_delay);
   co_return co_await gateway.CommitBatch(upload.id, id, summary);
 }
 
@@ -179,12 +180,14 @@ Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
 }
 
 Task<> SimulatedClient::SubmitBatch(const Batch& batch, BatchId id, Result<uint64_t>& sequence) {
+  SimulatedCluster::Process& process = cluster_.PickProcess(Role::kGateway);
   sequence = co_await cluster_.CallGateway<uint64_t>(
-      cluster_.PickProcess(Role::kGateway),
-      [this, batch, id](Gateway& gateway) {
-        return UploadBatch(gateway, table_name_, batch, id, result_deadline_);
+      process,
+      [this, &process, batch, id, delay = commit_delay_](Gateway& gateway) {
+        return UploadBatch(gateway, *process.runtime, table_name_, batch, id, result_deadline_,
+                           delay);
       },
-      cluster_.random().GenerateDuration(seconds(1), kCallTimeout));
+      commit_delay_ + cluster_.random().GenerateDuration(seconds(1), kCallTimeout));
 }
 
 void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequence,

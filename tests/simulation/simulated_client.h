@@ -36,6 +36,9 @@ class SimulatedClient {
   // Applies to the batches that are submitted later.
   void set_result_deadline(std::optional<Duration> deadline) { result_deadline_ = deadline; }
 
+  // Keeps each later upload open for this long after its last segment is stored.
+  void set_commit_delay(Duration delay) { commit_delay_ = delay; }
+
   // Makes one attempt to fetch and confirm the results that are outstanding.
   // Pauses for `read_interval` after each read of the stream.
   Task<> FetchResults(Duration read_interval = {});
@@ -64,6 +67,7 @@ class SimulatedClient {
   // Nothing if the session must be opened again.
   std::optional<uint64_t> attempt_;
   std::optional<Duration> result_deadline_;
+  Duration commit_delay_{};
   uint64_t next_counter_ = 0;
   uint64_t last_sequence_ = 0;
   std::set<uint64_t> outstanding_sequences_;

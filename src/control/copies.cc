@@ -1,0 +1,50 @@
+#include "control/copies.h"
+
+#include <algorithm>
+
+namespace buftree {
+namespace {
+
+// Counts each host at its first element that satisfies `is_counted`.
+template <typename Elements, typename GetNode, typename IsCounted>
+uint32_t CountDistinctHosts(const ControlState& state, const Elements& elements, GetNode get_node,
+                            IsCounted is_counted) {
+  uint32_t host_count = 0;
+  for (auto element = elements.begin(); element != elements.end(); ++element) {
+    if (!is_counted(*element)) continue;
+    const NodeId node = std::invoke(get_node, *element);
+    const auto is_on_same_host = [&](const auto& other) {
+      return state.SharesHost(std::invoke(get_node, other), {&node, 1}) && is_counted(other);
+    };
+    if (std::none_of(elements.begin(), element, is_on_same_host)) ++host_count;
+  }
+  return host_count;
+}
+
+uint32_t ComputeShortfall(const ControlState& state, uint32_t copy_count) {
+  const uint32_t replication_factor = state.cluster.replication_factor();
+  return replication_factor - std::min(replication_factor, copy_count);
+}
+
+}  // namespace
+
+uint32_t CountHosts(const ControlState& state, std::span<const NodeId> nodes,
+                    const NodeFilter& is_counted) {
+  return CountDistinctHosts(state, nodes, std::identity(), std::cref(is_counted));
+}
+
+uint32_t CountMissingCopies(const ControlState& state, const wire::Shard& shard,
+                            const NodeFilter& is_counted) {
+  const auto is_copy = [&](const wire::Replica& replica) {
+    return IsComplete(replica) && !replica.is_damaged() && is_counted(replica.node());
+  };
+  return ComputeShortfall(
+      state, CountDistinctHosts(state, shard.replicas(), &wire::Replica::node, is_copy));
+}
+
+uint32_t CountMissingCopies(const ControlState& state, const wire::SegmentRecord& segment,
+                            const NodeFilter& is_counted) {
+  return ComputeShortfall(state, CountHosts(state, segment.holders(), is_counted));
+}
+
+}  // namespace buftree
