@@ -8,13 +8,16 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from buftree._errors import BuftreeError
 from buftree._gateways import JsonObject
 from buftree._schema import TableInfo
 
 _ROW_GROUP_BYTES = 32 << 20
 _MAX_BOUND_BYTES = 4096
+_MAX_SECONDS = (2**63 - 1) // 1000
 
 
 def sync_path(path: Path) -> None:
@@ -67,6 +70,7 @@ def write_part(
             write_page_checksum=True,
         ) as writer:
             for row_group in collect_tables(record_batches, _ROW_GROUP_BYTES):
+                _check_seconds_fit_milliseconds(row_group, table)
                 writer.write_table(row_group.cast(schema))
                 part["row_count"] += row_group.num_rows
                 part["first_key"] = part["first_key"] or _format_key(row_group, table, 0)
@@ -105,6 +109,23 @@ def _get_parquet_field(field: pa.Field) -> pa.Field:
     if pa.types.is_timestamp(field.type) and field.type.unit == "s":
         return field.with_type(pa.timestamp("ms", field.type.tz))
     return field
+
+
+def _check_seconds_fit_milliseconds(rows: pa.Table, table: TableInfo) -> None:
+    """Versions up to 0.2.0 stored any number of seconds."""
+    for field in rows.schema:
+        if _get_parquet_field(field) == field:
+            continue
+        seconds = rows[field.name].cast(pa.int64())
+        overflows = pc.or_(pc.greater(seconds, _MAX_SECONDS), pc.less(seconds, -_MAX_SECONDS))
+        row_index = pc.index(overflows, True).as_py()
+        if row_index >= 0:
+            values = zip(table.key, _format_key(rows, table, row_index), strict=True)
+            key = ", ".join(f"{name} = {value}" for name, value in values)
+            raise BuftreeError(
+                f"column '{field.name}': {seconds[row_index]} seconds overflow Parquet's "
+                f"milliseconds in the row with {key}; replace or delete that row"
+            )
 
 
 def _has_reliable_bounds(field: pa.Field, table: TableInfo) -> bool:

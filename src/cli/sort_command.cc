@@ -42,6 +42,17 @@ Result<arrow::Compression::type> ParseCompression(std::string_view text) {
   return Status::Invalid("'", text, "' is neither snappy nor zstd");
 }
 
+// Includes the subdirectory with an overwritten output.
+bool IsInDirectory(const std::string& path, const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  auto ancestor = std::filesystem::canonical(path == "-" ? "/dev/stdin" : path, ignored_error);
+  while (ancestor.has_relative_path()) {
+    ancestor = ancestor.parent_path();
+    if (std::filesystem::equivalent(ancestor, directory, ignored_error)) return true;
+  }
+  return false;
+}
+
 Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options) {
   std::vector<std::string> paths;
   for (const std::string& path : options.paths) {
@@ -52,9 +63,7 @@ Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options) {
   input_options.peer_files = MakePeerFiles(paths);
   std::vector<InputFile> files;
   for (const std::string& path : paths) {
-    std::error_code ignored_error;
-    if (std::filesystem::equivalent(std::filesystem::canonical(path, ignored_error).parent_path(),
-                                    options.output.directory, ignored_error)) {
+    if (IsInDirectory(path, options.output.directory)) {
       return Status::Invalid("'", path, "' is in the output directory; choose another --output");
     }
     ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(path, input_options));
@@ -95,6 +104,16 @@ Status CheckFitsFormat(const SortInput& input, std::string_view extension) {
   return Status::OK();
 }
 
+// Other threads may still rename temporary files to parts, so those are removed first.
+Status RemoveIncompleteOutput(const std::filesystem::path& directory) {
+  Status status = RemoveOutputFiles(directory, [](const std::string& name) {
+    return name == kManifestName || name.starts_with('.');
+  });
+  // A manifest never describes missing parts.
+  if (PathExists(directory / kManifestName)) return status;
+  return status & RemoveOutputFiles(directory, [](const std::string&) { return true; });
+}
+
 Status RunSort(const SortCommandOptions& options) {
   if (options.memory_bytes < kMinMemoryBytes) {
     return Status::Invalid("--memory must be at least ", FormatByteSize(kMinMemoryBytes));
@@ -110,15 +129,13 @@ Status RunSort(const SortCommandOptions& options) {
   for (const std::string& warning : input.warnings) progress.PrintNotice("warning: " + warning);
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, ClaimOutputDirectory(directory, options.overwrites));
 
+  bool is_complete = false;
   CleanupGuard guard;
-  ARROW_RETURN_NOT_OK(guard.Acquire([] { return Status::OK(); },
-                                    [&] {
-                                      if (PathExists(directory / kManifestName))
-                                        return Status::OK();
-                                      return RemoveOutputFiles(
-                                          directory, [](const std::string&) { return true; });
-                                    }));
+  ARROW_RETURN_NOT_OK(guard.Acquire(
+      [] { return Status::OK(); },
+      [&] { return is_complete ? Status::OK() : RemoveIncompleteOutput(directory); }));
   SortOptions output = options.output;
+  output.guard = &guard;
   output.report_progress = std::bind_front(DrawProgress, std::ref(progress), std::cref(input));
   output.open_store = [&] {
     return options.ignores_cluster || options.connection.cluster.empty()
@@ -126,8 +143,12 @@ Status RunSort(const SortCommandOptions& options) {
                : OpenClusterSortStore(options.connection, input.schema, guard);
   };
   ARROW_ASSIGN_OR_RAISE(const Manifest manifest, SortFiles(input, limits, output));
-  ARROW_RETURN_NOT_OK(WriteManifest(directory, manifest));
-  RemoveReplacedOutput(directory);
+  ARROW_RETURN_NOT_OK(guard.RunUninterrupted([&] {
+    ARROW_RETURN_NOT_OK(WriteManifest(directory, manifest));
+    is_complete = true;
+    RemoveReplacedOutput(directory);
+    return Status::OK();
+  }));
   progress.PrintLine(std::format("sorted {} rows into {} ({} {})", manifest.CountRows(),
                                  directory.string(), manifest.parts.size(),
                                  manifest.parts.size() == 1 ? "part" : "parts"));

@@ -22,6 +22,7 @@
 #include "console/progress_bar.h"
 #include "input/input_survey.h"
 #include "input/operation_reader.h"
+#include "input/restore_key.h"
 #include "os/files.h"
 #include "output/manifest.h"
 #include "output/result_directory.h"
@@ -113,6 +114,7 @@ class Submission {
     }
     if (!manifest.table.empty()) {
       if (manifest.selection.contains("columns")) partial_exports_[directory] = manifest.schema;
+      exports_[directory] = manifest.schema;
       if (export_schema_.is_null()) export_schema_ = manifest.schema;
       // An export's parts have no key in common. In key order they would all go to the nodes of one
       // range at a time.
@@ -154,6 +156,9 @@ class Submission {
           options_.table, "' to null; if that is intended, name its parts instead");
     }
     ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
+    for (const auto& [directory, schema] : exports_) {
+      ARROW_RETURN_NOT_OK(CheckRestoreKey(directory, schema, *schema_));
+    }
     // The files are converted with this table's types.
     session.RequireTableId(table->id);
     if (options_.results_directory.empty()) return Status::OK();
@@ -162,6 +167,16 @@ class Submission {
                                   .accepts_existing_files = true,
                                   .columns = options_.result_columns})
         .Value(&results_);
+  }
+
+  Status CheckRestoreKey(const std::string& directory, const nlohmann::json& schema,
+                         const TableSchema& table) const {
+    ARROW_ASSIGN_OR_RAISE(const TableSchema exported_table, TableSchema::Parse(schema.dump()));
+    const Status status = CheckRestoreKeepsKeysDistinct(exported_table, table, options_.input);
+    if (status.ok()) return status;
+    return Status::Invalid("records of '", directory, "' could replace each other in table '",
+                           options_.table, "', because ", status.message(),
+                           "; if that is intended, name its parts instead");
   }
 
   Status SubmitFiles() {
@@ -281,6 +296,8 @@ class Submission {
   std::shared_ptr<PeerFiles> peer_files_;
   // Of the first export among the files. It defines the table if that does not exist.
   nlohmann::json export_schema_;
+  // The schemas of all exports, by directory.
+  std::map<std::string, nlohmann::json> exports_;
   // The schemas of the exports of only some columns, by directory.
   std::map<std::string, nlohmann::json> partial_exports_;
   std::set<std::string> unused_partition_names_;

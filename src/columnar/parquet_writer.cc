@@ -1,7 +1,8 @@
 #include "columnar/parquet_writer.h"
 
 #include <algorithm>
-#include <limits>
+#include <format>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -17,6 +18,7 @@
 #include "base/bytes.h"
 #include "columnar/chunk_writer.h"
 #include "columnar/library_chunk_writer.h"
+#include "record/conversion.h"
 
 namespace buftree {
 namespace {
@@ -69,17 +71,21 @@ PropertiesPointer MakeWriterProperties(const arrow::Schema& schema, const Parque
 }
 
 // Neither encoder checks this when it converts them.
-Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows) {
-  constexpr int64_t kMaxSeconds = std::numeric_limits<int64_t>::max() / 1000;
+Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows,
+                                   const std::vector<int>& key_indices) {
   for (int index = 0; index < rows.num_columns(); ++index) {
-    const auto* type = dynamic_cast<const arrow::TimestampType*>(rows.column(index)->type().get());
-    if (type == nullptr || type->unit() != arrow::TimeUnit::SECOND) continue;
-    for (const auto seconds : arrow::TimestampArray(rows.column_data(index))) {
-      if (seconds && (*seconds > kMaxSeconds || *seconds < -kMaxSeconds)) {
-        return Status::Invalid("column '", rows.column_name(index), "': ", *seconds,
-                               " seconds overflow Parquet's milliseconds");
-      }
+    const int64_t row = FindOverflowingTimestamp(*rows.column(index));
+    if (row == rows.num_rows()) continue;
+    std::string key;
+    for (const int key_index : key_indices) {
+      key +=
+          std::format("{}{} = {}", key.empty() ? " in the row with " : ", ",
+                      rows.column_name(key_index), FormatColumnValue(*rows.column(key_index), row));
     }
+    return Status::Invalid("column '", rows.column_name(index),
+                           "': ", rows.column_data(index)->GetValues<int64_t>(1)[row],
+                           " seconds overflow Parquet's milliseconds", key,
+                           "; replace or delete that row");
   }
   return Status::OK();
 }
@@ -104,7 +110,7 @@ class ParquetWriter final : public arrow::ipc::RecordBatchWriter {
   using RecordBatchWriter::WriteRecordBatch;
   Status WriteRecordBatch(const arrow::RecordBatch& rows) override {
     if (rows.num_rows() == 0) return Status::OK();
-    ARROW_RETURN_NOT_OK(CheckSecondsFitMilliseconds(rows));
+    ARROW_RETURN_NOT_OK(CheckSecondsFitMilliseconds(rows, options_.key_indices));
     ARROW_ASSIGN_OR_RAISE(const int64_t byte_count, arrow::util::ReferencedBufferSize(rows));
     const int64_t row_bytes = byte_count / rows.num_rows() + 1;
     for (int64_t begin = 0, count = 0; begin < rows.num_rows(); begin += count) {

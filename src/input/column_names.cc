@@ -60,6 +60,12 @@ std::optional<std::string> ResolveColumnName(std::string_view name, const InputO
   return index ? options.renamed_columns.at(old_names[*index]) : std::string(name);
 }
 
+std::optional<size_t> FindResolvedColumn(std::string_view name, std::string_view resolved_name,
+                                         const std::vector<std::string>& candidates) {
+  const bool is_exact = resolved_name == TrimSpace(name) && std::ranges::contains(candidates, name);
+  return FindColumnName(is_exact ? name : resolved_name, candidates);
+}
+
 Status CheckNameEncoding(std::string_view name) {
   if (arrow::StringScalar(std::string(name)).ValidateFull().ok()) return Status::OK();
   return Status::Invalid("the column name ", QuoteBytes(name),

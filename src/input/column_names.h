@@ -34,6 +34,11 @@ std::optional<size_t> FindOptionName(std::string_view name,
 std::optional<std::string> ResolveColumnName(std::string_view name, const InputOptions& options,
                                              const ColumnPredicate& has_column = nullptr);
 
+// As FindColumnName for `resolved_name`, which ResolveColumnName has returned for `name`. Unless
+// the column is renamed, a candidate with its outer spaces wins: " op" is another column than "op".
+std::optional<size_t> FindResolvedColumn(std::string_view name, std::string_view resolved_name,
+                                         const std::vector<std::string>& candidates);
+
 // Returns Invalid, naming the encoding, unless `name` is UTF-8.
 Status CheckNameEncoding(std::string_view name);
 

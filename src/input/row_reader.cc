@@ -167,10 +167,7 @@ class RowReader final : public arrow::RecordBatchReader {
     for (const FileColumn& column : block.columns) {
       const std::optional<std::string> name = survey_->ResolveColumnName(column.name);
       if (!name) continue;
-      // A table may have names that differ only in outer spaces, such as " op" and "op".
-      const bool is_exact =
-          *name == TrimSpace(column.name) && std::ranges::contains(field_names_, column.name);
-      const auto index = FindColumnName(is_exact ? column.name : *name, field_names_);
+      const std::optional<size_t> index = FindResolvedColumn(column.name, *name, field_names_);
       if (!index) {
         if (IsUnnamedPandasIndex(*name) || (IsUnnamedColumn(*name) && IsBlank(column))) continue;
         return Status::Invalid("column '", *name, "' is not in the table, whose columns are ",

@@ -67,6 +67,11 @@ Status CleanupGuard::Acquire(const std::function<Status()>& acquire,
   return acquire();
 }
 
+Status CleanupGuard::RunUninterrupted(const std::function<Status()>& action) {
+  const std::scoped_lock lock(mutex_);
+  return action();
+}
+
 void CleanupGuard::RunActions() {
   for (; !actions_.empty(); actions_.pop_back()) {
     const Status status = actions_.back()();

@@ -25,6 +25,9 @@ class CleanupGuard {
   // `release` may run on another thread while the resource is in use. Its error is printed.
   Status Acquire(const std::function<Status()>& acquire, std::function<Status()> release);
 
+  // Calls `action` unless a signal is being handled, and handles one only afterwards.
+  Status RunUninterrupted(const std::function<Status()>& action);
+
  private:
   // REQUIRES: mutex_ is held.
   void RunActions();

@@ -1,12 +1,15 @@
 #include "record/conversion.h"
 
+#include <algorithm>
 #include <format>
+#include <limits>
 #include <string>
 
 #include <arrow/api.h>
 #include <arrow/compute/api_vector.h>
 #include <arrow/compute/cast.h>
 
+#include "base/parse_number.h"
 #include "record/schema.h"
 #include "record/text_parsing.h"
 
@@ -95,6 +98,42 @@ int GetScale(const arrow::DataType& type) {
   return static_cast<const arrow::DecimalType&>(type).scale();
 }
 
+// Arrow's check of the precision takes the absolute value, which overflows for the lowest integer.
+Status ValidateDecimals(const arrow::Array& column) {
+  std::string lowest(column.type()->byte_width(), '\0');
+  lowest.back() = '\x80';
+  const auto& values = static_cast<const arrow::FixedSizeBinaryArray&>(column);
+  for (int64_t row = 0; row < values.length(); ++row) {
+    const std::string_view bytes = values.GetView(row);
+    if (bytes.back() == lowest.back() && bytes == lowest && values.IsValid(row)) {
+      return Status::Invalid("a decimal exceeds its precision");
+    }
+  }
+  return column.ValidateFull();
+}
+
+// Prints a float with `scale` fractional digits, unless its type's guaranteed digits suffice. So
+// 0.1 stands for 0.100000000000000000, but the float32 123456792 not for 123456790.
+template <typename FloatArray>
+Result<ArrayPointer> PrintFloats(const arrow::Array& column, int scale) {
+  using Float = FloatArray::value_type;
+  constexpr int kDigitCount = std::numeric_limits<Float>::digits10;
+  constexpr int kMaxPrintedScale = arrow::Decimal256Type::kMaxPrecision;
+  arrow::StringBuilder builder;
+  for (const std::optional<Float> value : static_cast<const FloatArray&>(column)) {
+    if (!value) {
+      ARROW_RETURN_NOT_OK(builder.AppendNull());
+      continue;
+    }
+    std::string text = std::format("{:.{}g}", *value, kDigitCount);
+    if (text.contains('+') || ParseNumber<Float>(text) != value) {
+      text = std::format("{:.{}f}", *value, std::clamp(scale, 0, kMaxPrintedScale));
+    }
+    ARROW_RETURN_NOT_OK(builder.Append(text));
+  }
+  return builder.Finish();
+}
+
 Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointer& type) {
   if (column.type_id() == arrow::Type::HALF_FLOAT) {
     ARROW_ASSIGN_OR_RAISE(const ArrayPointer widened, Cast(column, arrow::float64()));
@@ -104,13 +143,16 @@ Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointe
   const bool is_to_decimal = arrow::is_decimal(type->id());
   if (!is_from_decimal && !is_to_decimal) return CastReversibly(column, type);
   if (is_from_decimal && is_to_decimal && GetScale(*column.type()) == GetScale(*type)) {
-    ARROW_RETURN_NOT_OK(column.ValidateFull());
+    ARROW_RETURN_NOT_OK(ValidateDecimals(column));
     return CastReversibly(column, type);
   }
   ARROW_ASSIGN_OR_RAISE(ArrayPointer converted, ConvertThroughText(column, type));
   if (arrow::is_floating(type->id())) {
-    ARROW_ASSIGN_OR_RAISE(const ArrayPointer restored,
-                          ConvertThroughText(*converted, column.type()));
+    const auto print_floats = type->id() == arrow::Type::FLOAT ? PrintFloats<arrow::FloatArray>
+                                                               : PrintFloats<arrow::DoubleArray>;
+    ARROW_ASSIGN_OR_RAISE(const ArrayPointer text,
+                          print_floats(*converted, GetScale(*column.type())));
+    ARROW_ASSIGN_OR_RAISE(const ArrayPointer restored, ConvertByteStrings(*text, column.type()));
     ARROW_RETURN_NOT_OK(CheckEqual(column, *restored));
   }
   return converted;
@@ -118,7 +160,7 @@ Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointe
 
 // Checks UTF-8 and decimal precision.
 Status ValidateValues(const arrow::Array& column) {
-  if (arrow::is_decimal(column.type_id())) return column.ValidateFull();
+  if (arrow::is_decimal(column.type_id())) return ValidateDecimals(column);
   if (column.type_id() != arrow::Type::STRING) return Status::OK();
   const auto& strings = static_cast<const arrow::StringArray&>(column);
   const uint8_t* bytes = strings.raw_data() + strings.value_offset(0);
@@ -194,6 +236,22 @@ Result<ArrayPointer> CastByteStrings(const arrow::Array& column, const TypePoint
   return Cast(*bytes, type);
 }
 
+int64_t FindOverflowingTimestamp(const arrow::Array& column, int64_t begin) {
+  constexpr int64_t kMaxSeconds = std::numeric_limits<int64_t>::max() / 1000;
+  const auto* type = dynamic_cast<const arrow::TimestampType*>(column.type().get());
+  if (type == nullptr || type->unit() != arrow::TimeUnit::SECOND) return column.length();
+  const auto* seconds = column.data()->GetValues<int64_t>(1);
+  for (int64_t row = begin; row < column.length(); ++row) {
+    if ((seconds[row] > kMaxSeconds || seconds[row] < -kMaxSeconds) && column.IsValid(row))
+      return row;
+  }
+  return column.length();
+}
+
+std::string FormatColumnValue(const arrow::Array& column, int64_t index) {
+  return FormatValue(column, index).ValueOr("(unprintable)");
+}
+
 std::string QuoteBytes(std::string_view bytes) {
   constexpr size_t kMaxShownBytes = 80;
   const std::string_view shown = bytes.substr(0, kMaxShownBytes);
@@ -212,7 +270,7 @@ std::string QuoteBytes(std::string_view bytes) {
 Status MakeValueError(const arrow::Array& column, int64_t index, int64_t row_index,
                       std::string_view column_name, std::string_view problem) {
   return Status::Invalid("row ", row_index, ", column '", column_name, "': value ",
-                         FormatValue(column, index).ValueOr("(unprintable)"), " ", problem);
+                         FormatColumnValue(column, index), " ", problem);
 }
 
 }  // namespace buftree

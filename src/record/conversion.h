@@ -11,13 +11,17 @@
 
 namespace buftree {
 
+// Returns the first row from `begin` that is a timestamp[s] whose milliseconds, which Parquet
+// stores, overflow int64. Returns the length of `column` if there is none.
+int64_t FindOverflowingTimestamp(const arrow::Array& column, int64_t begin = 0);
+
 // Converts `column` to the table type `type` (record/schema.h) without loss, or returns Invalid
 // naming the row, `column_name` and the value. Rows are counted from `first_row_index`. Also checks
 // UTF-8 and decimal precision if the types are equal.
 //
 // Accepted, wherever the value is preserved:
 // - integers, floats and decimals as each other; a float counts as its shortest decimal spelling
-//   when it becomes a decimal;
+//   when it becomes a decimal, and a decimal becomes a float that prints as the same digits;
 // - dates and timestamps of any unit as each other; a timestamp without a zone is UTC;
 // - strings and binary of any layout as each other, and integers as strings;
 // - 0 and 1 as bool;
@@ -34,6 +38,9 @@ Result<std::shared_ptr<arrow::Array>> ConvertColumn(const std::shared_ptr<arrow:
 // sizes its output by the lengths of all views, although those of null slots are arbitrary.
 Result<std::shared_ptr<arrow::Array>> CastByteStrings(const arrow::Array& column,
                                                       const std::shared_ptr<arrow::DataType>& type);
+
+// Returns `column[index]` for an error message.
+std::string FormatColumnValue(const arrow::Array& column, int64_t index);
 
 // Returns `bytes` in single quotes, shortened if long, with escapes for what is not printable.
 std::string QuoteBytes(std::string_view bytes);

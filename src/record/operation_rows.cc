@@ -55,6 +55,8 @@ class RowReader {
       if (rows_.kinds[row] == EntryKind::kRange) ARROW_RETURN_NOT_OK(CheckBounds(row));
     }
     ARROW_RETURN_NOT_OK(CheckSizes());
+    ARROW_RETURN_NOT_OK(CheckInsertedTimestamps(rows_.keys, table_.GetKeyIndices()));
+    ARROW_RETURN_NOT_OK(CheckInsertedTimestamps(rows_.values, table_.GetValueIndices()));
     return std::move(rows_);
   }
 
@@ -177,6 +179,21 @@ class RowReader {
                        std::format("is not allowed with op '{}', which selects by key columns "
                                    "only; leave value columns null and filter the result",
                                    GetOpName(*row)));
+    }
+    return Status::OK();
+  }
+
+  // Such a record could not be exported. Other operations may name one that is already stored.
+  Status CheckInsertedTimestamps(const arrow::ArrayVector& columns,
+                                 const std::vector<int>& field_indices) const {
+    for (size_t index = 0; index < columns.size(); ++index) {
+      const arrow::Array& column = *columns[index];
+      for (int64_t row = FindOverflowingTimestamp(column); row < column.length();
+           row = FindOverflowingTimestamp(column, row + 1)) {
+        if (rows_.kinds[row] != EntryKind::kInsert) continue;
+        return MakeError(column, row, GetName(field_indices[index]),
+                         "is over 292 million years from 1970; check that it counts seconds");
+      }
     }
     return Status::OK();
   }

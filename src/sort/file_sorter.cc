@@ -113,6 +113,7 @@ class FileSorter {
                            .window_bytes = std::min(limits_.window_bytes, part_bytes),
                            .max_part_bytes = part_bytes,
                            .total_bytes = read_bytes_,
+                           .guard = options_.guard,
                            .report_rows = [this](uint64_t row_count) {
                              written_row_count_ += row_count;
                              ReportProgress();

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "os/cleanup_guard.h"
 #include "output/manifest.h"
 #include "sort/block_store.h"
 #include "sort/sort_input.h"
@@ -34,6 +35,8 @@ struct SortOptions {
   uint64_t part_bytes = 512 * kMiB;
   // Called at most once, on any thread, when the runs exceed SortLimits::resident_bytes.
   std::function<Result<std::unique_ptr<BlockStore>>()> open_store;
+  // Each part's temporary file is created under it, so none appears once it has cleaned up.
+  CleanupGuard* guard = nullptr;
   // Called on several threads at once.
   std::function<void(const SortProgress& progress)> report_progress;
 };

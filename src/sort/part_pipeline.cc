@@ -79,13 +79,16 @@ void PartPipeline::RunWriter(const std::stop_token& stop) {
 }
 
 Result<PartDescription> PartPipeline::WritePart(size_t part_index, Windows windows) {
-  ARROW_ASSIGN_OR_RAISE(
-      const auto writer,
-      PartWriter::Create(options_.directory / FormatPartName(part_index, 0, options_.extension),
-                         options_.schema, options_.key_indices,
-                         {.compression = options_.compression,
-                          .allows_deltas = true,
-                          .declared_columns = options_.declared_columns}));
+  std::unique_ptr<PartWriter> writer;
+  ARROW_RETURN_NOT_OK(options_.guard->RunUninterrupted([&] {
+    return PartWriter::Create(
+               options_.directory / FormatPartName(part_index, 0, options_.extension),
+               options_.schema, options_.key_indices,
+               {.compression = options_.compression,
+                .allows_deltas = true,
+                .declared_columns = options_.declared_columns})
+        .Value(&writer);
+  }));
   for (MergeWindow& window : windows) {
     ARROW_ASSIGN_OR_RAISE(const auto rows,
                           SortRows(std::exchange(window.slices, {}), options_.key_indices));

@@ -16,6 +16,7 @@
 
 #include "base/status.h"
 #include "columnar/declared_column.h"
+#include "os/cleanup_guard.h"
 #include "output/file_committer.h"
 #include "output/manifest.h"
 #include "sort/merge_frontier.h"
@@ -38,6 +39,8 @@ class PartPipeline {
     uint64_t max_part_bytes = 0;
     // An estimate of all blocks' size.
     uint64_t total_bytes = 0;
+    // As in SortOptions.
+    CleanupGuard* guard = nullptr;
     // Called on any thread with the number of rows just written.
     std::function<void(uint64_t row_count)> report_rows;
   };

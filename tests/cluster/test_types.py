@@ -9,10 +9,13 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import MIB, LocalCluster, with_and_without_routing
+from local_cluster import MIB, LocalCluster, run_buftree, with_and_without_routing
 from model import CheckedTable, Model, assert_rows_equal
 
 import buftree
+from buftree._parts import write_part
+
+_MAX_SECONDS = (2**63 - 1) // 1000
 
 
 def _get_signed_values(bit_count: int) -> list[int]:
@@ -44,8 +47,12 @@ KEY_TYPES: dict[str, tuple[pa.DataType, list[Any]]] = {
     },
     **{
         f"timestamp_{unit}": (pa.timestamp(unit, "UTC"), _get_signed_values(64))
-        for unit in ("s", "ms", "us", "ns")
+        for unit in ("ms", "us", "ns")
     },
+    "timestamp_s": (
+        pa.timestamp("s", "UTC"),
+        [-_MAX_SECONDS, *_get_signed_values(54), _MAX_SECONDS],
+    ),
     **{
         f"decimal_{precision}": (
             pa.decimal128(precision, scale),
@@ -114,15 +121,19 @@ def test_parquet_export_keeps_values_and_writes_seconds_as_milliseconds(
     assert_rows_equal(records.cast(checked_table.model.schema), checked_table.model.get_records())
 
 
-def test_parquet_export_fails_if_seconds_overflow_milliseconds(
-    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+def test_parquet_writers_name_the_row_whose_seconds_overflow_milliseconds(
+    client: buftree.Client, table: str, tmp_path: Path
 ) -> None:
-    checked_table = CheckedTable(client, table, Model({"ts": pa.timestamp("s", "UTC")}, ["ts"]))
-    checked_table.check_batch([{"ts": 2**62}])
-    cluster.run("export", table, "--output", tmp_path / "cli", expected_exit_code=1)
-    with client.open_export(table) as export, pytest.raises(pa.ArrowInvalid):
-        export.write_parquet(tmp_path / "python")
-    assert not list(tmp_path.glob("*/_manifest.json"))
+    """Only a table of version 0.2.0 or earlier can have such a row, so it comes from a file."""
+    rows = pa.table({"id": [6, 7], "ts": pa.array([0, 2**62], pa.timestamp("s", "UTC"))})
+    with pa.ipc.new_file(tmp_path / "input.arrow", rows.schema) as writer:
+        writer.write_table(rows)
+    arguments = ("sort", tmp_path / "input.arrow", "--key", "id", "--output", tmp_path / "cli")
+    assert "row with id = 7" in run_buftree(*arguments, expected_exit_code=1).stderr
+    client.create_table(table, rows.schema, ["id"])
+    with pytest.raises(buftree.BuftreeError, match="row with id = 7"):
+        write_part(tmp_path / "cli" / "part", client.describe_table(table), rows.to_batches())
+    assert not list((tmp_path / "cli").iterdir())
 
 
 @pytest.mark.parametrize("type_name", KEY_TYPES)

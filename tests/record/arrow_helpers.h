@@ -86,6 +86,10 @@ inline std::shared_ptr<arrow::Scalar> GenerateScalar(const TypePointer& type,
   }
   const std::string bytes = GenerateBytes(type->byte_width(), random);
   const Bytes aligned = *MakeBytes(bytes)->CopySlice(0, std::ssize(bytes));
+  if (type->Equals(arrow::timestamp(arrow::TimeUnit::SECOND, "UTC"))) {
+    // An insert's seconds must fit int64 as milliseconds.
+    return *arrow::MakeScalar(type, *aligned->data_as<int64_t>() / 1000);
+  }
   return *arrow::MakeArray(arrow::ArrayData::Make(type, 1, {nullptr, aligned}))->GetScalar(0);
 }
 

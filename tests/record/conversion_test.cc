@@ -79,6 +79,30 @@ TEST(ConversionTest, ConvertsDecimals) {
   EXPECT_THAT(ConvertColumn(excess, excess->type(), "c").status(), IsInvalidWith("value 1000.00"));
 }
 
+TEST(ConversionTest, ADecimalBecomesOnlyAFloatWithItsDigits) {
+  ExpectConversion(arrow::decimal128(38, 18), R"(["0.100000000000000000"])", "float32", "[0.1]");
+  ExpectConversion(arrow::decimal128(11, 2), R"(["123456792.00", "12345.67", null])", "float32",
+                   "[123456792, 12345.67, null]");
+  ExpectConversion(arrow::decimal128(20, 17), R"(["0.30000000000000004"])", "float64",
+                   "[0.30000000000000004]");
+  ExpectLosses(arrow::decimal128(11, 2), R"(["123456790.00", "1234567.90"])", "float32");
+  ExpectLosses(arrow::decimal128(30, 0), R"(["100000000000000000000000"])", "float64");
+}
+
+TEST(ConversionTest, RejectsTheLowestIntegerAsADecimal) {
+  for (const auto& type :
+       {arrow::decimal32(9, 2), arrow::decimal64(18, 2), arrow::decimal128(18, 2),
+        arrow::decimal128(38, 2), arrow::decimal256(76, 2)}) {
+    const auto bytes =
+        arrow::Buffer::FromString(std::string(type->byte_width() - 1, '\0') + '\x80');
+    const auto column = arrow::MakeArray(arrow::ArrayData::Make(type, 1, {nullptr, bytes}));
+    for (const auto& target : {arrow::decimal128(18, 2), arrow::decimal256(76, 2)}) {
+      EXPECT_THAT(ConvertColumn(column, target, "amount").status(), IsInvalidWith("without loss"))
+          << *type << " to " << *target;
+    }
+  }
+}
+
 TEST(ConversionTest, ConvertsTimes) {
   ExpectConversion(arrow::timestamp(TimeUnit::NANO, "Asia/Tokyo"), "[-2000]", "timestamp[us]",
                    "[-2]");

@@ -1,0 +1,75 @@
+"""Whatever a table accepts can be exported, and a restore keeps every record or is refused."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import buftree
+
+
+def _export_rows(cluster, client, table, directory, rows, key):
+    client.create_table(table, rows.schema, key)
+    client.submit(table, rows)
+    cluster.run("export", table, "--output", directory)
+
+
+def _read_table(cluster, table, directory):
+    cluster.run("export", table, "--output", directory)
+    return pq.read_table(directory).to_pydict()
+
+
+@pytest.mark.parametrize("names", [[" op"], ["limit "], ["amount", "amount "], ["Op", " end_id"]])
+def test_restore_keeps_names_with_outer_spaces(cluster, client, table, tmp_path, names):
+    rows = pa.table({"id": [1, 2]} | {name: ["delete", name] for name in names})
+    _export_rows(cluster, client, table, tmp_path / "export", rows, ["id"])
+    cluster.run("submit", f"{table}_copy", tmp_path / "export")
+    assert _read_table(cluster, f"{table}_copy", tmp_path / "copy") == rows.to_pydict()
+
+
+def test_csv_column_with_outer_spaces_is_not_the_operation(cluster, client, table, tmp_path):
+    client.create_table(table, pa.schema({"id": pa.int64(), " op": pa.string()}), ["id"])
+    (tmp_path / "input.csv").write_text("id, op\n1, delete\n")
+    cluster.run("submit", table, tmp_path / "input.csv")
+    assert _read_table(cluster, table, tmp_path / "export") == {"id": [1], " op": ["delete"]}
+
+
+@pytest.mark.parametrize(
+    ("columns", "key", "options", "is_accepted"),
+    [
+        ({"shop": pa.int64(), "code": pa.string()}, ["shop"], (), False),
+        ({"shop": pa.int64()}, ["shop"], ("--ignore-column", "code"), False),
+        ({"shop": pa.int64(), "code": pa.int64()}, ["shop", "code"], (), False),
+        ({"Code": pa.string(), "id": pa.int8()}, ["Code", "id"], ("--rename", "shop=id"), True),
+    ],
+)
+def test_restore_into_another_key_merges_no_records(
+    cluster, client, table, tmp_path, columns, key, options, is_accepted
+):
+    rows = pa.table({"shop": [1, 1], "code": ["01", "1"]})
+    _export_rows(cluster, client, table, tmp_path / "export", rows, ["shop", "code"])
+    client.create_table(f"{table}_copy", pa.schema(columns), key)
+    arguments = ("submit", f"{table}_copy", tmp_path / "export", *options)
+    process = cluster.run(*arguments, expected_exit_code=0 if is_accepted else 2)
+    assert is_accepted or "key column 'code'" in process.stderr
+    restored_rows = _read_table(cluster, f"{table}_copy", tmp_path / "copy")
+    assert len(restored_rows[key[0]]) == (2 if is_accepted else 0)
+
+
+def test_largest_timestamps_of_seconds_are_restored(cluster, client, table, tmp_path):
+    max_seconds = (2**63 - 1) // 1000
+    seconds = pa.array([-max_seconds, max_seconds], pa.timestamp("s", "UTC"))
+    _export_rows(cluster, client, table, tmp_path / "export", pa.table({"ts": seconds}), ["ts"])
+    cluster.run("submit", f"{table}_copy", tmp_path / "export")
+    query = pa.table({"op": ["range"], "end_ts": pa.array([2**63 - 1], seconds.type)})
+    assert client.execute(f"{table}_copy", query)["ts"].combine_chunks() == seconds
+
+
+@pytest.mark.parametrize("name", ["key_ts", "value_ts"])
+@pytest.mark.parametrize("seconds", [2**63 // 1000 + 1, -(2**63)])
+def test_timestamp_that_parquet_cannot_store_is_not_inserted(client, table, name, seconds):
+    schema = pa.schema(dict.fromkeys(["key_ts", "value_ts"], pa.timestamp("s", "UTC")))
+    client.create_table(table, schema, ["key_ts"])
+    rows = pa.table({"key_ts": [0, 1], "value_ts": [0, 1]} | {name: [0, seconds]}, schema)
+    with pytest.raises(buftree.InvalidInputError, match=f"row 1, column '{name}'"):
+        client.submit(table, rows)
+    client.submit(table, rows.append_column("op", [["insert", "delete"]]))

@@ -1,0 +1,66 @@
+"""A `sort` that fails or is interrupted leaves a complete output or none, and keeps its input."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from local_cluster import BINARY, TIMEOUT_SECONDS
+
+
+@pytest.fixture(scope="module")
+def shim_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("shim") / "shim.so"
+    source_path = Path(__file__).with_name("sort_fault_shim.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, source_path], check=True)
+    return path
+
+
+@pytest.fixture
+def input_path(tmp_path):
+    pq.write_table(pa.table({"k": np.arange(500_000)[::-1]}), tmp_path / "input.parquet")
+    return tmp_path / "input.parquet"
+
+
+def _run_sort(input_path, directory, *options, stdin=None, **environment):
+    options += ("--key", "k", "--output", directory, "--part-size", "1MiB", "--no-cluster")
+    command = [BINARY, "sort", input_path, "--threads", "1", *options]
+    return subprocess.run(
+        command, env=os.environ | environment, stdin=stdin, timeout=TIMEOUT_SECONDS
+    ).returncode
+
+
+def test_no_part_appears_after_a_signal(tmp_path, input_path, shim_path):
+    directory = tmp_path / "sorted"
+    assert _run_sort(input_path, directory, LD_PRELOAD=shim_path, SIGNAL_AT_FILE=".part-") == 143
+    assert os.listdir(directory) == []
+
+
+def test_signal_leaves_no_manifest_without_parts(tmp_path, input_path, shim_path):
+    directory = tmp_path / "sorted"
+    _run_sort(input_path, directory, LD_PRELOAD=shim_path, SIGNAL_AT_FILE="._manifest.json")
+    parts = json.loads((directory / "_manifest.json").read_text())["parts"]
+    assert sorted(os.listdir(directory)) == ["_manifest.json", *(part["file"] for part in parts)]
+
+
+def test_failed_sync_of_the_manifest_leaves_no_output(tmp_path, input_path, shim_path):
+    directory = tmp_path / "sorted"
+    environment = {"LD_PRELOAD": shim_path, "FAIL_SYNC_AFTER_FILE": directory / "_manifest.json"}
+    assert _run_sort(input_path, directory, **environment) == 1
+    assert os.listdir(directory) == []
+
+
+def test_input_within_the_output_directory_is_refused(tmp_path, input_path):
+    directory = tmp_path / "sorted"
+    assert _run_sort(input_path, directory) == 0
+    (directory / "_replaced").mkdir()
+    replaced_path = input_path.rename(directory / "_replaced" / "part-0000000-000000.parquet")
+    paths = sorted(directory.rglob("*"))
+    with min(directory.glob("part-*")).open("rb") as part:
+        assert _run_sort("-", directory, "--overwrite", stdin=part) == 2
+    assert _run_sort(replaced_path, directory, "--overwrite") == 2
+    assert sorted(directory.rglob("*")) == paths
