@@ -105,27 +105,30 @@ std::string ConvertToStoredKeys(std::string packed, const Layout& layout) {
   return packed;
 }
 
-RangeSet ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
-                           const RangeSet& assigned_ranges) {
-  RangeSet candidates = RangeSet(stored_range).Intersect(assigned_ranges);
-  if (layout.stripings().empty()) return candidates;
+std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
+                                        const RangeSet& assigned_ranges) {
+  const RangeSet candidates = RangeSet(stored_range).Intersect(assigned_ranges);
+  if (layout.stripings().empty()) return {candidates.begin(), candidates.end()};
   const bool is_striped = IsStripedKey(stored_range.lower);
-  RangeSet ranges;
+  std::vector<KeyRange> pieces;
   for (const Layout::Interval& interval : layout.SplitRange(GetTableKeys(stored_range))) {
     if ((interval.striping != nullptr) != is_striped) continue;
     const RangeSet area(is_striped ? GetStripeArea(*interval.striping) : interval.range);
     for (const KeyRange& candidate : area.Intersect(candidates)) {
       if (!is_striped) {
-        ranges.Add(candidate);
+        pieces.push_back(candidate);
         continue;
       }
       for (uint32_t stripe = GetStripeIndex(candidate.lower);
            stripe <= GetStripeIndex(candidate.upper); ++stripe) {
-        ranges.Add(GetStoredRange(*interval.striping, stripe, interval.range).Intersect(candidate));
+        KeyRange piece =
+            GetStoredRange(*interval.striping, stripe, interval.range).Intersect(candidate);
+        if (!piece.IsEmpty()) pieces.push_back(std::move(piece));
       }
     }
   }
-  return ranges;
+  std::ranges::sort(pieces, {}, &KeyRange::lower);
+  return pieces;
 }
 
 void AppendWithTableKeys(std::string_view packed, std::string& output) {

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/key_range.h"
 #include "control/layout.h"
@@ -17,9 +18,11 @@ namespace buftree {
 // destination, which resolves it.
 std::string ConvertToStoredKeys(std::string packed, const Layout& layout);
 
-// Returns the keys among `assigned_ranges` that the range query `stored_range` must read.
-RangeSet ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
-                           const RangeSet& assigned_ranges);
+// Returns the keys among `assigned_ranges` that the range query `stored_range` must read, as
+// ascending pieces. Within a piece, stored keys are in the order of their table keys, so the query's
+// limit applies to each piece. Adjacent stripes are therefore never joined.
+std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
+                                        const RangeSet& assigned_ranges);
 
 // Appends the entries of `packed` to `output`, with table keys.
 void AppendWithTableKeys(std::string_view packed, std::string& output);

@@ -1,5 +1,7 @@
 #include "control/layout.h"
 
+#include <map>
+#include <ranges>
 #include <set>
 #include <string>
 
@@ -64,11 +66,37 @@ TEST(LayoutTest, RangeQueryReadsEachOfItsKeysOnceAndNoOther) {
       for (const Entry entry : EntryRange(slice)) {
         const KeyRange stored{std::string(entry.key),
                               std::string(DecodeRangeValue(entry.value).upper)};
-        match_count += ResolveRangeQuery(stored, layout, assigned).IsEmpty() ? 0 : 1;
+        match_count += ResolveRangeQuery(stored, layout, assigned).empty() ? 0 : 1;
       }
       ASSERT_EQ(match_count, range.Contains(key) ? 1 : 0) << "seed " << seed;
     }
   }
+}
+
+TEST(LayoutTest, LimitOfEachPieceKeepsTheFirstKeysOfAStripedTable) {
+  constexpr size_t kLimit = 5;
+  wire::Striping striping;
+  striping.set_id(1);
+  *striping.mutable_range() = ToWire(kTable);
+  striping.set_stripe_count(4);
+  striping.set_hashed_bits(40);
+  Layout layout;
+  layout.SetStriping(striping);
+  std::map<std::string, char> suffixes_by_stored_key;
+  for (char suffix = 0; suffix < 100; ++suffix) {
+    suffixes_by_stored_key[layout.GetStoredKey(kTable.lower + suffix)] = suffix;
+  }
+
+  // One node answers all stripes.
+  const KeyRange area = GetStripeArea(striping);
+  std::set<char> suffixes;
+  for (const KeyRange& piece : ResolveRangeQuery(area, layout, RangeSet(area))) {
+    const std::ranges::subrange records(suffixes_by_stored_key.lower_bound(piece.lower),
+                                        suffixes_by_stored_key.lower_bound(piece.upper));
+    suffixes.insert_range(records | std::views::values | std::views::take(kLimit));
+  }
+  EXPECT_EQ(suffixes | std::views::take(kLimit) | std::ranges::to<std::vector>(),
+            (std::vector<char>{0, 1, 2, 3, 4}));
 }
 
 TEST(LayoutTest, StoredEntriesAreInOrderAndConvertBack) {
