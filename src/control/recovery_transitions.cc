@@ -63,6 +63,7 @@ void SkipReservedNumbers(ControlState& state) {
 // Makes the current entry of `halted` the entry of `recovered` after a gap. The gap has term 0, so
 // the recovered log contains no position that either log had beyond the backup.
 void ContinueLog(const ControlState& halted, ControlState& recovered) {
+  recovered.entry_version = halted.entry_version;
   wire::ClusterRecord& cluster = recovered.cluster;
   const uint64_t gap_index = cluster.index() + 1;
   cluster.set_index(std::max(gap_index, halted.cluster.index()) + 1);

@@ -248,6 +248,7 @@ void PlanRound(ControlState& state, const wire::PlanRound& command) {
   auto round = std::make_shared<Round>();
   round->directory = state.directory;
   round->plan.set_number(cluster.planned_round() + 1);
+  round->plan.set_start_stamp(cluster.planned_stamp());
   RoundPlanner planner(state, *round);
   planner.PlanCopies(command.byte_limit());
   planner.PlanUpdates(command.byte_limit());

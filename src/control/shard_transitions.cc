@@ -96,9 +96,11 @@ void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
   const KeyRange range = FromWire(command.range());
   // An empty table's replicas are complete at once, provided that each node is up and so is known
   // to have a checkpoint.
-  const bool is_empty =
-      IsInEmptyTable(state, range) &&
-      std::ranges::all_of(command.nodes(), [&](NodeId node) { return state.IsUp(node); });
+  const bool is_table_empty = IsInEmptyTable(state, range);
+  const bool is_empty = is_table_empty && std::ranges::all_of(command.nodes(), [&](NodeId node) {
+                          return state.IsUp(node);
+                        });
+  if (state.entry_version == 1 && is_table_empty && !is_empty) return;
   EditShards(state, RangeSet(range), [&](wire::Shard& shard) {
     if (shard.replicas().empty() && !(is_empty && range == GetTableRange(GetTableId(range.lower))))
       return;
@@ -131,7 +133,7 @@ void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
 void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command) {
   const auto record = state.nodes.find(command.node());
   // The registration of a node that is down may be on its way, with an older checkpoint.
-  if (state.IsDown(command.node()) ||
+  if (record == state.nodes.end() || (state.entry_version >= 2 && state.IsDown(command.node())) ||
       record->second.incarnation() != command.checkpoint().incarnation()) {
     return;
   }

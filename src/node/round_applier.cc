@@ -97,6 +97,15 @@ std::vector<NodeId> ListRelays(const ControlState& state, NodeId node) {
   return state.cluster.group_size() != 0 ? state.GetGroupMembers(node) : std::vector<NodeId>();
 }
 
+// A control log whose replay numbers the rounds differently would make the node skip updates.
+Status CheckContinuity(const wire::NodeCheckpoint& applied, const wire::RoundPlan& plan) {
+  if (plan.start_stamp() == 0 || plan.start_stamp() == applied.end_stamp()) return Status::OK();
+  return MakeCorruption("the control log does not match this node's data: round ", plan.number(),
+                        " starts at stamp ", plan.start_stamp(),
+                        ", but the node has applied round ", applied.round(), " up to stamp ",
+                        applied.end_stamp());
+}
+
 }  // namespace
 
 Task<> RoundApplier::Run() {
@@ -106,6 +115,10 @@ Task<> RoundApplier::Run() {
       round = state_.FindRound(local_.applied().round() + 1);
       return local_.incarnation() != 0 && !state_.IsDown(local_.id()) && round != nullptr;
     });
+    if (const Status status = CheckContinuity(local_.applied(), round->plan); !status.ok()) {
+      rpc_.runtime().Crash(status);
+      co_return;
+    }
     reset_count_ = local_.reset_count();
     co_await AdoptDirectory(*round);
     round_timer_.BeginInterval(rpc_.runtime().GetTime());
