@@ -78,8 +78,11 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   batch.set_commit_time(cluster.time());
   batch.set_has_open_results(command.has_queries());
   batch.set_owner(command.owner());
-  if (state.entry_version >= 3 && command.has_queries() && !command.id().session().empty()) {
-    batch.set_session_hash(HashSessionName(command.id().session()));
+  if (state.entry_version >= 3 && command.has_queries()) {
+    batch.set_commit_index(state.cluster.index());
+    if (!command.id().session().empty()) {
+      batch.set_session_hash(HashSessionName(command.id().session()));
+    }
   }
   *batch.mutable_segments() = command.segments();
   *batch.mutable_avoided_ranges() = command.avoided_ranges();

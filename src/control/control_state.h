@@ -139,6 +139,8 @@ struct ControlState {
   std::map<NodeId, wire::NodeRecord> nodes;
   std::map<uint32_t, wire::GatewayRecord> gateways;
   std::map<std::string, wire::TableRecord> tables;
+  // The most recent ones, oldest first.
+  std::deque<wire::DroppedTable> dropped_tables;
   std::map<std::string, wire::SessionRecord> sessions;
   // By owner. Each vector is ascending and not empty.
   std::map<uint64_t, std::vector<uint64_t>> expired_session_hashes;

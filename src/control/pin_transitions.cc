@@ -40,7 +40,8 @@ void ForgetCancelledQueries(ControlState& state, const wire::RecordProgress& pro
                   }));
 }
 
-wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command) {
+wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command,
+                          uint64_t revision) {
   const auto table = state.tables.find(command.table_name());
   if (!command.table_name().empty() && table == state.tables.end()) {
     return MakeOutcome(MakeMissingTableError(command.table_name()));
@@ -52,14 +53,15 @@ wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command)
   std::vector<uint64_t> sequences;
   for (const uint64_t sequence : state.open_sequences) {
     const wire::BatchRecord& batch = state.batches.at(sequence);
-    if (matches_table(batch.table_id()) &&
+    if (batch.commit_index() <= revision && matches_table(batch.table_id()) &&
         (command.session().empty() || batch.session_hash() == session_hash)) {
       sequences.push_back(sequence);
     }
   }
   for (const uint64_t sequence : sequences) CloseResults(state, sequence);
   const size_t export_count = std::erase_if(state.exports, [&](const auto& entry) {
-    return command.session().empty() && matches_table(entry.second.table_id());
+    return command.session().empty() && entry.second.begin_index() <= revision &&
+           matches_table(entry.second.table_id());
   });
   wire::Outcome outcome;
   outcome.set_released_count(sequences.size() + export_count);

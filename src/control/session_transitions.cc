@@ -175,6 +175,7 @@ wire::Outcome OpenSession(ControlState& state, const std::string& name, uint64_t
     state.sessions.emplace(name, std::move(session));
   }
   wire::SessionRecord& session = state.sessions.at(name);
+  if (state.entry_version >= 3) session.set_open_index(state.cluster.index());
   RecordSessionUse(state, session);
   StartAttempt(state, session);
   wire::Outcome outcome;

@@ -138,6 +138,7 @@ std::string ControlState::SerializeSnapshot() const {
   CopyRecords(batches | std::views::values, snapshot.mutable_batches());
   CopyRecords(exports | std::views::values, snapshot.mutable_exports());
   CopyRecords(history, snapshot.mutable_history());
+  CopyRecords(dropped_tables, snapshot.mutable_dropped_tables());
   CopyRecords(outcomes | std::views::values, snapshot.mutable_outcomes());
   CopyRecords(settled_layout.stripings(), snapshot.mutable_settled_stripings());
   CopyRecords(layout_changes, snapshot.mutable_layout_changes());
@@ -181,6 +182,7 @@ Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
     state.expired_session_hashes[expired.owner()].assign_range(expired.hashes());
   }
   state.history.assign_range(snapshot.history());
+  state.dropped_tables.assign_range(snapshot.dropped_tables());
   for (const wire::Striping& striping : snapshot.settled_stripings()) {
     state.settled_layout.SetStriping(striping);
   }

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/runtime.h"
+#include "control/revision_fence.h"
 #include "control/transitions.h"
 #include "record/entry.h"
 
@@ -88,6 +89,7 @@ Status CreateTable(ControlState& state, const wire::TableRecord& command) {
   table.set_name(command.name());
   table.set_schema(command.schema());
   if (state.entry_version >= 3) {
+    table.set_creation_index(state.cluster.index());
     // The last sequence number may also describe a table of this name that was dropped after it.
     const wire::ClusterRecord& cluster = state.cluster;
     const bool follows_drop =
@@ -107,7 +109,10 @@ Status DropTable(ControlState& state, const std::string& name) {
   if (table.empty()) return MakeMissingTableError(name);
   const uint32_t table_id = table.mapped().id();
   state.table_names_by_id.erase(table_id);
-  if (state.entry_version >= 3) state.cluster.set_last_drop_sequence(state.cluster.last_sequence());
+  if (state.entry_version >= 3) {
+    state.cluster.set_last_drop_sequence(state.cluster.last_sequence());
+    RememberDrop(state, table.mapped());
+  }
   EditShards(state, RangeSet(GetTableRange(table_id)),
              [](wire::Shard& shard) { shard.clear_replicas(); });
   RemoveStripings(state, table_id);
@@ -161,6 +166,7 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
   }
   wire::ExportRecord& pin = state.exports[export_id];
   pin.set_expiry_time(expiry_time);
+  if (state.entry_version >= 3) pin.set_begin_index(state.cluster.index());
   pin.set_id(export_id);
   pin.set_table_id(table->second.id());
   pin.set_end_stamp(state.history[sequence - oldest_sequence].end_stamp());

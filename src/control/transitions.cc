@@ -6,6 +6,7 @@
 #include "base/work_counters.h"
 #include "control/invariants.h"
 #include "control/recovery_transitions.h"
+#include "control/revision_fence.h"
 
 namespace buftree {
 namespace {
@@ -32,6 +33,7 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
 
 wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& request) {
   using Request = wire::ClientRequest;
+  if (const auto status = CheckRevision(state, request)) return MakeOutcome(*status);
   switch (request.request_case()) {
     case Request::kCreateTable:
       return MakeOutcome(CreateTable(state, request.create_table()));
@@ -62,7 +64,7 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
       }
       break;
     case Request::kReleasePins:
-      return ReleasePins(state, request.release_pins());
+      return ReleasePins(state, request.release_pins(), GetRevision(request));
     case Request::kBeginExport:
       return BeginExport(state, request.id(), request.begin_export());
     case Request::kRenewExport:
@@ -74,6 +76,10 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
       state.exports.erase(request.end_export());
       break;
     case Request::kSetNodeMode:
+      if (const auto node = state.nodes.find(request.set_node_mode().node());
+          node != state.nodes.end() && state.entry_version >= 3) {
+        node->second.set_mode_index(state.cluster.index());
+      }
       return MakeOutcome(SetNodeMode(state, request.set_node_mode()));
     case Request::REQUEST_NOT_SET:
       break;

@@ -112,7 +112,8 @@ void CloseResults(ControlState& state, uint64_t sequence);
 // Tells the nodes to drop the queries of `batch`, whose results are being closed.
 void CancelQueries(ControlState& state, const wire::BatchRecord& batch);
 void ForgetCancelledQueries(ControlState& state, const wire::RecordProgress& progress);
-wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command);
+// Releases only what the entries up to `revision` have pinned.
+wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command, uint64_t revision);
 // Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
 // have been lost.
 void RepeatQueries(ControlState& state, const RangeSet& ranges);

@@ -19,8 +19,8 @@ namespace buftree {
 std::string ConvertToStoredKeys(std::string packed, const Layout& layout);
 
 // Returns the keys among `assigned_ranges` that the range query `stored_range` must read, as
-// ascending pieces. Within a piece, stored keys are in the order of their table keys, so the query's
-// limit applies to each piece. Adjacent stripes are therefore never joined.
+// ascending pieces. Within a piece, stored keys are in the order of their table keys, so the
+// query's limit applies to each piece. Adjacent stripes are therefore never joined.
 std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
                                         const RangeSet& assigned_ranges);
 
