@@ -37,11 +37,9 @@ class Export:
         `output_directory` must be empty or absent. Returns the manifest.
         """
         directory = Path(output_directory)
-        _export_directory.create_plan(
-            self._gateways, directory, self._table, self._pin, self.schema
+        return _export_directory.write_pinned_export(
+            self._gateways, directory, self._table, self._pin, self.schema, thread_count
         )
-        writer = _export_directory.ExportWriter(self._gateways, directory, is_pin_live=True)
-        return writer.write_files(thread_count)
 
     def close(self) -> None:
         self._reader.close()

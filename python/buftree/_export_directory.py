@@ -3,30 +3,26 @@
 import contextlib
 import fcntl
 import functools
-import itertools
-import json
-import os
-import shutil
 import threading
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import BinaryIO
 
 import pyarrow as pa
 
-from buftree._errors import BuftreeError, InvalidInputError
+from buftree import _export_files as files
+from buftree._errors import BuftreeError, InvalidInputError, RefusedError
 from buftree._export_pin import ExportPin
+from buftree._export_range import RangeWriter
 from buftree._gateways import GatewayPool, JsonObject
-from buftree._parts import create_directory, create_file, sync_path, write_part
+from buftree._parts import write_part
 from buftree._schema import format_schema, parse_table_info
 
 DEFAULT_PART_BYTES = 512 << 20
 DEFAULT_RESUME_TIMEOUT_SECONDS = 3600
 
-_MANIFEST_NAME = "_manifest.json"
-_PLAN_NAME = "_plan.json"
-_VERSION = 1
+_MANIFEST_VERSION = 1
 
 
 def export_table(
@@ -41,188 +37,230 @@ def export_table(
     thread_count: int,
 ) -> JsonObject:
     """See Client.export_parquet."""
-    if not (resume and _has_export(directory)):
+    _check_is_positive(part_bytes=part_bytes, thread_count=thread_count)
+    if not (resume and files.has_export(directory)):
         pin, schema = ExportPin.begin(gateways, table, sequence, selection, resume_timeout)
         try:
-            create_plan(gateways, directory, table, pin, schema)
+            _create_plan(gateways, directory, table, pin, schema)
         except InvalidInputError:
             pin.end()
-            if not (resume and _has_export(directory)):
+            if not (resume and files.has_export(directory)):
                 raise
-    try:
-        writer = ExportWriter(gateways, directory, part_bytes)
-        _check_is_requested_export(writer.describe_export(), table, sequence, selection)
+    with _open_plan(directory) as plan:
+        if plan is None:
+            _check_is_requested_export(files.read_manifest(directory), table, sequence, selection)
+            return _accept_complete_export(gateways, directory)
+        _check_is_requested_export(_start_manifest(plan), table, sequence, selection)
+        writer = _ExportWriter(gateways, directory, plan, part_bytes)
         manifest = writer.write_files(thread_count)
-        writer.pin.end()
-    except (BuftreeError, OSError):
-        if not (directory / _MANIFEST_NAME).exists():
-            raise
-        # Another writer has completed the export.
-        manifest = json.loads((directory / _MANIFEST_NAME).read_text())
-        _check_is_requested_export(manifest, table, sequence, selection)
-        _remove_progress_files(directory)
+    # In another cluster, the pin's id may belong to another export.
+    with contextlib.suppress(BuftreeError):
+        if writer.pin.is_of_table(gateways.call_action("describe_table", table=table)):
+            writer.pin.end()
     return manifest
 
 
-def create_plan(
+def write_pinned_export(
+    gateways: GatewayPool,
+    directory: Path,
+    table: str,
+    pin: ExportPin,
+    schema: pa.Schema,
+    thread_count: int,
+) -> JsonObject:
+    """See Export.write_parquet."""
+    _check_is_positive(thread_count=thread_count)
+    created_plan = _create_plan(gateways, directory, table, pin, schema)
+    with _open_plan(directory):
+        writer = _ExportWriter(gateways, directory, created_plan, DEFAULT_PART_BYTES, pin)
+        return writer.write_files(thread_count)
+
+
+def _check_is_positive(**arguments: int) -> None:
+    for name, value in arguments.items():
+        if value < 1:
+            raise InvalidInputError(f"{name} must be at least 1, not {value}")
+
+
+def _create_plan(
     gateways: GatewayPool, directory: Path, table: str, pin: ExportPin, schema: pa.Schema
-) -> None:
+) -> JsonObject:
     """`schema` has the exported columns."""
-    key = gateways.call_action("describe_table", table=table)["schema"]["key"]
+    description = gateways.call_action("describe_table", table=table)
+    if not pin.is_of_table(description):
+        raise RefusedError(f"table {table!r} was dropped and created again")
     plan = {
-        "version": _VERSION,
+        "version": files.PLAN_VERSION,
+        "id": uuid.uuid4().hex,
         "table": table,
-        "schema": format_schema(schema, key),
+        "table_id": pin.table_id or "",
+        "schema": format_schema(schema, description["schema"]["key"]),
         "selection": pin.selection,
         "pin": {"id": pin.id, "sequence": pin.sequence, "tickets": pin.tickets},
     }
-    create_directory(directory)
-    if all(path.match(f".{_PLAN_NAME}.*.tmp") for path in directory.iterdir()):
-        with contextlib.suppress(FileExistsError):
-            with create_file(directory / _PLAN_NAME, replaces=False) as path:
-                path.write_text(json.dumps(plan, indent=2) + "\n")
-            return
-    raise InvalidInputError(f"output_directory {str(directory)!r} is not empty")
+    if not files.write_plan(directory, plan):
+        raise InvalidInputError(f"output_directory {str(directory)!r} is not empty")
+    return plan
 
 
-class ExportWriter:
-    """One writer's work on the plan in `directory`."""
+@contextlib.contextmanager
+def _open_plan(directory: Path) -> Iterator[JsonObject | None]:
+    """Keeps a new export out of `directory`. Yields None if it has a manifest and no plan."""
+    with contextlib.ExitStack() as stack:
+        files.try_lock(stack.enter_context(files.open_directory(directory)), fcntl.LOCK_SH)
+        plan = None
+        try:
+            # NFS does not share a directory's lock between machines.
+            file = stack.enter_context((directory / files.PLAN_NAME).open("rb"))
+            files.try_lock(file, fcntl.LOCK_SH)
+            plan = files.parse_plan(file.read())
+        except FileNotFoundError:
+            if not files.has_export(directory):
+                raise
+        yield plan
+
+
+def _start_manifest(plan: JsonObject) -> JsonObject:
+    return {
+        "version": _MANIFEST_VERSION,
+        "table": plan["table"],
+        "table_id": plan["table_id"],
+        "export_id": plan["id"],
+        "sequence": plan["pin"]["sequence"],
+        "selection": plan["selection"],
+    }
+
+
+def _accept_complete_export(gateways: GatewayPool, directory: Path) -> JsonObject:
+    manifest = files.read_manifest(directory)
+    table, table_id = manifest["table"], manifest.get("table_id")
+    actual_id = table_id
+    # A complete export needs neither the cluster nor its table.
+    with contextlib.suppress(BuftreeError):
+        actual_id = gateways.call_action("describe_table", table=table).get("table_id")
+    if table_id and actual_id != table_id:
+        raise InvalidInputError(
+            f"output_directory holds an export of table {table!r} of another cluster, "
+            "or from before it was created again"
+        )
+    return _accept_manifest(directory, None)
+
+
+def _accept_manifest(directory: Path, plan: JsonObject | None) -> JsonObject:
+    """Returns another writer's manifest once it is durable, unless it is not that of `plan`."""
+    # That writer holds this claim until it knows whether the manifest stays.
+    with contextlib.suppress(OSError), (directory / files.format_log_name(0)).open("r+b") as log:
+        files.try_lock(log, fcntl.LOCK_EX)
+    manifest = files.read_manifest(directory)
+    if plan and not files.is_manifest_of_plan(manifest, plan):
+        raise InvalidInputError(
+            "output_directory has the plan of one export and the manifest of another; "
+            "use a new directory for each export, or remove that manifest to continue with the plan"
+        )
+    files.verify_and_sync_parts(directory, manifest["parts"])
+    files.remove_progress_files(directory)
+    return manifest
+
+
+class _ExportWriter:
+    """One writer's work on `plan`."""
 
     def __init__(
         self,
         gateways: GatewayPool,
         directory: Path,
-        part_bytes: int = DEFAULT_PART_BYTES,
-        is_pin_live: bool = False,
+        plan: JsonObject,
+        part_bytes: int,
+        live_pin: ExportPin | None = None,
     ) -> None:
-        self._plan = json.loads((directory / _PLAN_NAME).read_text())
-        if self._plan["version"] != _VERSION:
-            raise InvalidInputError(f"{_PLAN_NAME} has the version {self._plan['version']}")
-        self.pin = ExportPin(
-            gateways, **self._plan["pin"], selection=self._plan.get("selection", {})
+        self.pin = live_pin or ExportPin(
+            gateways, **plan["pin"], selection=plan["selection"], table_id=plan["table_id"]
         )
+        self._plan = plan
         self._directory = directory
         self._part_bytes = part_bytes
-        self._table = parse_table_info(self._plan)
         self._lock = threading.Lock()
-        self._live_pin = self.pin if is_pin_live else None
+        self._live_pin = live_pin
         self._is_stopped = False
         self._range_parts: dict[int, list[JsonObject]] = {}
 
-    def describe_export(self) -> JsonObject:
-        return {
-            "version": _VERSION,
-            "table": self._table.name,
-            "sequence": self.pin.sequence,
-            "selection": self.pin.selection,
-        }
-
     def write_files(self, thread_count: int) -> JsonObject:
         """Returns the manifest."""
+        manifest_path = self._directory / files.MANIFEST_NAME
+        if manifest_path.exists():
+            return _accept_manifest(self._directory, self._plan)
+        with contextlib.ExitStack() as stack:
+            try:
+                parts = self._write_parts(thread_count)
+                # The claim on range 0 lets one writer at a time complete the export.
+                stack.enter_context(self._claim_range(0, fcntl.LOCK_EX))
+            except (BuftreeError, OSError):
+                if not manifest_path.exists():
+                    raise
+                return _accept_manifest(self._directory, self._plan)
+            return self._complete_export(parts)
+
+    def _write_parts(self, thread_count: int) -> list[JsonObject]:
         indices = range(len(self.pin.tickets))
         with contextlib.ExitStack() as stack:
             stack.callback(self._end_own_pin)
-            # Keeps a new export from replacing this one.
-            _try_lock(stack.enter_context((self._directory / _PLAN_NAME).open("rb")), fcntl.LOCK_SH)
             executor = stack.enter_context(ThreadPoolExecutor(thread_count))
             stack.callback(setattr, self, "_is_stopped", True)
             # The second pass waits for other writers' ranges, and finishes those of failed ones.
             for operation in (fcntl.LOCK_EX | fcntl.LOCK_NB, fcntl.LOCK_EX):
                 list(executor.map(functools.partial(self._write_range, operation), indices))
-            return self._complete_export([p for i in indices for p in self._range_parts[i]])
+        return [part for index in indices for part in self._range_parts[index]]
 
     def _get_live_pin(self) -> ExportPin:
         with self._lock:
-            self._live_pin = self._live_pin or self.pin.resume(self._table.name)
+            self._live_pin = self._live_pin or self.pin.resume(self._plan["table"])
             return self._live_pin
 
     def _end_own_pin(self) -> None:
         if self._live_pin is not None and self._live_pin is not self.pin:
             self._live_pin.end()
 
+    @contextlib.contextmanager
+    def _claim_range(self, index: int, lock_operation: int) -> Iterator[RangeWriter | None]:
+        with (self._directory / files.format_log_name(index)).open("a+b") as log:
+            is_locked = files.try_lock(log, lock_operation)
+            yield RangeWriter(self._directory, self._plan, index, log) if is_locked else None
+
     def _write_range(self, lock_operation: int, index: int) -> None:
         if index in self._range_parts or self._is_stopped:
             return
-        with (self._directory / f"_range-{index:07}.jsonl").open("a+b") as log:
-            if not _try_lock(log, lock_operation):
+        with self._claim_range(index, lock_operation) as writer:
+            if writer is None:
                 return
-            parts, ticket = self._read_log(log, index)
-            rows = self._get_live_pin().read_rows(ticket) if ticket else iter(())
+            if writer.ticket:
+                writer.write_rows(self._read_rows(writer.ticket), self._part_bytes)
+            self._range_parts[index] = writer.parts
 
-            def take_part_rows() -> Iterator[pa.RecordBatch]:
-                nonlocal ticket
-                byte_count = 0
-                while byte_count < self._part_bytes:
-                    if self._is_stopped:
-                        raise BuftreeError("another range has failed")
-                    record_batch, ticket = next(rows, (None, ""))
-                    if record_batch is None:
-                        return
-                    byte_count += record_batch.nbytes
-                    yield record_batch
-
-            while ticket:
-                part_rows = take_part_rows()
-                new_parts = []
-                if (first_rows := next(part_rows, None)) is not None:
-                    path = self._directory / _format_part_name(index, len(parts))
-                    all_rows = itertools.chain([first_rows], part_rows)
-                    new_parts.append(write_part(path, self._table, all_rows))
-                entry = {"export_id": self.pin.id, "parts": new_parts, "ticket": ticket}
-                log.write(json.dumps(entry).encode() + b"\n")
-                log.flush()
-                os.fdatasync(log.fileno())
-                parts += new_parts
-            self._range_parts[index] = parts
-
-    def _read_log(self, log: BinaryIO, index: int) -> tuple[list[JsonObject], str]:
-        """Returns the range's finished parts, and the ticket for its other rows, if any."""
-        log.seek(0)
-        *lines, torn_line = log.read().split(b"\n")
-        log.truncate(log.tell() - len(torn_line))
-        # The writer that completes an export removes its plan before the logs.
-        (self._directory / _PLAN_NAME).open("rb").close()
-        if (self._directory / _MANIFEST_NAME).exists():
-            raise BuftreeError("the export is complete")
-        entries = list(map(json.loads, lines))
-        if any(entry["export_id"] != self.pin.id for entry in entries):
-            raise InvalidInputError(f"{log.name!r} belongs to another export than {_PLAN_NAME}")
-        parts = [part for entry in entries for part in entry["parts"]]
-        if any(part["file"] != _format_part_name(index, i) for i, part in enumerate(parts)):
-            raise BuftreeError("a shared output_directory needs a file system with locks")
-        return parts, entries[-1]["ticket"] if entries else self.pin.tickets[index]
+    def _read_rows(self, ticket: str) -> Iterator[tuple[pa.RecordBatch, str]]:
+        for message in self._get_live_pin().read_rows(ticket):
+            if self._is_stopped:
+                raise BuftreeError("another range has failed")
+            yield message
 
     def _complete_export(self, parts: list[JsonObject]) -> JsonObject:
         directory = self._directory
-        for path in directory.glob(".part-*.tmp") if parts else []:
+        if not parts:
+            # Readers take the schema from a part.
+            path = directory / files.format_part_name(0, 0)
+            parts = [write_part(path, parse_table_info(self._plan), [])]
+        # Left by killed writers.
+        paths = {*directory.glob(".part-*.tmp"), *directory.glob("part-???????-??????.parquet")}
+        for path in paths - {directory / part["file"] for part in parts}:
             path.unlink(missing_ok=True)
-        # Readers take the schema from a part.
-        parts = parts or [write_part(directory / _format_part_name(0, 0), self._table, [])]
-        for part in parts:
-            if (directory / part["file"]).stat().st_size != part["byte_count"]:
-                raise BuftreeError(f"{part['file']} has another size than it was written with")
-        part_paths = {directory / part["file"] for part in parts}
-        for path in set(directory.glob("part-???????-??????.parquet")) - part_paths:
-            path.unlink(missing_ok=True)
-        sync_path(directory)
-        manifest = self.describe_export() | {
+        files.verify_and_sync_parts(directory, parts)
+        manifest = _start_manifest(self._plan) | {
             "row_count": sum(part["row_count"] for part in parts),
             "schema": self._plan["schema"],
             "parts": parts,
         }
-        with create_file(directory / _MANIFEST_NAME) as path:
-            path.write_text(json.dumps(manifest, indent=2) + "\n")
-        _remove_progress_files(directory)
+        files.write_manifest(directory, manifest)
+        files.remove_progress_files(directory)
         return manifest
-
-
-def _format_part_name(range_index: int, part_index: int) -> str:
-    return f"part-{range_index:07}-{part_index:06}.parquet"
-
-
-def _has_export(directory: Path) -> bool:
-    """In this order, because the manifest is written before the plan is removed."""
-    return (directory / _PLAN_NAME).exists() or (directory / _MANIFEST_NAME).exists()
 
 
 def _check_is_requested_export(
@@ -239,19 +277,3 @@ def _check_is_requested_export(
             f"as of sequence {export['sequence']}"
             + ("" if actual_selection == selection else f" with the selection {actual_selection}")
         )
-
-
-def _try_lock(file: BinaryIO, operation: int) -> bool:
-    """Returns False if that would block. A file system without locks is used without them."""
-    try:
-        fcntl.flock(file, operation)
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
-    return True
-
-
-def _remove_progress_files(directory: Path) -> None:
-    # The export that `buftree export --overwrite` has set aside.
-    shutil.rmtree(directory / "_replaced", ignore_errors=True)
-    for path in [directory / _PLAN_NAME, *directory.glob("_range-*.jsonl")]:
-        path.unlink(missing_ok=True)

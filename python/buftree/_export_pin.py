@@ -20,6 +20,8 @@ class ExportPin:
     tickets: list[str]
     # The fields `columns` and `range` of the export command.
     selection: JsonObject
+    # See TableInfo.id.
+    table_id: str | None
 
     @classmethod
     def begin(
@@ -37,11 +39,25 @@ class ExportPin:
         metadata = json.loads(info.app_metadata)
         tickets = [endpoint.ticket.ticket.decode() for endpoint in info.endpoints]
         return cls(
-            gateways, metadata["export"], metadata["sequence"], tickets, selection
+            gateways,
+            metadata["export"],
+            metadata["sequence"],
+            tickets,
+            selection,
+            metadata.get("table_id"),
         ), info.schema
+
+    def is_of_table(self, description: JsonObject) -> bool:
+        """`description` is a reply to describe_table."""
+        return not self.table_id or self.table_id == description.get("table_id")
 
     def resume(self, table: str) -> Self:
         """Returns this pin, or a new one of the same version of `table` if it has expired."""
+        # Another cluster may have a pin with the same id, and a table with the same keys.
+        if not self.is_of_table(self.gateways.call_action("describe_table", table=table)):
+            raise InvalidInputError(
+                f"table {table!r} was dropped and created again, or is in another cluster"
+            )
         first_key = json.loads(self.tickets[0])["lower"]
         empty_range = {"type": "export", "lower": first_key, "upper": first_key}
         try:

@@ -25,6 +25,7 @@
 #include "input/restore_key.h"
 #include "os/files.h"
 #include "output/manifest.h"
+#include "output/output_directory.h"
 #include "output/result_directory.h"
 
 namespace buftree {
@@ -108,6 +109,7 @@ class Submission {
   }
 
   Status AddExportParts(const std::filesystem::path& directory) {
+    ARROW_ASSIGN_OR_RAISE(directory_locks_.emplace_back(), ShareOutputDirectory(directory));
     ARROW_ASSIGN_OR_RAISE(Manifest manifest, ReadManifest(directory));
     for (const PartDescription& part : manifest.parts) {
       ARROW_RETURN_NOT_OK(VerifyPart(directory, part, /*reads_contents=*/false));
@@ -293,6 +295,8 @@ class Submission {
   const bool prints_json_;
   ProgressBar progress_{"submit:"};
   std::vector<BatchFile> files_;
+  // Keep --overwrite from replacing a part between its checksum and its upload.
+  std::vector<Descriptor> directory_locks_;
   std::shared_ptr<PeerFiles> peer_files_;
   // Of the first export among the files. It defines the table if that does not exist.
   nlohmann::json export_schema_;

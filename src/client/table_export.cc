@@ -99,7 +99,10 @@ Result<std::unique_ptr<TableExport>> TableExport::Begin(const Client& client,
   for (const flight::FlightEndpoint& endpoint : info->endpoints()) {
     pin.tickets.push_back(endpoint.ticket.ticket);
   }
-  return std::unique_ptr<TableExport>(new TableExport(client, std::move(pin), /*owns_pin=*/true));
+  std::unique_ptr<TableExport> table_export(
+      new TableExport(client, std::move(pin), /*owns_pin=*/true));
+  table_export->table_id_ = GetReplyField<std::string>(metadata, "table_id").ValueOr("");
+  return table_export;
 }
 
 std::unique_ptr<TableExport> TableExport::Attach(const Client& client, ExportPin pin) {
@@ -108,8 +111,15 @@ std::unique_ptr<TableExport> TableExport::Attach(const Client& client, ExportPin
 
 Result<std::unique_ptr<TableExport>> TableExport::Resume(const Client& client,
                                                          const std::string& table,
+                                                         const std::string& table_id,
                                                          const ExportPin& pin,
                                                          const ExportSelection& selection) {
+  // Another cluster may have a pin with the same id, and a table with the same keys.
+  ARROW_ASSIGN_OR_RAISE(const TableDescription description, client.DescribeTable(table));
+  if (!table_id.empty() && description.id != table_id) {
+    return Status::Invalid("table '", table,
+                           "' was dropped and created again, or is in another cluster");
+  }
   std::unique_ptr<TableExport> table_export = Attach(client, pin);
   ARROW_ASSIGN_OR_RAISE(const std::string first_key, GetLowerBound(pin.tickets.at(0)));
   const nlohmann::json empty_range = {

@@ -48,7 +48,9 @@ class TableExport {
 
   // As Attach. If the pin has expired, pins its sequence number again until
   // destruction, or returns Invalid if the cluster no longer has that version of the table.
+  // `table_id` may be empty.
   static Result<std::unique_ptr<TableExport>> Resume(const Client& client, const std::string& table,
+                                                     const std::string& table_id,
                                                      const ExportPin& pin,
                                                      const ExportSelection& selection);
 
@@ -57,6 +59,9 @@ class TableExport {
   ~TableExport();
 
   const ExportPin& pin() const { return pin_; }
+
+  // TableDescription::id of the pinned table. Empty after Attach.
+  const std::string& table_id() const { return table_id_; }
 
   // Leaves the pin in place on destruction.
   void KeepPin() { owns_pin_ = false; }
@@ -71,6 +76,7 @@ class TableExport {
 
   Client client_;
   ExportPin pin_;
+  std::string table_id_;
   bool owns_pin_;
 };
 

@@ -1,17 +1,26 @@
 #include "output/export_directory.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <atomic>
+#include <format>
 #include <memory>
 #include <mutex>
+#include <random>
 #include <set>
+#include <thread>
 #include <utility>
 #include <vector>
 
 #include "client/table_export.h"
+#include "os/local_file.h"
 #include "os/parallel.h"
 #include "output/export_plan.h"
 #include "output/output_directory.h"
 #include "output/part_writer.h"
+#include "output/range_writer.h"
 #include "record/column_selection.h"
 
 namespace buftree {
@@ -27,16 +36,43 @@ Manifest StartManifest(const ExportPlan& plan) {
   return {.table = plan.table,
           .sequence = plan.pin.sequence,
           .schema = plan.schema,
-          .selection = plan.selection};
+          .selection = plan.selection,
+          .table_id = plan.table_id,
+          .export_id = plan.id};
 }
 
-// The plan goes first; see RangeLog::Claim.
-Status RemoveProgressFiles(const fs::path& directory) {
+// Returns whether `manifest` completes `plan`. The manifests of version 1 plans may have no id.
+bool IsManifestOfPlan(const Manifest& manifest, const ExportPlan& plan) {
+  if (!manifest.export_id.empty() || plan.version > 1) return manifest.export_id == plan.id;
+  return manifest.table == plan.table && manifest.sequence == plan.pin.sequence;
+}
+
+// The plan goes first; see RangeLog::Claim. The export is complete even if files remain.
+void RemoveProgressFiles(const fs::path& directory) {
   RemoveReplacedOutput(directory);
-  ARROW_RETURN_NOT_OK(
-      RemoveOutputFiles(directory, [](const std::string& name) { return name == kPlanName; }));
-  return RemoveOutputFiles(directory,
-                           [](const std::string& name) { return name.starts_with("_range-"); });
+  const auto is_plan = [](const std::string& name) { return name == kPlanName; };
+  const auto is_log = [](const std::string& name) { return name.starts_with("_range-"); };
+  if (RemoveOutputFiles(directory, is_plan).ok())
+    ARROW_UNUSED(RemoveOutputFiles(directory, is_log));
+}
+
+// Parts that were copied from other writers' disks may not be durable yet.
+Status VerifyAndSyncParts(const fs::path& directory, const Manifest& manifest) {
+  for (const PartDescription& part : manifest.parts) {
+    ARROW_RETURN_NOT_OK(VerifyPart(directory, part, /*reads_contents=*/false));
+    const fs::path path = directory / part.file;
+    ARROW_ASSIGN_OR_RAISE(const Descriptor file, OpenDescriptor(path, O_RDONLY));
+    if (fsync(file.get()) != 0) return MakeSystemError("sync", path);
+  }
+  return SyncDirectory(directory);
+}
+
+// In another cluster, the pin's id may belong to another export.
+void EndPlannedExport(const Client& client, const ExportPlan& plan) {
+  const Result<TableDescription> table = client.DescribeTable(plan.table);
+  if (table.ok() && (plan.table_id.empty() || table->id == plan.table_id)) {
+    EndExport(client, plan.pin.id);
+  }
 }
 
 // One writer's work on one plan.
@@ -51,7 +87,8 @@ class ExportWriter {
         share_(options.share.value_or(ExportShare())),
         range_parts_(plan.pin.tickets.size()) {}
 
-  Result<ExportSummary> WriteFiles() {
+  // Returns the manifest of this writer's share, which is not written yet.
+  Result<Manifest> WriteParts() {
     // The second pass waits for the ranges of other writers, and finishes those of failed ones.
     ARROW_RETURN_NOT_OK(WriteRanges(/*is_blocking=*/false));
     ARROW_RETURN_NOT_OK(WriteRanges(/*is_blocking=*/true));
@@ -59,8 +96,37 @@ class ExportWriter {
     for (const auto& parts : range_parts_) {
       if (parts) manifest.parts.append_range(*parts);
     }
-    if (!options_.share) ARROW_RETURN_NOT_OK(CompleteExport(manifest));
-    return SummarizeManifest(manifest);
+    if (options_.share) return manifest;
+    ARROW_ASSIGN_OR_RAISE(completion_claim_,
+                          RangeLog::Claim(options_.directory, plan_, 0, /*is_blocking=*/true));
+    return manifest;
+  }
+
+  // REQUIRES: WriteParts has returned `manifest` for all ranges.
+  Status CompleteExport(Manifest& manifest) {
+    const fs::path& directory = options_.directory;
+    if (manifest.parts.empty()) {
+      // Readers take the schema from a part.
+      ARROW_ASSIGN_OR_RAISE(const auto writer,
+                            PartWriter::Create(directory / FormatPartName(0, 0),
+                                               schema_.GetArrowSchema(), schema_.GetKeyIndices()));
+      ARROW_ASSIGN_OR_RAISE(const auto file, writer->Finish());
+      ARROW_RETURN_NOT_OK(file->Commit());
+      manifest.parts.push_back(writer->description());
+    }
+    ARROW_RETURN_NOT_OK(VerifyAndSyncParts(directory, manifest));
+    std::set<std::string> part_names;
+    for (const PartDescription& part : manifest.parts) part_names.insert(part.file);
+    // Left by killed writers.
+    ARROW_RETURN_NOT_OK(RemoveOutputFiles(directory, [&](const std::string& name) {
+      return name.starts_with(".part-") ||
+             (name.starts_with("part-") && !part_names.contains(name));
+    }));
+    ARROW_RETURN_NOT_OK(WriteManifest(directory, manifest));
+    RemoveProgressFiles(directory);
+    completion_claim_.reset();
+    EndPlannedExport(client_, plan_);
+    return Status::OK();
   }
 
  private:
@@ -77,7 +143,9 @@ class ExportWriter {
   // Needs the cluster only if a range remains, so that finished shares can be joined at any time.
   Result<const TableExport*> GetExport() {
     const std::scoped_lock lock(mutex_);
-    if (!export_) export_ = TableExport::Resume(client_, plan_.table, plan_.pin, plan_.selection);
+    if (!export_)
+      export_ =
+          TableExport::Resume(client_, plan_.table, plan_.table_id, plan_.pin, plan_.selection);
     ARROW_RETURN_NOT_OK(export_->status());
     return (*export_)->get();
   }
@@ -94,39 +162,19 @@ class ExportWriter {
   }
 
   Status WriteRemainingRows(size_t range_index, RangeLog& log) {
-    std::unique_ptr<PartWriter> writer;
+    ARROW_ASSIGN_OR_RAISE(const TableExport* table_export, GetExport());
+    RangeWriter writer(options_.directory, range_index, schema_, options_.part_bytes, log);
+    ARROW_RETURN_NOT_OK(writer.RemoveTemporaryFiles());
     const auto handle_rows = [&](const auto& rows, const std::string& next_ticket) -> Status {
       if (has_failed_) return Status::Cancelled("another range has failed");
       if (!rows->schema()->Equals(*schema_.GetArrowSchema())) {
         return Status::IOError("the table was replaced by one with other columns");
       }
-      if (writer == nullptr) {
-        ARROW_ASSIGN_OR_RAISE(writer, CreatePart(range_index, log.parts().size()));
-      }
-      ARROW_RETURN_NOT_OK(writer->WriteRows(*rows));
       ReportProgress(rows->num_rows());
-      if (writer->uncompressed_bytes() < options_.part_bytes) return Status::OK();
-      ARROW_ASSIGN_OR_RAISE(const PartDescription part, CommitPart(std::move(writer)));
-      return log.Append(part, next_ticket);
+      return writer.WriteRows(*rows, next_ticket);
     };
-    ARROW_ASSIGN_OR_RAISE(const TableExport* table_export, GetExport());
     ARROW_RETURN_NOT_OK(table_export->ReadRows(log.ticket(), handle_rows));
-    std::optional<PartDescription> last_part;
-    if (writer != nullptr) {
-      ARROW_ASSIGN_OR_RAISE(last_part, CommitPart(std::move(writer)));
-    }
-    return log.Append(last_part, "");
-  }
-
-  Result<std::unique_ptr<PartWriter>> CreatePart(size_t range_index, size_t part_index) const {
-    return PartWriter::Create(options_.directory / FormatPartName(range_index, part_index),
-                              schema_.GetArrowSchema(), schema_.GetKeyIndices());
-  }
-
-  static Result<PartDescription> CommitPart(std::unique_ptr<PartWriter> writer) {
-    ARROW_ASSIGN_OR_RAISE(const auto file, writer->Finish());
-    ARROW_RETURN_NOT_OK(file->Commit());
-    return writer->description();
+    return writer.Finish();
   }
 
   void ReportProgress(uint64_t new_row_count) {
@@ -136,28 +184,6 @@ class ExportWriter {
                                              static_cast<double>(range_parts_.size()));
   }
 
-  Status CompleteExport(Manifest& manifest) const {
-    const bool has_rows = !manifest.parts.empty();
-    if (!has_rows) {
-      // Readers take the schema from a part. Every writer produces the same bytes here.
-      ARROW_ASSIGN_OR_RAISE(auto writer, CreatePart(0, 0));
-      ARROW_ASSIGN_OR_RAISE(manifest.parts.emplace_back(), CommitPart(std::move(writer)));
-    }
-    std::set<std::string> part_names;
-    for (const PartDescription& part : manifest.parts) {
-      ARROW_RETURN_NOT_OK(VerifyPart(options_.directory, part, /*reads_contents=*/false));
-      part_names.insert(part.file);
-    }
-    // Left by killed writers.
-    ARROW_RETURN_NOT_OK(RemoveOutputFiles(options_.directory, [&](const std::string& name) {
-      if (name.starts_with("part-")) return !part_names.contains(name);
-      return name.starts_with(".part-") && has_rows;
-    }));
-    ARROW_RETURN_NOT_OK(WriteManifest(options_.directory, manifest));
-    EndExport(client_, plan_.pin.id);
-    return RemoveProgressFiles(options_.directory);
-  }
-
   const Client& client_;
   const ExportPlan& plan_;
   const TableSchema schema_;
@@ -165,6 +191,8 @@ class ExportWriter {
   const ExportShare share_;
   std::mutex mutex_;
   std::optional<Result<std::unique_ptr<TableExport>>> export_;
+  // The claim on range 0 lets one writer at a time complete the export.
+  std::optional<RangeLog> completion_claim_;
   // By range, each set by one thread once the range is complete.
   std::vector<std::optional<std::vector<PartDescription>>> range_parts_;
   std::atomic<uint64_t> row_count_ = 0;
@@ -183,28 +211,79 @@ Result<nlohmann::json> SelectSchema(const TableDescription& table,
   return nlohmann::json::parse(columns.output().Serialize());
 }
 
+// In this order, because the manifest is written before the plan is removed.
+bool HasExport(const fs::path& directory) {
+  return PathExists(directory / kPlanName) || PathExists(directory / kManifestName);
+}
+
+std::string MakeExportId() {
+  std::random_device device;
+  return std::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
+// If the cluster has unreachable ranges, reads the first rows of each of the export's.
+Status CheckIsReadable(const Client& client, const TableExport& table_export) {
+  ARROW_ASSIGN_OR_RAISE(const nlohmann::json status, client.GetStatus());
+  if (status.value("unreachable_shard_count", 0) == 0) return Status::OK();
+  for (const std::string& ticket : table_export.pin().tickets) {
+    const Status read_status = table_export.ReadRows(
+        ticket, [](const auto&, const auto&) { return Status::Cancelled("it is readable"); });
+    if (!read_status.IsCancelled()) ARROW_RETURN_NOT_OK(read_status);
+  }
+  return Status::OK();
+}
+
 // Pins a sequence number and stores the plan, unless another writer is faster.
 Status StartExport(const Client& client, const std::string& table, const ExportOptions& options) {
+  const fs::path& directory = options.directory;
   ARROW_ASSIGN_OR_RAISE(const TableDescription description, client.DescribeTable(table));
   ARROW_ASSIGN_OR_RAISE(const auto table_export,
                         TableExport::Begin(client, table, options.sequence, options.resume_timeout,
                                            options.selection));
+  if (table_export->table_id() != description.id) {
+    return MakeRefusal("table '", table, "' was dropped and created again");
+  }
   ARROW_ASSIGN_OR_RAISE(const nlohmann::json schema, SelectSchema(description, options.selection));
   Descriptor lock;
   if (options.resumes) {
-    ARROW_RETURN_NOT_OK(CheckOutputDirectory(options.directory));
+    ARROW_RETURN_NOT_OK(CheckOutputDirectory(directory));
+    ARROW_ASSIGN_OR_RAISE(lock, OpenDescriptor(directory, O_DIRECTORY));
+    // Once there is a plan, its writers keep shared locks.
+    while (!TryLock(lock, LOCK_EX | LOCK_NB) && !HasExport(directory)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    if (HasExport(directory)) return Status::OK();
+    if (PathExists(directory / kReplacingName)) {
+      return Status::Invalid("'", directory.string(),
+                             "' holds part of an earlier export, whose replacement was "
+                             "interrupted; repeat the command without --resume");
+    }
   } else {
-    const std::string replaced_id =
-        OpenedPlan::Open(options.directory).ValueOr(OpenedPlan()).plan.pin.id;
-    ARROW_ASSIGN_OR_RAISE(lock, ClaimOutputDirectory(options.directory, options.overwrites));
-    if (!replaced_id.empty()) EndExport(client, replaced_id);
+    if (options.overwrites && PathExists(directory / kManifestName)) {
+      ARROW_RETURN_NOT_OK(CheckIsReadable(client, *table_export));
+    }
+    const ExportPlan replaced = OpenedPlan::Open(directory).ValueOr(OpenedPlan()).plan;
+    ARROW_ASSIGN_OR_RAISE(lock, ClaimOutputDirectory(directory, options.overwrites));
+    if (!replaced.id.empty()) EndPlannedExport(client, replaced);
   }
-  const ExportPlan plan{
-      .table = table, .schema = schema, .pin = table_export->pin(), .selection = options.selection};
-  ARROW_ASSIGN_OR_RAISE(const bool is_created, CreatePlan(options.directory, plan));
-  if (is_created && !PathExists(options.directory / kManifestName)) table_export->KeepPin();
-  if (is_created || options.resumes) return Status::OK();
-  return Status::Invalid("another export is writing to '", options.directory.string(), "'");
+  const ExportPlan plan{.id = MakeExportId(),
+                        .table = table,
+                        .table_id = description.id,
+                        .schema = schema,
+                        .pin = table_export->pin(),
+                        .selection = options.selection};
+  ARROW_ASSIGN_OR_RAISE(const bool is_created, CreatePlan(directory, plan));
+  if (!is_created && !options.resumes) {
+    return Status::Invalid("another export is writing to '", directory.string(), "'");
+  }
+  if (is_created && options.resumes && PathExists(directory / kManifestName)) {
+    // Writers on other machines may have started and completed an export since the check above.
+    ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(directory));
+    if (!IsManifestOfPlan(manifest, plan)) ARROW_RETURN_NOT_OK(RemovePath(directory / kPlanName));
+    return Status::OK();
+  }
+  if (is_created) table_export->KeepPin();
+  return Status::OK();
 }
 
 Status CheckIsRequestedExport(const Manifest& actual, const std::string& table,
@@ -220,19 +299,58 @@ Status CheckIsRequestedExport(const Manifest& actual, const std::string& table,
                              : " with the selection " + nlohmann::json(actual.selection).dump());
 }
 
-Result<ExportSummary> WritePlan(const Client& client, const std::string& table,
+// Succeeds if the manifest that another writer has written is durable and is that of `plan`, or
+// without one, of the requested export.
+Result<ExportSummary> AcceptManifest(const std::string& table, const ExportOptions& options,
+                                     const ExportPlan* plan) {
+  const fs::path& directory = options.directory;
+  // That writer holds this claim until it knows whether the manifest stays.
+  const Result<Descriptor> claim = OpenDescriptor(directory / FormatRangeLogName(0), O_RDWR);
+  if (claim.ok()) TryLock(*claim, LOCK_EX);
+  ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(directory));
+  if (plan != nullptr && !IsManifestOfPlan(manifest, *plan)) {
+    return Status::Invalid("'", directory.string(), "' has the plan of one export and the ",
+                           kManifestName,
+                           " of another; use a new directory for each export, or remove that "
+                           "manifest to continue with the plan");
+  }
+  ARROW_RETURN_NOT_OK(CheckIsRequestedExport(manifest, table, options));
+  ARROW_RETURN_NOT_OK(VerifyAndSyncParts(directory, manifest));
+  RemoveProgressFiles(directory);
+  return SummarizeManifest(manifest);
+}
+
+Result<ExportSummary> AcceptCompleteExport(const Client& client, const std::string& table,
+                                           const ExportOptions& options) {
+  ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(options.directory));
+  ARROW_RETURN_NOT_OK(CheckIsRequestedExport(manifest, table, options));
+  // A complete export needs neither the cluster nor its table.
+  const Result<TableDescription> description = client.DescribeTable(table);
+  if (description.ok() && !manifest.table_id.empty() && description->id != manifest.table_id) {
+    return Status::Invalid("'", options.directory.string(), "' holds an export of table '", table,
+                           "' of another cluster, or from before it was created again");
+  }
+  return AcceptManifest(table, options, nullptr);
+}
+
+Result<ExportSummary> WritePlan(const Client& client, const ExportPlan& plan,
                                 const ExportOptions& options) {
-  ARROW_ASSIGN_OR_RAISE(const OpenedPlan opened, OpenedPlan::Open(options.directory));
-  const ExportPlan& plan = opened.plan;
-  ARROW_RETURN_NOT_OK(CheckIsRequestedExport(StartManifest(plan), table, options));
-  if (PathExists(options.directory / kManifestName)) return Status::Cancelled("it is complete");
+  const fs::path& directory = options.directory;
+  if (PathExists(directory / kManifestName)) return AcceptManifest(plan.table, options, &plan);
   if (options.is_plan_only) return ExportSummary{.sequence = plan.pin.sequence};
   ARROW_ASSIGN_OR_RAISE(TableSchema schema, TableSchema::Parse(plan.schema.dump()));
-  auto summary = ExportWriter(client, plan, std::move(schema), options).WriteFiles();
-  if (summary.ok()) return summary;
-  return Status::IOError("the export failed: ", summary.status().message(),
-                         summary.status().IsInvalid() ? "\nWithout --resume it starts over."
-                                                      : "\nWith --resume it continues.");
+  ExportWriter writer(client, plan, std::move(schema), options);
+  Result<Manifest> manifest = writer.WriteParts();
+  if (!manifest.ok() && PathExists(directory / kManifestName)) {
+    return AcceptManifest(plan.table, options, &plan);
+  }
+  const Status status =
+      manifest.ok() && !options.share ? writer.CompleteExport(*manifest) : manifest.status();
+  if (status.ok()) return SummarizeManifest(*manifest);
+  return Status::IOError(
+      "the export failed: ", status.message(),
+      status.IsInvalid() ? "\nWithout --resume it starts over." : "\nWith --resume it continues.",
+      DescribeReplacedOutput(directory));
 }
 
 }  // namespace
@@ -240,9 +358,7 @@ Result<ExportSummary> WritePlan(const Client& client, const std::string& table,
 Result<ExportSummary> ExportToDirectory(const Client& client, const std::string& table,
                                         const ExportOptions& options) {
   const fs::path& directory = options.directory;
-  // In this order, because the manifest is written before the plan is removed.
-  const bool has_export =
-      PathExists(directory / kPlanName) || PathExists(directory / kManifestName);
+  const bool has_export = HasExport(directory);
   if (options.share && !has_export) {
     return Status::Invalid("'", directory.string(), "' has no ", kPlanName,
                            "; create one with --plan-only, and copy it to every writer");
@@ -250,13 +366,14 @@ Result<ExportSummary> ExportToDirectory(const Client& client, const std::string&
   if (!has_export || (!options.resumes && !options.share)) {
     ARROW_RETURN_NOT_OK(StartExport(client, table, options));
   }
-  Result<ExportSummary> summary = WritePlan(client, table, options);
-  if (summary.ok() || !PathExists(directory / kManifestName)) return summary;
-  // Another writer has completed the export.
-  ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(directory));
-  ARROW_RETURN_NOT_OK(CheckIsRequestedExport(manifest, table, options));
-  ARROW_RETURN_NOT_OK(RemoveProgressFiles(directory));
-  return SummarizeManifest(manifest);
+  ARROW_ASSIGN_OR_RAISE(const Descriptor lock, ShareOutputDirectory(directory));
+  const Result<OpenedPlan> opened = OpenedPlan::Open(directory);
+  if (!opened.ok()) {
+    if (PathExists(directory / kPlanName) || !HasExport(directory)) return opened.status();
+    return AcceptCompleteExport(client, table, options);
+  }
+  ARROW_RETURN_NOT_OK(CheckIsRequestedExport(StartManifest(opened->plan), table, options));
+  return WritePlan(client, opened->plan, options);
 }
 
 }  // namespace buftree

@@ -21,17 +21,18 @@ void from_json(const Json& object, ExportPlan& plan) {
   object.at("table").get_to(plan.table);
   plan.schema = object.at("schema");
   object.at("pin").get_to(plan.pin);
+  plan.id = object.value("id", plan.pin.id);
+  plan.table_id = object.value("table_id", "");
   plan.selection = nlohmann::json(object.value("selection", Json::object()));
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(ExportPlan, version, table, schema, pin,
-                                                  selection)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(ExportPlan, version, id, table, table_id, schema,
+                                                  pin, selection)
 
 namespace {
 
 struct RangeLogEntry {
   std::string export_id;
-  // At most one.
   std::vector<PartDescription> parts;
   std::string ticket;
 };
@@ -53,7 +54,7 @@ Result<OpenedPlan> OpenedPlan::Open(const std::filesystem::path& directory) {
   TryLock(opened.lock, LOCK_SH);
   ARROW_ASSIGN_OR_RAISE(const std::string text, ReadWholeFile(path));
   ARROW_ASSIGN_OR_RAISE(opened.plan, ParseJsonFile<ExportPlan>(text, path));
-  if (opened.plan.version != ExportPlan().version) {
+  if (opened.plan.version < 1 || opened.plan.version > ExportPlan().version) {
     return Status::Invalid("'", path.string(), "' has the unsupported version ",
                            opened.plan.version);
   }
@@ -65,14 +66,15 @@ Result<std::optional<RangeLog>> RangeLog::Claim(const std::filesystem::path& dir
                                                 bool is_blocking) {
   RangeLog log;
   log.path_ = directory / FormatRangeLogName(range_index);
-  log.export_id_ = plan.pin.id;
+  log.export_id_ = plan.id;
   log.ticket_ = plan.pin.tickets.at(range_index);
   ARROW_ASSIGN_OR_RAISE(log.file_, OpenDescriptor(log.path_, O_RDWR | O_CREAT | O_APPEND));
   if (!TryLock(log.file_, is_blocking ? LOCK_EX : LOCK_EX | LOCK_NB)) return std::nullopt;
   ARROW_RETURN_NOT_OK(log.ReadEntries(range_index));
   // The writer that completes an export removes its plan before the logs. So if the plan exists
   // now, the entries above were all there are.
-  ARROW_RETURN_NOT_OK(OpenDescriptor(directory / kPlanName, O_RDONLY));
+  ARROW_ASSIGN_OR_RAISE(const OpenedPlan current, OpenedPlan::Open(directory));
+  if (current.plan.id != plan.id) return Status::IOError("another export has replaced this one");
   if (PathExists(directory / kManifestName)) return Status::IOError("the export is complete");
   return log;
 }
@@ -102,9 +104,8 @@ Status RangeLog::ReadEntries(size_t range_index) {
   return Status::OK();
 }
 
-Status RangeLog::Append(const std::optional<PartDescription>& part, const std::string& ticket) {
-  RangeLogEntry entry{.export_id = export_id_, .ticket = ticket};
-  if (part) entry.parts.push_back(*part);
+Status RangeLog::Append(const std::vector<PartDescription>& parts, const std::string& ticket) {
+  const RangeLogEntry entry{export_id_, parts, ticket};
   const std::string line = nlohmann::ordered_json(entry).dump() + '\n';
   // A short write sets no error number.
   errno = ENOSPC;
@@ -112,7 +113,7 @@ Status RangeLog::Append(const std::optional<PartDescription>& part, const std::s
       fdatasync(file_.get()) != 0) {
     return MakeSystemError("write", path_);
   }
-  if (part) parts_.push_back(*part);
+  parts_.append_range(parts);
   ticket_ = ticket;
   return Status::OK();
 }

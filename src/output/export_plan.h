@@ -19,8 +19,12 @@ namespace buftree {
 
 // What every writer of one export reads. It never changes.
 struct ExportPlan {
-  int version = 1;
+  // Version 1 has no table_id, and its id is the pin's.
+  int version = 2;
+  // Random, because two clusters may give their pins the same ids.
+  std::string id;
   std::string table;
+  std::string table_id;
   nlohmann::ordered_json schema;
   ExportPin pin;
   ExportSelection selection;
@@ -42,14 +46,14 @@ struct OpenedPlan {
 class RangeLog {
  public:
   // Returns nothing if another writer has the claim and `is_blocking` is false. Fails if the export
-  // has been completed.
+  // has been completed or replaced.
   static Result<std::optional<RangeLog>> Claim(const std::filesystem::path& directory,
                                                const ExportPlan& plan, size_t range_index,
                                                bool is_blocking);
 
-  // Durably records a committed part, if any, and the ticket for the rows after it, which is empty
+  // Durably records committed parts, if any, and the ticket for the rows after them, which is empty
   // at the end of the range.
-  Status Append(const std::optional<PartDescription>& part, const std::string& ticket);
+  Status Append(const std::vector<PartDescription>& parts, const std::string& ticket);
 
   const std::vector<PartDescription>& parts() const { return parts_; }
   const std::string& ticket() const { return ticket_; }

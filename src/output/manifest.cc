@@ -3,6 +3,7 @@
 #include "os/files.h"
 #include "os/local_file.h"
 #include "output/checksum.h"
+#include "output/output_directory.h"
 
 namespace buftree {
 namespace {
@@ -12,6 +13,8 @@ constexpr int kManifestVersion = 1;
 struct StoredManifest {
   int version = kManifestVersion;
   std::string table;
+  std::string table_id;
+  std::string export_id;
   uint64_t sequence = 0;
   uint64_t row_count = 0;
   nlohmann::ordered_json schema;
@@ -19,8 +22,8 @@ struct StoredManifest {
   std::vector<PartDescription> parts;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredManifest, version, table, sequence, row_count,
-                                                schema, selection, parts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredManifest, version, table, table_id, export_id,
+                                                sequence, row_count, schema, selection, parts)
 
 }  // namespace
 
@@ -35,7 +38,8 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
   const Result<std::string> text = ReadWholeFile(path);
   if (!text.ok()) {
     return Status::Invalid("'", directory.string(),
-                           "' is not a complete export: ", text.status().message());
+                           "' is not a complete export: ", text.status().message(),
+                           DescribeReplacedOutput(directory));
   }
   ARROW_ASSIGN_OR_RAISE(auto stored, ParseJsonFile<StoredManifest>(*text, path));
   if (stored.version != kManifestVersion) {
@@ -44,8 +48,10 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
   if (!stored.selection.is_object()) {
     return Status::Invalid("the selection in '", path.string(), "' is not an object");
   }
-  Manifest manifest{std::move(stored.table), stored.sequence, std::move(stored.schema),
-                    std::move(stored.parts), nlohmann::json(stored.selection)};
+  Manifest manifest{std::move(stored.table),          stored.sequence,
+                    std::move(stored.schema),         std::move(stored.parts),
+                    nlohmann::json(stored.selection), std::move(stored.table_id),
+                    std::move(stored.export_id)};
   if (manifest.parts.empty() || manifest.CountRows() != stored.row_count) {
     return Status::Invalid("the parts in '", path.string(), "' do not add up to its row_count");
   }
@@ -61,6 +67,8 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
 Status WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {
   const nlohmann::ordered_json document =
       StoredManifest{.table = manifest.table,
+                     .table_id = manifest.table_id,
+                     .export_id = manifest.export_id,
                      .sequence = manifest.sequence,
                      .row_count = manifest.CountRows(),
                      .schema = manifest.schema,
@@ -68,7 +76,10 @@ Status WriteManifest(const std::filesystem::path& directory, const Manifest& man
                      .parts = manifest.parts};
   ARROW_ASSIGN_OR_RAISE(const auto file, AtomicFile::Create(directory / kManifestName));
   ARROW_RETURN_NOT_OK(file->output()->Write(document.dump(2) + '\n'));
-  return file->Commit();
+  Status status = file->Commit();
+  // The sync of the directory may have failed after the rename.
+  if (!status.ok()) ARROW_UNUSED(RemovePath(directory / kManifestName));
+  return status;
 }
 
 Status VerifyPart(const std::filesystem::path& directory, const PartDescription& part,

@@ -39,6 +39,9 @@ struct Manifest {
   std::vector<PartDescription> parts;
   // Empty unless this is an export of some columns or keys; see ExportSelection.
   nlohmann::json::object_t selection;
+  // TableDescription::id and ExportPlan::id. Empty from `sort`, and from versions before 0.3.0.
+  std::string table_id;
+  std::string export_id;
 
   uint64_t CountRows() const;
 };
@@ -46,6 +49,7 @@ struct Manifest {
 // Returns Invalid if `directory` has no valid manifest.
 Result<Manifest> ReadManifest(const std::filesystem::path& directory);
 
+// Leaves no manifest after an error.
 Status WriteManifest(const std::filesystem::path& directory, const Manifest& manifest);
 
 // Returns Invalid if the file in `directory` has another size, or with `reads_contents` another

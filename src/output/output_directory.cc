@@ -7,8 +7,10 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstdio>
 #include <format>
+#include <thread>
 #include <vector>
 
 #include "os/local_file.h"
@@ -19,8 +21,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The name of kReplacedName while files are being moved into it.
-constexpr const char* kReplacingName = "_replacing";
+// A writer that only finds the export complete holds its shared lock briefly.
+constexpr int kLockTryCount = 20;
+constexpr std::chrono::milliseconds kLockRetryDelay(100);
 
 bool IsOutputFile(const std::string& name) {
   static constexpr std::array kPatterns = {kManifestName,
@@ -87,14 +90,24 @@ Status CheckOutputDirectory(const fs::path& directory) {
   return Status::OK();
 }
 
+Result<Descriptor> ShareOutputDirectory(const fs::path& directory) {
+  ARROW_ASSIGN_OR_RAISE(Descriptor lock, OpenDescriptor(directory, O_DIRECTORY));
+  TryLock(lock, LOCK_SH);
+  return lock;
+}
+
 Result<Descriptor> ClaimOutputDirectory(const fs::path& directory, bool overwrites) {
   ARROW_RETURN_NOT_OK(CheckOutputDirectory(directory));
   ARROW_ASSIGN_OR_RAISE(Descriptor lock, OpenDescriptor(directory, O_DIRECTORY));
-  // The writers of an export hold shared locks on its plan.
+  for (int count = 0; count < kLockTryCount && !TryLock(lock, LOCK_EX | LOCK_NB); ++count) {
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  // NFS does not share a directory's lock between machines, so writers also lock their plan.
   const Result<Descriptor> plan = OpenDescriptor(directory / kPlanName, O_RDWR);
   if (!TryLock(lock, LOCK_EX | LOCK_NB) || (plan.ok() && !TryLock(*plan, LOCK_EX | LOCK_NB))) {
-    return Status::Invalid("another export is writing to '", directory.string(), "'",
-                           plan.ok() ? "; pass --resume to join it" : "");
+    return Status::Invalid(
+        "another export is writing to '", directory.string(), "'",
+        plan.ok() ? "; pass --resume to join it" : ", or a restore is reading it");
   }
   if (PathExists(directory / kManifestName) && !overwrites) {
     return Status::Invalid("'", directory.string(),
@@ -107,6 +120,11 @@ Result<Descriptor> ClaimOutputDirectory(const fs::path& directory, bool overwrit
   ARROW_RETURN_NOT_OK(SetOutputAside(directory));
   ARROW_RETURN_NOT_OK(RemoveOutputFiles(directory, [](const std::string&) { return true; }));
   return lock;
+}
+
+std::string DescribeReplacedOutput(const fs::path& directory) {
+  if (!PathExists(directory / kReplacedName / kManifestName)) return "";
+  return std::format("\nThe earlier export is in '{}'.", (directory / kReplacedName).string());
 }
 
 void RemoveReplacedOutput(const fs::path& directory) {

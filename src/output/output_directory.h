@@ -16,6 +16,8 @@ namespace buftree {
 inline constexpr const char* kPlanName = "_plan.json";
 // The subdirectory that keeps an overwritten output until its replacement is complete.
 inline constexpr const char* kReplacedName = "_replaced";
+// The name of kReplacedName while files are being moved into it.
+inline constexpr const char* kReplacingName = "_replacing";
 
 std::string FormatPartName(size_t range_index, size_t part_index,
                            std::string_view extension = "parquet");
@@ -28,10 +30,17 @@ bool TryLock(const Descriptor& descriptor, int operation);
 // Creates `directory` if necessary. Returns Invalid if it has files that neither command writes.
 Status CheckOutputDirectory(const std::filesystem::path& directory);
 
+// Waits until `directory` is not being emptied, and returns a shared lock that makes
+// ClaimOutputDirectory fail.
+Result<Descriptor> ShareOutputDirectory(const std::filesystem::path& directory);
+
 // Empties `directory` for a new output, and returns a lock on it. Returns Invalid, and changes
-// nothing, if it has other files, has a running writer, or is complete and `overwrites` is false.
-// A complete output moves to kReplacedName.
+// nothing, if it has other files, has a running writer or reader, or is complete and `overwrites`
+// is false. A complete output moves to kReplacedName.
 Result<Descriptor> ClaimOutputDirectory(const std::filesystem::path& directory, bool overwrites);
+
+// Returns a sentence for an error message if `directory` keeps an overwritten output.
+std::string DescribeReplacedOutput(const std::filesystem::path& directory);
 
 // REQUIRES: `directory` has a manifest.
 void RemoveReplacedOutput(const std::filesystem::path& directory);

@@ -1,0 +1,298 @@
+"""An export succeeds only with its own manifest and parts, and keeps its predecessor until then."""
+
+import contextlib
+import fcntl
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from local_cluster import BINARY, REPOSITORY, TIMEOUT_SECONDS, LocalCluster, wait_until
+from model import read_export
+
+import buftree
+
+_ROWS = pa.table({"id": range(20_000), "version": [1] * 20_000})
+_PART_BYTES = 64 << 10
+_PYTHON_WRITER = (
+    "import buftree, sys; buftree.connect(sys.argv[1])"
+    f".export_parquet(sys.argv[2], sys.argv[3], resume=True, part_bytes={_PART_BYTES})"
+)
+# Fails the fsync of a directory that has a manifest.
+_SYNC_FAULT_SOURCE = """
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+  if (faccessat(descriptor, "_manifest.json", F_OK, 0) != 0) return syscall(SYS_fsync, descriptor);
+  errno = EIO;
+  return -1;
+}
+"""
+
+with_each_writer = pytest.mark.parametrize("writer", ["cli", "python"])
+
+
+def _load_table(cluster: LocalCluster, table: str, rows: pa.Table = _ROWS) -> None:
+    with buftree.connect(cluster.directory) as client:
+        client.create_table(table, rows.schema, ["id"])
+        client.submit(table, rows)
+
+
+@contextlib.contextmanager
+def _start_writer(
+    writer: str, cluster: LocalCluster, table: str, directory: Path, **environment: str
+) -> Iterator[subprocess.Popen[str]]:
+    options = ["--cluster", cluster.directory, "--resume", f"--part-size={_PART_BYTES}"]
+    commands = {
+        "cli": [BINARY, "export", table, "--output", directory, *options],
+        "python": [sys.executable, "-c", _PYTHON_WRITER, cluster.directory, table, directory],
+    }
+    with subprocess.Popen(
+        commands[writer],
+        cwd=REPOSITORY / "python",
+        env=os.environ | environment,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def _wait_for_error(process: subprocess.Popen[str]) -> str:
+    """Returns "" after a success."""
+    _, errors = process.communicate(timeout=TIMEOUT_SECONDS)
+    return f"exit code {process.returncode}: {errors}" if process.returncode else ""
+
+
+def _run_writer(
+    writer: str, cluster: LocalCluster, table: str, directory: Path, **environment: str
+) -> str:
+    with _start_writer(writer, cluster, table, directory, **environment) as process:
+        return _wait_for_error(process)
+
+
+@contextlib.contextmanager
+def _lock_path(path: Path, operation: int) -> Iterator[None]:
+    descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | os.O_CREAT)
+    try:
+        fcntl.flock(descriptor, operation)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _wait_until_blocked(process: subprocess.Popen[str]) -> None:
+    """Waits until `process` waits for a file lock."""
+
+    def is_blocked() -> bool:
+        assert process.poll() is None
+        lines = Path("/proc/locks").read_text().splitlines()
+        return any({"->", str(process.pid)} <= set(line.split()) for line in lines)
+
+    wait_until(is_blocked, Path("/proc/locks").read_text)
+
+
+@with_each_writer
+def test_manifest_of_an_earlier_export_is_not_a_success(
+    cluster: LocalCluster, table: str, tmp_path: Path, writer: str
+) -> None:
+    _load_table(cluster, table)
+    gathered, share = tmp_path / "gathered", tmp_path / "share"
+    cluster.run("export", table, "--output", gathered)
+    _load_table(cluster, table, pa.table({"id": [-1], "version": [2]}))
+    cluster.run("export", table, "--output", share, "--plan-only")
+    cluster.run("export", table, "--output", share, "--share=1/1")
+    shutil.copytree(share, gathered, dirs_exist_ok=True)
+    assert "plan of one export" in _run_writer(writer, cluster, table, gathered)
+    (gathered / "_manifest.json").unlink()
+    assert not _run_writer(writer, cluster, table, gathered)
+    assert pq.read_table(gathered).num_rows == _ROWS.num_rows + 1
+    next(gathered.glob("part-*")).unlink()
+    assert "part-" in _run_writer(writer, cluster, table, gathered)
+
+
+def test_export_of_another_cluster_is_not_resumed(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    for is_rebuilt in (False, True):
+        private_cluster.start(2)
+        _load_table(private_cluster, "rows")
+        if not is_rebuilt:
+            private_cluster.run("export", "rows", "--output", tmp_path / "planned", "--plan-only")
+            private_cluster.run("export", "rows", "--output", tmp_path / "complete")
+            private_cluster.stop()
+            shutil.rmtree(private_cluster.directory)
+    for writer in ("cli", "python"):
+        for name in ("planned", "complete"):
+            assert "another cluster" in _run_writer(
+                writer, private_cluster, "rows", tmp_path / name
+            )
+    assert not list(tmp_path.glob("planned/part-*"))
+
+
+@with_each_writer
+def test_writer_waits_while_the_directory_is_emptied(
+    cluster: LocalCluster, table: str, tmp_path: Path, writer: str
+) -> None:
+    _load_table(cluster, table)
+    cluster.run("export", table, "--output", tmp_path, "--plan-only")
+    with contextlib.ExitStack() as stack:
+        with _lock_path(tmp_path, fcntl.LOCK_EX):
+            process = stack.enter_context(_start_writer(writer, cluster, table, tmp_path))
+            _wait_until_blocked(process)
+            assert not list(tmp_path.glob("part-*"))
+        assert not _wait_for_error(process)
+
+
+@with_each_writer
+def test_late_writer_does_not_touch_the_next_export(
+    cluster: LocalCluster, table: str, tmp_path: Path, writer: str
+) -> None:
+    _load_table(cluster, table)
+    directory, next_directory = tmp_path / "first", tmp_path / "next"
+    for path in (directory, next_directory):
+        cluster.run("export", table, "--output", path, "--plan-only")
+    with contextlib.ExitStack() as stack:
+        with _lock_path(directory / "_range-0000000.jsonl", fcntl.LOCK_EX):
+            process = stack.enter_context(_start_writer(writer, cluster, table, directory))
+            _wait_until_blocked(process)
+            (directory / "_plan.json").unlink()
+            output = cluster.run("export", table, "--output", directory, expected_exit_code=2)
+            assert "another export is writing" in output.stderr
+            # A machine that does not share the directory's lock starts the next export.
+            shutil.copy(next_directory / "_plan.json", directory)
+        assert "replaced this one" in _wait_for_error(process)
+    assert not (directory / "_manifest.json").exists()
+
+
+def test_writers_of_an_empty_table_agree_on_its_part(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    cluster.run("export", table, "--output", tmp_path, "--plan-only")
+    with contextlib.ExitStack() as stack:
+        # All writers find the ranges complete at the same time.
+        with _lock_path(tmp_path / "_range-0000000.jsonl", fcntl.LOCK_EX):
+            processes = [
+                stack.enter_context(_start_writer(writer, cluster, table, tmp_path))
+                for writer in ["cli", "python"] * 3
+            ]
+            for process in processes:
+                _wait_until_blocked(process)
+        assert list(map(_wait_for_error, processes)) == [""] * len(processes)
+    cluster.run("submit", table, tmp_path)
+
+
+@with_each_writer
+def test_failed_sync_of_the_manifest_is_a_failure(
+    cluster: LocalCluster, table: str, tmp_path: Path, writer: str
+) -> None:
+    _load_table(cluster, table)
+    library_path, directory = tmp_path / "sync_fault.so", tmp_path / "export"
+    command = ["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"]
+    subprocess.run(command, input=_SYNC_FAULT_SOURCE, text=True, check=True)
+    error = _run_writer(writer, cluster, table, directory, LD_PRELOAD=str(library_path))
+    assert "Input/output error" in error
+    assert not (directory / "_manifest.json").exists()
+    assert not _run_writer(writer, cluster, table, directory)
+    assert pq.read_table(directory).num_rows == _ROWS.num_rows
+
+
+def test_overwrite_keeps_the_export_of_an_unreachable_table(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    private_cluster.start(2)
+    _load_table(private_cluster, "rows")
+    private_cluster.run("export", "rows", "--output", tmp_path)
+    paths = set(tmp_path.iterdir())
+    private_cluster.kill_processes([node["pid"] for node in private_cluster.get_processes("node")])
+    private_cluster.wait_for_status(lambda status: status["unreachable_shard_count"])
+    options = ("--output", tmp_path, "--overwrite", "--retry-timeout=1ms")
+    private_cluster.run("export", "rows", *options, expected_exit_code=3)
+    assert set(tmp_path.iterdir()) == paths
+
+
+def test_export_is_not_overwritten_during_its_restore(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    _load_table(cluster, table)
+    cluster.run("export", table, "--output", tmp_path)
+    restored_table = f"{table}_restored"
+    command = [BINARY, "submit", restored_table, tmp_path, "-", "--cluster", cluster.directory]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
+        wait_until(lambda: restored_table in [t.name for t in client.list_tables()], process.poll)
+        cluster.run("export", table, "--output", tmp_path, "--overwrite", expected_exit_code=2)
+        process.communicate(b"id\n-1\n", TIMEOUT_SECONDS)
+    assert read_export(client, restored_table).num_rows == _ROWS.num_rows + 1
+
+
+@with_each_writer
+def test_parts_stay_within_their_size(
+    cluster: LocalCluster, table: str, tmp_path: Path, writer: str
+) -> None:
+    notes = ["x" * (20_000 if index % 500 == 0 else 100) for index in range(_ROWS.num_rows)]
+    rows = _ROWS.append_column("note", [notes])
+    _load_table(cluster, table, rows)
+    assert not _run_writer(writer, cluster, table, tmp_path)
+    parts = [pq.read_table(path) for path in sorted(tmp_path.glob("part-*"))]
+    for part in parts:
+        assert 20 * len(part) + sum(map(len, part["note"].to_pylist())) <= _PART_BYTES
+    assert pa.concat_tables(parts).to_pydict() == rows.to_pydict()
+
+
+@with_each_writer
+def test_temporary_part_is_removed_before_its_range_is_written(
+    cluster: LocalCluster, table: str, tmp_path: Path, writer: str
+) -> None:
+    _load_table(cluster, table)
+    cluster.run("export", table, "--output", tmp_path, "--plan-only")
+    plan = json.loads((tmp_path / "_plan.json").read_text())
+    # A further range, which this test claims, keeps the export from being completed.
+    plan["pin"]["tickets"].append(plan["pin"]["tickets"][0])
+    (tmp_path / "_plan.json").write_text(json.dumps(plan))
+    temporary_path = tmp_path / ".part-0000000-000000.parquet.0123abcd.tmp"
+    temporary_path.touch()
+    last_log = tmp_path / f"_range-{len(plan['pin']['tickets']) - 1:07}.jsonl"
+    with (
+        _lock_path(last_log, fcntl.LOCK_EX),
+        _start_writer(writer, cluster, table, tmp_path) as process,
+    ):
+        _wait_until_blocked(process)
+        assert not temporary_path.exists()
+
+
+@with_each_writer
+def test_files_without_ids_are_resumed_and_restored(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path, writer: str
+) -> None:
+    def remove_ids(path: Path) -> None:
+        fields = json.loads(path.read_text())
+        names = fields.keys() - {"id", "table_id", "export_id", "selection"}
+        path.write_text(json.dumps({name: fields[name] for name in names} | {"version": 1}))
+
+    _load_table(cluster, table)
+    cluster.run("export", table, "--output", tmp_path, "--plan-only")
+    for name in ("_plan.json", "_manifest.json"):
+        remove_ids(tmp_path / name)
+        assert not _run_writer(writer, cluster, table, tmp_path)
+    client.drop_table(table)
+    cluster.run("submit", table, tmp_path)
+    assert read_export(client, table).to_pydict() == _ROWS.to_pydict()
+
+
+@pytest.mark.parametrize("argument", ["part_bytes", "thread_count"])
+def test_zero_is_refused(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path, argument: str
+) -> None:
+    _load_table(cluster, table)
+    with pytest.raises(buftree.InvalidInputError, match=argument):
+        client.export_parquet(table, tmp_path, **{argument: 0})
