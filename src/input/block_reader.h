@@ -20,16 +20,23 @@ enum class ColumnSource : uint8_t {
   kText,        // Strings that may spell a value of any type. They may not be valid UTF-8.
   kJsonString,  // As kText, but not inferred to be a number or a bool.
   kJsonNumber,  // Strings in the syntax of JSON numbers, which has no locale.
+  kJsonNested,  // A placeholder string for each JSON array or object. It can only be ignored.
 };
 
 struct FileColumn {
   std::string name;
   std::shared_ptr<arrow::Array> values;
   ColumnSource source = ColumnSource::kTyped;
+  // Whether a table need not have the column.
+  bool is_optional = false;
+  // Of a JSON field that has, for example, strings and numbers: one column for each further kind.
+  // A row is null in all but at most one of the columns.
+  std::vector<FileColumn> other_kinds;
 };
 
 // Whether the column has nothing but nulls and empty text.
 inline bool IsBlank(const FileColumn& column) {
+  if (!column.other_kinds.empty()) return false;
   return column.source == ColumnSource::kTyped
              ? column.values->null_count() == column.values->length()
              : static_cast<const arrow::StringArray&>(*column.values).total_values_length() == 0;
@@ -49,7 +56,8 @@ struct FileBlock {
 };
 
 // Consecutive rows that are read but not yet parsed. It may be called repeatedly and on any thread,
-// and counts rows from `first_row_index` in its errors. Any block may be empty.
+// and counts rows from `first_row_index`: in its errors, and for a RangeIndex. Any block may be
+// empty.
 using FileChunk = std::function<Result<std::vector<FileBlock>>(int64_t first_row_index)>;
 
 class BlockReader;

@@ -11,6 +11,7 @@
 #include "input/block_mapper.h"
 #include "input/column_names.h"
 #include "input/input_survey.h"
+#include "input/json_reader.h"
 
 namespace buftree {
 namespace {
@@ -25,6 +26,7 @@ Result<int64_t> ScanBlock(const InputOptions& options, InputSurvey& survey,
   for (const FileColumn& column : block.columns) {
     const std::optional<std::string> name = survey.ResolveColumnName(column.name);
     if (!name) continue;
+    ARROW_RETURN_NOT_OK(CheckIsNotNested(column, first_row_index));
     if (!block_names.insert(*name).second) {
       return Status::Invalid("the file has column '", *name, "' twice");
     }
@@ -40,8 +42,11 @@ Result<int64_t> ScanBlock(const InputOptions& options, InputSurvey& survey,
       scanned->stated_type = column.values->type();
       scanned->is_blank = false;
     } else {
-      scanned->text_inference.AddValues(column, first_row_index,
-                                        [&] { return survey.FindDecimalSeparator(column.name); });
+      const auto find_evidence = [&] { return survey.FindDecimalSeparator(column.name); };
+      scanned->text_inference.AddValues(column, first_row_index, find_evidence);
+      for (const FileColumn& other_kind : column.other_kinds) {
+        scanned->text_inference.AddValues(other_kind, first_row_index, find_evidence);
+      }
       scanned->is_blank &= IsBlank(column);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <ranges>
 #include <string>
 #include <string_view>
@@ -18,6 +19,8 @@
 #include "base/bytes.h"
 #include "columnar/parquet_reader.h"
 #include "columnar/plain_layout.h"
+#include "input/decompression.h"
+#include "input/range_index.h"
 
 namespace buftree {
 namespace {
@@ -47,9 +50,10 @@ class ColumnarReader final : public BlockReader {
 
   static Result<std::unique_ptr<BlockReader>> Make(
       const std::shared_ptr<arrow::Schema>& schema, ReadFunction read_rows,
-      SplitFunction list_splits = nullptr,
+      const std::function<Result<int64_t>()>& count_file_rows, SplitFunction list_splits = nullptr,
       std::shared_ptr<parquet::FileMetaData> metadata = nullptr) {
     auto reader = std::make_unique<ColumnarReader>();
+    ARROW_ASSIGN_OR_RAISE(reader->range_index_, FindRangeIndex(*schema, count_file_rows));
     reader->read_rows_ = std::move(read_rows);
     reader->list_splits_ = std::move(list_splits);
     reader->schema_ = schema;
@@ -78,8 +82,12 @@ class ColumnarReader final : public BlockReader {
     for (int index = 0; index < rows->num_columns(); ++index) {
       block.columns.push_back({rows->column_name(index), rows->column(index)});
     }
-    return [block = std::move(block)](int64_t) -> Result<std::vector<FileBlock>> {
-      return std::vector{block};
+    return [block = std::move(block),
+            index = range_index_](int64_t first_row_index) -> Result<std::vector<FileBlock>> {
+      std::vector blocks{block};
+      if (index)
+        blocks.front().columns.push_back(index->MakeColumn(first_row_index, block.row_count));
+      return blocks;
     };
   }
 
@@ -97,6 +105,7 @@ class ColumnarReader final : public BlockReader {
   std::shared_ptr<arrow::Schema> schema_;
   // Null for Arrow IPC.
   std::shared_ptr<parquet::FileMetaData> parquet_metadata_;
+  std::optional<RangeIndex> range_index_;
   ReadFunction read_rows_;
   SplitFunction list_splits_;
   RecordBatchPointer remaining_rows_;
@@ -136,6 +145,20 @@ class TerminatedMessageReader final : public arrow::ipc::MessageReader {
  private:
   const std::shared_ptr<arrow::io::InputStream> stream_;
 };
+
+Result<int64_t> CountStreamRows(const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
+  ARROW_ASSIGN_OR_RAISE(const auto stream, OpenDecompressed(file));
+  ARROW_ASSIGN_OR_RAISE(const auto reader,
+                        arrow::ipc::RecordBatchStreamReader::Open(stream, GetIpcOptions()));
+  int64_t row_count = 0;
+  for (const Result<RecordBatchPointer>& rows : *reader) {
+    ARROW_RETURN_NOT_OK(rows);
+    if (__builtin_add_overflow(row_count, (*rows)->num_rows(), &row_count)) {
+      return Status::Invalid("the stream's row count overflows");
+    }
+  }
+  return row_count;
+}
 
 // Little-endian. Bytes past the end of `bytes` are zero.
 template <typename Integer>
@@ -317,7 +340,8 @@ Result<std::unique_ptr<BlockReader>> OpenRowGroups(
                         ReadRowGroups(std::move(file_reader),
                                       std::ranges::to<std::vector>(std::views::iota(begin, end))));
   return ColumnarReader::Make(
-      reader->schema(), [reader] { return reader->Next(); }, std::bind_front(SplitRowGroups, file),
+      reader->schema(), [reader] { return reader->Next(); },
+      [&] { return file.metadata->num_rows(); }, std::bind_front(SplitRowGroups, file),
       file.metadata);
 }
 
@@ -365,15 +389,18 @@ Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
   ARROW_ASSIGN_OR_RAISE(const auto reader,
                         arrow::ipc::RecordBatchFileReader::Open(file, GetIpcOptions()));
   ARROW_RETURN_NOT_OK(CheckIsSingleIpcFile(*file));
-  return ColumnarReader::Make(reader->schema(),
-                              [reader, index = 0]() mutable -> Result<RecordBatchPointer> {
-                                if (index == reader->num_record_batches()) return nullptr;
-                                return ValidateRows(reader->ReadRecordBatch(index++));
-                              });
+  return ColumnarReader::Make(
+      reader->schema(),
+      [reader, index = 0]() mutable -> Result<RecordBatchPointer> {
+        if (index == reader->num_record_batches()) return nullptr;
+        return ValidateRows(reader->ReadRecordBatch(index++));
+      },
+      [&] { return reader->CountRows(); });
 }
 
 Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
-    const std::shared_ptr<arrow::io::InputStream>& stream) {
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
+  ARROW_ASSIGN_OR_RAISE(const auto stream, OpenDecompressed(file));
   ARROW_ASSIGN_OR_RAISE(const auto reader,
                         arrow::ipc::RecordBatchStreamReader::Open(
                             std::make_unique<TerminatedMessageReader>(stream), GetIpcOptions()));
@@ -385,7 +412,7 @@ Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
     return Status::Invalid(
         "data follows the end of the Arrow IPC stream; pass each stream as a file of its own");
   };
-  return ColumnarReader::Make(reader->schema(), read_rows);
+  return ColumnarReader::Make(reader->schema(), read_rows, [&] { return CountStreamRows(file); });
 }
 
 }  // namespace buftree

@@ -17,7 +17,8 @@ Result<std::unique_ptr<BlockReader>> OpenParquetReader(
 Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
     const std::shared_ptr<arrow::io::RandomAccessFile>& file);
 
+// `file` may be compressed.
 Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
-    const std::shared_ptr<arrow::io::InputStream>& stream);
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file);
 
 }  // namespace buftree

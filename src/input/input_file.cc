@@ -8,13 +8,14 @@
 #include <utility>
 
 #include <arrow/io/api.h>
-#include <arrow/util/compression.h>
 
 #include "base/bytes.h"
 #include "input/column_names.h"
 #include "input/columnar_reader.h"
 #include "input/csv_reader.h"
+#include "input/decompression.h"
 #include "input/json_reader.h"
+#include "input/text_scanning.h"
 #include "os/files.h"
 #include "os/local_file.h"
 
@@ -47,30 +48,17 @@ Result<AnonymousFile> CopyToTemporaryFile(const std::string& path) {
   return copy;
 }
 
-// Keeps a codec for as long as the stream that uses it.
-Result<StreamPointer> OpenDecompressor(const StreamPointer& stream, arrow::Compression::type type) {
-  auto owner = std::make_shared<std::pair<std::unique_ptr<arrow::util::Codec>, StreamPointer>>();
-  ARROW_ASSIGN_OR_RAISE(owner->first, arrow::util::Codec::Create(type));
-  ARROW_ASSIGN_OR_RAISE(owner->second,
-                        arrow::io::CompressedInputStream::Make(owner->first.get(), stream));
-  return StreamPointer(owner, owner->second.get());
-}
-
-Result<StreamPointer> OpenDecompressed(const FilePointer& file, int64_t size,
-                                       std::string_view magic) {
-  ARROW_ASSIGN_OR_RAISE(StreamPointer stream,
-                        arrow::io::RandomAccessFile::GetStream(file, 0, size));
-  if (magic.starts_with("\x1f\x8b")) return OpenDecompressor(stream, arrow::Compression::GZIP);
-  if (magic.starts_with("\x28\xb5\x2f\xfd")) {
-    return OpenDecompressor(stream, arrow::Compression::ZSTD);
+// The first name of a CSV header may also start with Parquet's magic number.
+Result<bool> IsParquet(arrow::io::RandomAccessFile& file, std::string_view start) {
+  constexpr std::string_view kMagic = "PAR1";
+  if (!TakePrefix(start, kMagic)) return false;
+  if (start.empty() ||
+      !(IsDigit(start[0]) || IsLetter(start[0]) || "_-.,;|\t\r\n"sv.contains(start[0]))) {
+    return true;
   }
-  if (magic.starts_with("\x04\x22\x4d\x18")) {
-    return OpenDecompressor(stream, arrow::Compression::LZ4_FRAME);
-  }
-  if (magic.starts_with("BZh") && magic.ends_with("1AY&")) {
-    return OpenDecompressor(stream, arrow::Compression::BZ2);
-  }
-  return stream;
+  ARROW_ASSIGN_OR_RAISE(const int64_t size, file.GetSize());
+  ARROW_ASSIGN_OR_RAISE(const Bytes end, file.ReadAt(size - std::ssize(kMagic), kMagic.size()));
+  return ViewBytes(end) == kMagic;
 }
 
 Status CheckIsText(std::string_view sample) {
@@ -91,17 +79,18 @@ Status CheckIsText(std::string_view sample) {
   return Status::OK();
 }
 
-Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file, int64_t size,
+Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
                                                    const std::vector<std::string>& expected_names) {
-  ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, std::min<int64_t>(size, 8)));
-  if (ViewBytes(magic).starts_with("PAR1")) return OpenParquetReader(file);
+  ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, 8));
+  ARROW_ASSIGN_OR_RAISE(const bool is_parquet, IsParquet(*file, ViewBytes(magic)));
+  if (is_parquet) return OpenParquetReader(file);
   if (ViewBytes(magic).starts_with("ARROW1\0"sv)) return OpenIpcFileReader(file);
 
-  ARROW_ASSIGN_OR_RAISE(StreamPointer stream, OpenDecompressed(file, size, ViewBytes(magic)));
+  ARROW_ASSIGN_OR_RAISE(StreamPointer stream, OpenDecompressed(file));
   ARROW_ASSIGN_OR_RAISE(const Bytes sample_bytes, stream->Read(kSampleBytes));
-  ARROW_ASSIGN_OR_RAISE(stream, OpenDecompressed(file, size, ViewBytes(magic)));
+  ARROW_ASSIGN_OR_RAISE(stream, OpenDecompressed(file));
   std::string_view sample = ViewBytes(sample_bytes);
-  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(stream);
+  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(file);
   if (constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv; sample.starts_with(kByteOrderMark)) {
     ARROW_RETURN_NOT_OK(stream->Advance(kByteOrderMark.size()));
     sample.remove_prefix(kByteOrderMark.size());
@@ -150,10 +139,9 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
     const std::vector<std::string>& expected_names) const {
   const auto open_reader = [&]() -> Result<std::unique_ptr<BlockReader>> {
     ARROW_ASSIGN_OR_RAISE(const FilePointer file, OpenContents());
-    ARROW_ASSIGN_OR_RAISE(const int64_t size, file->GetSize());
     std::vector<std::string> names = expected_names;
     for (const auto& [old_name, new_name] : options_.renamed_columns) names.push_back(old_name);
-    return OpenByContent(file, size, names);
+    return OpenByContent(file, names);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());

@@ -1,6 +1,7 @@
 #include "input/json_reader.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <string_view>
 #include <utility>
@@ -12,15 +13,15 @@
 #include <nlohmann/json.hpp>
 
 #include "input/column_names.h"
+#include "input/json_members.h"
 #include "input/text_buffer.h"
 
 namespace buftree {
 namespace {
 
-using arrow::json::Kind;
-
 // Drives Arrow's parser directly, because its readers convert numbers to int64 or float64.
-Result<std::shared_ptr<arrow::StructArray>> ParseObjects(std::string_view lines) {
+Result<std::shared_ptr<arrow::StructArray>> ParseObjects(std::string_view text) {
+  const std::string lines = TagJsonMembers(text);
   std::unique_ptr<arrow::json::BlockParser> parser;
   ARROW_RETURN_NOT_OK(
       arrow::json::BlockParser::Make(arrow::json::ParseOptions::Defaults(), &parser));
@@ -31,34 +32,70 @@ Result<std::shared_ptr<arrow::StructArray>> ParseObjects(std::string_view lines)
   return std::static_pointer_cast<arrow::StructArray>(objects);
 }
 
-Result<FileColumn> MakeColumn(const arrow::Field& field, std::shared_ptr<arrow::Array> values) {
-  ARROW_RETURN_NOT_OK(CheckNameEncoding(field.name()));
-  const Kind::type kind = Kind::FromTag(field.metadata());
-  if (kind == Kind::kArray || kind == Kind::kObject) return FileColumn{field.name(), values};
+Result<FileColumn> MakeColumn(const std::string& name, JsonKind kind,
+                              std::shared_ptr<arrow::Array> values) {
+  if (kind == JsonKind::kNested) {
+    ARROW_ASSIGN_OR_RAISE(const auto placeholders,
+                          arrow::MakeArrayFromScalar(arrow::StringScalar("..."), values->length()));
+    const auto data = placeholders->data()->Copy();
+    data->buffers.front() = values->null_bitmap();
+    data->null_count = values->null_count();
+    return FileColumn{name, arrow::MakeArray(data), ColumnSource::kJsonNested};
+  }
   if (values->type_id() == arrow::Type::DICTIONARY) {
     const auto& encoded = static_cast<const arrow::DictionaryArray&>(*values);
     ARROW_ASSIGN_OR_RAISE(values, arrow::compute::Take(*encoded.dictionary(), *encoded.indices()));
   } else {
     ARROW_ASSIGN_OR_RAISE(values, arrow::compute::Cast(*values, arrow::utf8()));
   }
-  FileColumn column{field.name(), std::move(values), ColumnSource::kText};
-  if (kind == Kind::kString) column.source = ColumnSource::kJsonString;
-  if (kind == Kind::kNumber) column.source = ColumnSource::kJsonNumber;
+  FileColumn column{name, std::move(values), ColumnSource::kText};
+  if (kind == JsonKind::kString) column.source = ColumnSource::kJsonString;
+  if (kind == JsonKind::kNumber) column.source = ColumnSource::kJsonNumber;
   return column;
 }
 
-Result<FileBlock> MakeBlock(const arrow::StructArray& objects, std::string_view lines) {
-  FileBlock block{.row_count = objects.length(), .json_lines = lines};
+// The values of one member name, by kind.
+using MemberValues = std::map<JsonKind, std::shared_ptr<arrow::Array>>;
+
+Result<FileColumn> MergeKinds(const std::string& name, MemberValues kinds,
+                              int64_t first_row_index) {
+  ARROW_RETURN_NOT_OK(CheckNameEncoding(name));
+  if (kinds.size() > 1) kinds.erase(JsonKind::kNull);
+  std::vector<FileColumn> columns;
+  for (const auto& [kind, values] : kinds) {
+    ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), MakeColumn(name, kind, values));
+  }
+  for (int64_t row = 0; columns.size() > 1 && row < columns.front().values->length(); ++row) {
+    const auto has_value = [&](const FileColumn& column) { return column.values->IsValid(row); };
+    if (std::ranges::count_if(columns, has_value) <= 1) continue;
+    return Status::Invalid("row ", first_row_index + row, " has the field '", name, "' twice");
+  }
+  FileColumn column = columns.front();
+  column.other_kinds.assign(columns.begin() + 1, columns.end());
+  return column;
+}
+
+Result<FileBlock> MakeBlock(const arrow::StructArray& objects, std::string_view lines,
+                            int64_t first_row_index) {
+  std::vector<std::string> names;
+  std::map<std::string, MemberValues> members;
   for (int index = 0; index < objects.num_fields(); ++index) {
+    const std::string& tagged_name = objects.type()->field(index)->name();
+    const auto [member, is_new] =
+        members.try_emplace(tagged_name.substr(0, tagged_name.size() - 1));
+    if (is_new) names.push_back(member->first);
+    member->second[static_cast<JsonKind>(tagged_name.back())] = objects.field(index);
+  }
+  FileBlock block{.row_count = objects.length(), .json_lines = lines};
+  for (const std::string& name : names) {
     ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(),
-                          MakeColumn(*objects.type()->field(index), objects.field(index)));
+                          MergeKinds(name, members[name], first_row_index));
   }
   return block;
 }
 
 // Parses and removes the first `block_bytes` of `lines`, or fewer if they fail together. That
-// isolates a malformed line, and also lets a field change between number and string, which the
-// parser rejects within a block.
+// isolates a malformed line.
 Result<FileBlock> TakeBlock(std::string_view& lines, int64_t row_index, size_t& block_bytes) {
   const size_t first_line_size = lines.find('\n') + 1;
   if (first_line_size == 0) return Status::Invalid("row ", row_index, " is longer than 8 MiB");
@@ -69,10 +106,14 @@ Result<FileBlock> TakeBlock(std::string_view& lines, int64_t row_index, size_t& 
     if (objects.ok()) {
       lines.remove_prefix(size);
       block_bytes = 2 * size;
-      return MakeBlock(**objects, block_lines);
+      return MakeBlock(**objects, block_lines, row_index);
     }
     if (size == first_line_size) {
-      const std::string& message = objects.status().message();
+      std::string message = objects.status().message();
+      // That message has the name's tag.
+      if (const size_t end = message.find(") was specified twice"); end != std::string::npos) {
+        message.erase(end - 1, 1);
+      }
       return Status::Invalid("row ", row_index, " is not one JSON object on one line: ",
                              message.substr(0, message.rfind(" in row ")));
     }
@@ -117,8 +158,17 @@ std::unique_ptr<BlockReader> OpenJsonReader(std::shared_ptr<arrow::io::InputStre
   return std::make_unique<JsonReader>(std::move(stream));
 }
 
+Status CheckIsNotNested(const FileColumn& column, int64_t first_row_index) {
+  if (column.source != ColumnSource::kJsonNested) return Status::OK();
+  int64_t row = 0;
+  while (column.values->IsNull(row)) ++row;
+  return Status::Invalid("row ", first_row_index + row, ", column '", column.name,
+                         "': JSON arrays and objects are not supported as values; pass "
+                         "--ignore-column NAME, or convert the file to Parquet");
+}
+
 std::optional<int64_t> FindExplicitNull(const FileBlock& block, const FileColumn& column) {
-  if (column.values->null_count() == 0) return std::nullopt;
+  if (column.values->null_count() == 0 || !column.other_kinds.empty()) return std::nullopt;
   const std::string quoted_name = '"' + column.name + '"';
   int64_t row = 0;
   for (const auto characters : std::views::split(block.json_lines, '\n')) {

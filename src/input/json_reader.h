@@ -15,8 +15,11 @@ namespace buftree {
 // object lacks is null.
 std::unique_ptr<BlockReader> OpenJsonReader(std::shared_ptr<arrow::io::InputStream> stream);
 
+// Returns Invalid if `column` has a JSON array or object.
+Status CheckIsNotNested(const FileColumn& column, int64_t first_row_index);
+
 // Returns the first row of `block` whose object has `column` with the value null, as opposed to
-// lacking it. Returns nothing for the blocks of other formats.
+// lacking it. Returns nothing for other formats, and if the column has several kinds of values.
 std::optional<int64_t> FindExplicitNull(const FileBlock& block, const FileColumn& column);
 
 }  // namespace buftree

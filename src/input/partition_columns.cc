@@ -59,6 +59,10 @@ bool IsEqualAsAny(const ArrayPointer& value, const ArrayPointer& expected,
 // `may_omit_values` says that a null stands for a row without the column.
 Status CheckColumnMatches(const FileColumn& column, const PartitionColumn& partition,
                           bool may_omit_values, int64_t first_row_index) {
+  for (const FileColumn& other_kind : column.other_kinds) {
+    ARROW_RETURN_NOT_OK(
+        CheckColumnMatches(other_kind, partition, may_omit_values, first_row_index));
+  }
   ARROW_ASSIGN_OR_RAISE(const ArrayPointer expected, RepeatValue(partition, 1));
   ARROW_ASSIGN_OR_RAISE(const ArrayPointer values, ConvertToPlainType(column.values));
   std::vector<TypePointer> types = {values->type()};

@@ -7,10 +7,13 @@
 #include <vector>
 
 #include <arrow/api.h>
+#include <arrow/array/concatenate.h>
+#include <arrow/compute/api_vector.h>
 #include <arrow/util/string.h>
 
 #include "input/block_mapper.h"
 #include "input/column_names.h"
+#include "input/common_type.h"
 #include "input/json_reader.h"
 #include "input/text_spelling.h"
 #include "record/conversion.h"
@@ -29,6 +32,18 @@ bool HoldsBytes(const arrow::Field& field) {
   return arrow::is_base_binary_like(type_id) || type_id == arrow::Type::FIXED_SIZE_BINARY;
 }
 
+// Returns `values` with each null replaced by that row of `others`.
+Result<ArrayPointer> FillNulls(const ArrayPointer& values, const ArrayPointer& others) {
+  const int64_t row_count = values->length();
+  std::vector<int64_t> indices(row_count);
+  for (int64_t row = 0; row < row_count; ++row) {
+    indices[row] = values->IsValid(row) ? row : row_count + row;
+  }
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer both, arrow::Concatenate({values, others}));
+  return arrow::compute::Take(
+      *both, arrow::Int64Array(row_count, arrow::Buffer::FromVector(std::move(indices))));
+}
+
 // Converts one column of one block.
 class ColumnConverter {
  public:
@@ -40,7 +55,25 @@ class ColumnConverter {
         number_rewriter_(number_rewriter) {}
 
   Result<ArrayPointer> Convert(const FileColumn& column, int64_t first_row_index) {
+    ARROW_RETURN_NOT_OK(CheckIsNotNested(column, first_row_index));
+    ARROW_ASSIGN_OR_RAISE(ArrayPointer values, ConvertKind(column, first_row_index));
+    for (const FileColumn& other_kind : column.other_kinds) {
+      ARROW_ASSIGN_OR_RAISE(const ArrayPointer others, ConvertKind(other_kind, first_row_index));
+      ARROW_ASSIGN_OR_RAISE(values, FillNulls(values, others));
+    }
+    return values;
+  }
+
+ private:
+  Result<ArrayPointer> ConvertKind(const FileColumn& column, int64_t first_row_index) {
     ArrayPointer values = column.values;
+    if (column.source == ColumnSource::kTyped && !InferTableType(field_->type()).ok()) {
+      auto converted = ConvertToCommonType(values, field_->type());
+      if (converted.ok()) return converted;
+      return Status::Invalid("column '", field_->name(), "' has a value of type ",
+                             values->type()->ToString(), " that cannot be converted to ",
+                             field_->type()->ToString(), " without loss");
+    }
     const bool may_have_locale =
         column.source == ColumnSource::kText || column.source == ColumnSource::kJsonString;
     if (may_have_locale && (!HoldsBytes(*field_) || is_op_column_)) {
@@ -51,7 +84,6 @@ class ColumnConverter {
     return ConvertColumn(values, field_->type(), field_->name(), first_row_index);
   }
 
- private:
   Result<ArrayPointer> RewriteColumn(const arrow::StringArray& column, int64_t first_row_index) {
     arrow::StringBuilder builder;
     ARROW_RETURN_NOT_OK(builder.Reserve(column.length()));
@@ -169,7 +201,9 @@ class RowReader final : public arrow::RecordBatchReader {
       if (!name) continue;
       const std::optional<size_t> index = FindResolvedColumn(column.name, *name, field_names_);
       if (!index) {
-        if (IsUnnamedPandasIndex(*name) || (IsUnnamedColumn(*name) && IsBlank(column))) continue;
+        if (column.is_optional || IsUnnamedPandasIndex(*name) ||
+            (IsUnnamedColumn(*name) && IsBlank(column)))
+          continue;
         return Status::Invalid("column '", *name, "' is not in the table, whose columns are ",
                                FormatColumnNames(layout_.listed_names),
                                "; pass --rename OLD=NEW or --ignore-column NAME");

@@ -15,7 +15,7 @@ namespace buftree {
 
 // The columns that a file is converted to.
 struct RowLayout {
-  // A type is one that ConvertColumn produces, or else exactly that of the file's column.
+  // A type is one that ConvertColumn or ConvertToCommonType produces.
   arrow::FieldVector fields;
   // Listed in the error about a column that is not among `fields`.
   std::vector<std::string> listed_names;

@@ -1,15 +1,19 @@
 #include "input/text_type_inference.h"
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <limits>
+#include <ranges>
 
 #include <arrow/type.h>
+#include <arrow/type_traits.h>
 #include <arrow/util/string.h>
 #include <arrow/util/value_parsing.h>
 
 #include "base/parse_number.h"
 #include "input/column_names.h"
+#include "input/common_type.h"
 #include "input/time_shape.h"
 #include "record/conversion.h"
 
@@ -33,14 +37,16 @@ std::string GetSignificantDigits(std::string_view number) {
   return digits;
 }
 
-// Whether the nearest float64, printed with as many digits, is `number` again.
+// Whether the nearest float64, printed with as many digits or in its shortest form, is `number`
+// again.
 bool FitsFloat64(std::string_view number) {
   if (number.size() <= std::numeric_limits<double>::digits10 && !number.contains('e')) return true;
   const std::optional<double> value = ParseNumber<double>(number);
   if (!value) return false;
   const std::string digits = GetSignificantDigits(number);
   return digits.empty() ||
-         digits == GetSignificantDigits(std::format("{:.{}e}", *value, digits.size() - 1));
+         digits == GetSignificantDigits(std::format("{:.{}e}", *value, digits.size() - 1)) ||
+         digits == GetSignificantDigits(std::format("{}", *value));
 }
 
 bool IsFloatWord(std::string_view text) {
@@ -59,8 +65,18 @@ bool IsSpreadsheetError(std::string_view text) {
   return text.starts_with('#') && text.size() >= 3 && std::string_view("!?#").contains(text.back());
 }
 
+// 192.168.178.100 also spells an integer with group separators.
+bool IsIpAddress(std::string_view text) {
+  return std::ranges::count(text, '.') == 3 &&
+         std::ranges::all_of(std::views::split(text, '.'), [](const auto& characters) {
+           const std::string_view octet(characters);
+           return ParseNumber<uint8_t>(octet) && (octet.size() == 1 || octet.front() != '0');
+         });
+}
+
 // Also recognizes what NumberRewriter does not: 15%, "1 234", "USD 1.50" and "1.50 CR".
 bool ResemblesNumber(std::string_view text) {
+  if (IsIpAddress(text)) return false;
   const auto is_code = [](std::string_view word) {
     return word.size() >= 2 && word.size() <= 3 &&
            std::ranges::all_of(word, [](char c) { return c >= 'A' && c <= 'Z'; });
@@ -94,6 +110,7 @@ void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_in
   const auto& values = static_cast<const arrow::StringArray&>(*column.values);
   const bool is_json_number = column.source == ColumnSource::kJsonNumber;
   if (is_json_number && mixture_error_.ok()) mixture_error_ = json_string_error_;
+  has_rows_ |= values.length() > 0;
   const bool follows_numbers = has_value_ && !may_be_bool_;
   NumberRewriter json_rewriter(DecimalSeparator::kPoint);
   NumberRewriter& rewriter = is_json_number ? json_rewriter : number_rewriter_;
@@ -119,6 +136,17 @@ void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_in
         check_spelling(
             AddNumber(text, rewriter.RewriteNumber(text, scratch, find_evidence), is_json_number),
             kAmbiguousNumberProblem);
+    if (may_be_number_ && ExceedsNumberTypes() && mixture_error_.ok()) {
+      // Text order is their order by value.
+      const bool are_identifiers =
+          min_integer_digits_ == max_integer_digits_ && !has_negative_number_ && !has_float_syntax_;
+      if (!are_identifiers) {
+        mixture_error_ = MakeValueError(
+            values, row, first_row_index + row, column.name,
+            "makes this a text column, because its numbers fit neither a decimal of 38 digits nor "
+            "float64; round them, or pass --text-column NAME");
+      }
+    }
     may_be_date_ =
         may_be_date_ && check_spelling(AddDateTime(text, scratch), kAmbiguousDateProblem);
     may_be_time_of_day_ = may_be_time_of_day_ && IsPaddedTimeOfDay(text);
@@ -188,12 +216,20 @@ Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText
   const bool is_code =
       (integer_digits > 1 && mantissa.starts_with('0')) ||
       (text.starts_with('+') && !has_point && integer_digits >= kMinTelephoneNumberDigits) ||
-      (has_exponent && !has_point && magnitude.find_first_of("+-") == std::string_view::npos);
-  if (is_code && !is_json_number) return Spelling::kUnrecognized;
+      (has_exponent && !has_point && magnitude.find_first_of("+-") == std::string_view::npos) ||
+      (!has_separator_ && !has_point && IsIpAddress(text));
+  if (is_code && !is_json_number) {
+    has_code_ = true;
+    return Spelling::kUnrecognized;
+  }
+  has_separator_ =
+      has_separator_ || std::ranges::any_of(text, [](char c) { return c == '.' || c == ','; });
+  has_negative_number_ |= number.starts_with('-');
   has_float_syntax_ |= has_exponent;
   fits_int64_ = fits_int64_ && ParseNumber<int64_t>(number);
   fits_uint64_ = fits_uint64_ && ParseNumber<uint64_t>(number);
   fits_float64_ = fits_float64_ && FitsFloat64(number);
+  min_integer_digits_ = std::min(min_integer_digits_, integer_digits);
   max_integer_digits_ = std::max(max_integer_digits_, integer_digits);
   if (has_point) {
     max_fraction_digits_ = std::max(max_fraction_digits_, mantissa.size() - integer_digits - 1);
@@ -228,6 +264,64 @@ Result<std::shared_ptr<arrow::DataType>> TextTypeInference::GetType(bool is_key)
   if (!has_time_) return arrow::date32();
   return arrow::timestamp(
       max_second_fraction_digits_ > 6 ? arrow::TimeUnit::NANO : arrow::TimeUnit::MICRO, "UTC");
+}
+
+Result<std::shared_ptr<arrow::DataType>> TextTypeInference::WidenStatedType(
+    const std::shared_ptr<arrow::DataType>& stated_type) const {
+  const arrow::Type::type stated_id = stated_type->id();
+  if (is_kept_as_text_ && has_rows_ && !arrow::is_base_binary_like(stated_id)) return arrow::utf8();
+  if (!has_value_) return stated_type;
+  if (arrow::is_numeric(stated_id) || arrow::is_decimal(stated_id))
+    return WidenNumberType(stated_type);
+  if (!may_be_date_ || !has_time_) return stated_type;
+  if (arrow::is_date(stated_id)) return GetType(/*is_key=*/false);
+  if (stated_id != arrow::Type::TIMESTAMP) return stated_type;
+  const auto& timestamp = static_cast<const arrow::TimestampType&>(*stated_type);
+  const auto unit = static_cast<arrow::TimeUnit::type>((max_second_fraction_digits_ + 2) / 3);
+  return arrow::timestamp(std::max(unit, timestamp.unit()), timestamp.timezone());
+}
+
+Result<std::shared_ptr<arrow::DataType>> TextTypeInference::WidenNumberType(
+    const std::shared_ptr<arrow::DataType>& stated_type) const {
+  const bool is_float = arrow::is_floating(stated_type->id());
+  if (!may_be_number_ || ExceedsNumberTypes()) {
+    // Parsing is exact or fails, unless it rounds to a float or drops a leading zero.
+    if (!is_float && !has_code_) return stated_type;
+    ARROW_RETURN_NOT_OK(mixture_error_);
+    return Status::Invalid("a file has the type ", stated_type->ToString(),
+                           ", but another has text that this could change, such as a leading zero; "
+                           "pass --text-column NAME or --ignore-column NAME");
+  }
+  ARROW_RETURN_NOT_OK(ambiguity_error_);
+  const size_t digit_count = max_integer_digits_ + max_fraction_digits_;
+  if (has_float_syntax_) return arrow::float64();
+  if (is_float) {
+    if (stated_type->id() != arrow::Type::DOUBLE &&
+        digit_count <= std::numeric_limits<float>::digits10) {
+      return arrow::float32();
+    }
+    const bool fits = fits_float64_ && max_integer_digits_ <= std::numeric_limits<double>::digits10;
+    return fits ? arrow::float64() : GetNumberType(/*is_key=*/false);
+  }
+  if (arrow::is_integer(stated_type->id())) {
+    const bool is_signed = arrow::is_signed_integer(stated_type->id());
+    const int bit_count = stated_type->bit_width() - (is_signed ? 1 : 0);
+    if (fits_int64_ && (is_signed || !has_negative_number_) &&
+        static_cast<double>(digit_count) < bit_count * std::log10(2)) {
+      return stated_type;
+    }
+    if (!is_signed && fits_uint64_) return arrow::uint64();
+    if (fits_int64_) return FindCommonType(stated_type, arrow::int64());
+  }
+  const auto precision =
+      static_cast<int32_t>(std::min<size_t>(digit_count, arrow::Decimal256Type::kMaxPrecision));
+  return FindCommonType(stated_type,
+                        arrow::decimal256(precision, static_cast<int32_t>(max_fraction_digits_)));
+}
+
+bool TextTypeInference::ExceedsNumberTypes() const {
+  return !fits_float64_ &&
+         (has_float_syntax_ || max_integer_digits_ + max_fraction_digits_ > kMaxDecimalDigits);
 }
 
 std::shared_ptr<arrow::DataType> TextTypeInference::GetNumberType(bool is_key) const {

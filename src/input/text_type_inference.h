@@ -30,17 +30,27 @@ class TextTypeInference {
   // is a key with dates or times that would be ordered as text.
   Result<std::shared_ptr<arrow::DataType>> GetType(bool is_key) const;
 
+  // Returns the type of a column that other files state as `stated_type`: that type, widened as far
+  // as the text needs. Returns Invalid if converting the text could change it without an error.
+  Result<std::shared_ptr<arrow::DataType>> WidenStatedType(
+      const std::shared_ptr<arrow::DataType>& stated_type) const;
+
   // Continues with the column of another file, which may have another decimal separator.
   void StartFile(const InputOptions& options) {
     number_rewriter_.ResetSeparator(options.decimal_separator);
   }
 
   // Makes the column a string column.
-  void KeepAsText() { may_be_bool_ = may_be_number_ = may_be_date_ = may_be_time_of_day_ = false; }
+  void KeepAsText() {
+    is_kept_as_text_ = true;
+    may_be_bool_ = may_be_number_ = may_be_date_ = may_be_time_of_day_ = false;
+  }
 
   // Invalid, naming a value, if the column is a string column although most of it looks like
   // numbers or dates.
   const Status& mixture_error() const { return mixture_error_; }
+
+  bool has_rows() const { return has_rows_; }
 
   bool operator==(const TextTypeInference&) const = default;
 
@@ -55,10 +65,16 @@ class TextTypeInference {
   Spelling AddNumber(std::string_view text, const RewrittenText& rewritten, bool is_json_number);
   Spelling AddDateTime(std::string_view text, std::string& scratch);
   std::shared_ptr<arrow::DataType> GetNumberType(bool is_key) const;
+  // Whether the numbers fit neither a decimal nor a float.
+  bool ExceedsNumberTypes() const;
+  Result<std::shared_ptr<arrow::DataType>> WidenNumberType(
+      const std::shared_ptr<arrow::DataType>& stated_type) const;
 
   DateOrder date_order_;
   NumberRewriter number_rewriter_;
 
+  bool is_kept_as_text_ = false;
+  bool has_rows_ = false;
   bool has_value_ = false;
   bool has_null_word_ = false;
   bool may_be_bool_ = true;
@@ -74,9 +90,15 @@ class TextTypeInference {
 
   // An exponent, NaN or infinity.
   bool has_float_syntax_ = false;
+  bool has_negative_number_ = false;
+  // A number with a point or comma.
+  bool has_separator_ = false;
+  // Digits that AddNumber took for a code.
+  bool has_code_ = false;
   bool fits_int64_ = true;
   bool fits_uint64_ = true;
   bool fits_float64_ = true;
+  size_t min_integer_digits_ = SIZE_MAX;
   size_t max_integer_digits_ = 0;
   size_t max_fraction_digits_ = 0;
 

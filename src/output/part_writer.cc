@@ -9,6 +9,8 @@
 #include <arrow/util/byte_size.h>
 #include <arrow/util/string.h>
 
+#include "output/csv_values.h"
+
 namespace buftree {
 namespace {
 
@@ -77,7 +79,9 @@ Status PartWriter::WriteRows(const arrow::RecordBatch& rows) {
   ARROW_ASSIGN_OR_RAISE(const int64_t byte_count, arrow::util::ReferencedBufferSize(rows));
   uncompressed_bytes_ += byte_count;
   description_.row_count += rows.num_rows();
-  return AddPathToError(writer_->WriteRecordBatch(rows));
+  if (path_.extension() != ".csv") return AddPathToError(writer_->WriteRecordBatch(rows));
+  ARROW_ASSIGN_OR_RAISE(const auto csv_rows, PrepareCsvRows(rows));
+  return AddPathToError(writer_->WriteRecordBatch(*csv_rows));
 }
 
 Result<std::unique_ptr<AtomicFile>> PartWriter::Finish() {

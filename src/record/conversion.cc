@@ -217,11 +217,13 @@ Result<ArrayPointer> ConvertColumn(const ArrayPointer& column, const TypePointer
   Result<ArrayPointer> converted = ConvertValues(plain, type);
   if (converted.ok()) return converted;
   const int64_t index = FindFirstInvalidRow(plain, type);
+  const bool is_table_type = type->Equals(InferTableType(type).ValueOr(nullptr));
   const std::string problem =
       IsByteString(plain->type_id()) && type->id() == arrow::Type::STRING
           ? "is not valid UTF-8"
           : std::format("of Arrow type {} cannot be converted to {} without loss",
-                        plain->type()->ToString(), FormatTypeName(*type));
+                        plain->type()->ToString(),
+                        is_table_type ? FormatTypeName(*type) : type->ToString());
   return MakeValueError(*plain, index, first_row_index + index, column_name, problem);
 }
 

@@ -10,6 +10,7 @@
 #include "columnar/plain_layout.h"
 #include "input/column_names.h"
 #include "input/column_scan.h"
+#include "input/common_type.h"
 #include "input/row_reader.h"
 #include "record/schema.h"
 
@@ -31,10 +32,9 @@ Result<TypePointer> UnifyTypes(const std::string& name, const TypePointer& earli
                                const TypePointer& type) {
   if (earlier_type == nullptr || earlier_type->id() == arrow::Type::NA) return type;
   if (type == nullptr || type->id() == arrow::Type::NA) return earlier_type;
-  const auto merged = arrow::field(name, GetOutputType(earlier_type, /*is_key=*/false))
-                          ->MergeWith(arrow::field(name, GetOutputType(type, /*is_key=*/false)),
-                                      arrow::Field::MergeOptions::Permissive());
-  if (merged.ok()) return (*merged)->type();
+  auto common_type = FindCommonType(GetOutputType(earlier_type, /*is_key=*/false),
+                                    GetOutputType(type, /*is_key=*/false));
+  if (common_type.ok()) return common_type;
   return Status::Invalid("column '", name, "' has the type ", type->ToString(), ", but ",
                          earlier_type->ToString(), " in an earlier file");
 }
@@ -104,7 +104,7 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
   arrow::FieldVector fields;
   for (const ScannedColumn& column : all_columns.columns()) {
     TypePointer type = column.stated_type;
-    if (type == nullptr) {
+    if (type == nullptr || (type->id() == arrow::Type::NA && column.text_inference.has_rows())) {
       const Status& warning = column.text_inference.mixture_error();
       if (!warning.ok()) {
         input.warnings.push_back(
@@ -112,6 +112,9 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
       }
       // A table's key could have neither floats nor nulls.
       ARROW_ASSIGN_OR_RAISE(type, column.text_inference.GetType(/*is_key=*/false));
+    } else {
+      const Status status = column.text_inference.WidenStatedType(type).Value(&type);
+      if (!status.ok()) return status.WithMessage("column '", column.name, "': ", status.message());
     }
     const bool is_key = std::ranges::contains(input.key_indices, std::ssize(fields));
     fields.push_back(arrow::field(column.name, GetOutputType(type, is_key)));

@@ -1,5 +1,13 @@
 """`sort` keeps every value of its files and orders by value, or names what prevents that."""
 
+import bz2
+import io
+import itertools
+import json
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -43,3 +51,207 @@ def test_header_is_found_by_its_width(tmp_path, text):
 
 def test_rows_above_a_wider_header_are_refused(tmp_path):
     assert "rows above" in _get_error(tmp_path, ["a,x\n1,2\na,b,y\n3,4,5\n"], key="a,b")
+
+
+def _make_csv(values):
+    return "k,v\n" + "".join(f"{index},{value}\n" for index, value in enumerate(values, 1))
+
+
+def _make_table(value, value_type=None):
+    return pa.table({"k": [0], "v": pa.array([value], value_type)})
+
+
+def _format_json_lines(rows):
+    return "".join(json.dumps(row) + "\n" for row in rows)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["-20.50", "-3", "+9", "+100"],
+        ["99.10", "1 234.50", "10 000.00"],
+        [repr(2.0**-24), "9.5", "10.0"],
+        ["1" * 40, "2" * 40],
+    ],
+)
+def test_text_numbers_sort_by_value(tmp_path, values):
+    keys = _sort_inputs(tmp_path, [_make_csv(values[::-1])], key="v")["k"].to_pylist()
+    assert keys == list(range(len(values), 0, -1))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        _make_csv(["0." + "3" * 36, "9.5", "10", "100"]),
+        _make_csv(["9007199254740993", "1.5e+3"]),
+        _make_csv(["15.03.2023", "31.01.2024", "00000000"]),
+        _format_json_lines({"v": value} for value in [9, 10, "unknown"]),
+        _format_json_lines({"v": value} for value in ["15.03.2023", "01.02.2024", "pending"]),
+    ],
+)
+def test_key_of_numbers_or_dates_is_not_sorted_as_text(tmp_path, text):
+    assert "makes this a text column" in _get_error(tmp_path, [text], key="v")
+
+
+@pytest.mark.parametrize("options", [(), ("--decimal-separator", "comma")])
+def test_ip_addresses_stay_text(tmp_path, options):
+    addresses = ["192.168.178.100", "192.168.178.101"]
+    for values in (addresses, ["10.0.0.1", *addresses]):
+        assert _sort_inputs(tmp_path, [_make_csv(values)], *options)["v"].to_pylist() == values
+    numbers = _sort_inputs(tmp_path, [_make_csv(["2.500.000", "1.200.100.150"])], *options)
+    assert numbers["v"].to_pylist() == [2_500_000, 1_200_100_150]
+
+
+@pytest.mark.parametrize(
+    ("rows", "text", "expected", "expected_type"),
+    [
+        (_make_table(1.0), "4000123456789012345", 4000123456789012345, pa.uint64()),
+        (_make_table(1.0), "0.1", 0.1, pa.float64()),
+        (_make_table(1.0, pa.float32()), "1234567.89", 1234567.89, pa.float64()),
+        (_make_table(1.0, pa.float32()), "2.5", 2.5, pa.float32()),
+        (_make_table(1, pa.int32()), "7", 7, pa.int32()),
+        (_make_table(1, pa.int32()), "3000000000", 3_000_000_000, pa.int64()),
+        (_make_table(1, pa.uint8()), "-1", -1, pa.int64()),
+        (_make_table(1), "2.50", Decimal("2.5"), pa.decimal128(21, 2)),
+        (_make_table(Decimal("10.25")), "3.5", Decimal("3.5"), pa.decimal128(4, 2)),
+        (_make_table(Decimal("10.25")), "100.125", Decimal("100.125"), pa.decimal128(6, 3)),
+        (_make_table(None), "9", 9, pa.int64()),
+        (
+            _make_table(0, pa.timestamp("ms")),
+            "2024-01-31 00:00:00.000001",
+            datetime(2024, 1, 31, microsecond=1),
+            pa.timestamp("us"),
+        ),
+    ],
+)
+def test_text_and_parquet_share_a_type_that_holds_both(
+    tmp_path, rows, text, expected, expected_type
+):
+    for inputs in itertools.permutations([rows, _make_csv([text])]):
+        column = _sort_inputs(tmp_path, inputs)["v"]
+        assert (column.type, column.to_pylist()) == (
+            expected_type,
+            [rows["v"][0].as_py(), expected],
+        )
+
+
+def test_leading_zero_is_not_dropped_for_a_parquet_integer(tmp_path):
+    inputs = [_make_table(10115), _make_csv(["01067"])]
+    assert "--text-column" in _get_error(tmp_path, inputs)
+    rows = _sort_inputs(tmp_path, inputs, "--text-column", "v")
+    assert rows["v"].to_pylist() == ["10115", "01067"]
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        (_make_table([]), _make_table(["a", None])),
+        (_make_table([1], pa.large_list(pa.int64())), _make_table([2, 3], pa.list_(pa.int32()))),
+        (_make_table([1, 2], pa.list_(pa.int8(), 2)), _make_table([300])),
+        (_make_table([{"a": 1, "b": None}]), _make_table([None, {"a": 2, "b": "x"}])),
+        (
+            _make_table([("a", 1)], pa.map_(pa.string(), pa.int8())),
+            _make_table([("b", 300)], pa.map_(pa.string(), pa.int64())),
+        ),
+        (_make_table(1, pa.time32("ms")), _make_table(1, pa.time64("us"))),
+        (_make_table(1, pa.duration("ms")), _make_table(1, pa.duration("us"))),
+        (_make_table(2**63 + 5, pa.uint64()), _make_table(-5)),
+        (_make_table(2**62), _make_table(Decimal("100.25"))),
+    ],
+)
+def test_parquet_files_share_a_type_that_holds_both(tmp_path, tables):
+    for inputs in itertools.permutations(tables):
+        expected = [rows["v"][0].as_py() for rows in inputs]
+        assert _sort_inputs(tmp_path, inputs)["v"].to_pylist() == expected
+
+
+def test_nested_value_is_not_rounded_to_the_common_type(tmp_path):
+    assert "without loss" in _get_error(tmp_path, [_make_table([2**53 + 1]), _make_table([0.5])])
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        _make_table(2**31 - 1, pa.date32()),
+        _make_table(2**63 - 1, pa.timestamp("us")),
+        _make_table(-(2**63) + 1, pa.timestamp("us", "UTC")),
+        _make_table(86_400 * 10**6, pa.time64("us")),
+    ],
+)
+def test_csv_output_refuses_a_time_without_a_spelling(tmp_path, rows):
+    assert "no spelling in CSV" in _get_error(tmp_path, [rows], "--format", "csv")
+
+
+@pytest.mark.parametrize("year", [1, 1900, 2024, 9999])
+def test_csv_output_keeps_the_instant_of_a_zoned_timestamp(tmp_path, year):
+    instant = datetime(year, 6, 1, tzinfo=UTC)
+    _run_sort(
+        tmp_path, [_make_table(instant, pa.timestamp("us", "Europe/Paris"))], "--format", "csv"
+    )
+    (part,) = (tmp_path / "sorted").glob("*.csv")
+    assert datetime.fromisoformat(part.read_text().split(",")[-1].strip()) == instant
+
+
+def _add_range_index(rows, start, stop, step):
+    index = {"kind": "range", "name": "txn_id", "start": start, "stop": stop, "step": step}
+    return rows.replace_schema_metadata({"pandas": json.dumps({"index_columns": [index]})})
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "file", "stream"])
+def test_named_pandas_range_index_is_a_column(tmp_path, file_format):
+    row_count = 1_000_000
+    rows = _add_range_index(pa.table({"k": -np.arange(row_count)}), 7, 7 - 2 * row_count + 1, -2)
+    sink = io.BytesIO()
+    if file_format == "parquet":
+        pq.write_table(rows, sink, row_group_size=100_000)
+    else:
+        with getattr(pa.ipc, f"new_{file_format}")(sink, rows.schema) as writer:
+            writer.write_table(rows, 100_000)
+    output = _sort_inputs(tmp_path, [sink.getvalue()], "--memory", "16MiB")
+    assert np.array_equal(output["txn_id"], 7 + 2 * output["k"].to_numpy())
+    assert _sort_inputs(tmp_path, [rows[:5]]).column_names == ["k"]
+
+
+@pytest.mark.parametrize("names", [["k"], ["k", "txn_id"]])
+def test_submit_stores_a_range_index_if_the_table_has_it(cluster, client, table, tmp_path, names):
+    client.create_table(table, pa.schema(dict.fromkeys(names, pa.int64())), ["k"])
+    pq.write_table(_add_range_index(pa.table({"k": [1, 2]}), 5, 7, 1), tmp_path / "input")
+    cluster.run("submit", table, tmp_path / "input")
+    rows = client.execute(table, pa.table({"op": ["range"]}))
+    assert rows[names[-1]].to_pylist() == ([5, 6] if "txn_id" in names else [1, 2])
+
+
+@pytest.mark.parametrize("codec", ["gzip", "zstd", "lz4", "bz2"])
+def test_compressed_streams_may_be_concatenated_but_not_cut(tmp_path, codec):
+    def compress(text):
+        return bz2.compress(text) if codec == "bz2" else pa.compress(text, codec, asbytes=True)
+
+    skippable_frame = b"\x50\x2a\x4d\x18\x01\0\0\0x" if codec in ("zstd", "lz4") else b""
+    texts = [b"", b"k\n" + b"2\n" * 2**20, b"", b"1\n"]
+    contents = b"".join(skippable_frame + compress(text) for text in texts)
+    assert _sort_inputs(tmp_path, [contents]).num_rows == 2**20 + 1
+    assert "Truncated" in _get_error(tmp_path, [contents[:-2]])
+
+
+def test_csv_may_start_with_the_magic_number_of_parquet(tmp_path):
+    assert _sort_inputs(tmp_path, ["PAR1,k\n5,2\n6,1\n"])["PAR1"].to_pylist() == [6, 5]
+
+
+def test_nested_json_is_ignored_at_any_depth_or_refused(tmp_path):
+    value = "[" * 200_000 + '"]\\"}"' + "]" * 200_000
+    text = f'{{"k":2,"extra":null}}\n{{"extra":{value},"k":1}}\n'
+    assert _sort_inputs(tmp_path, [text], "--ignore-column", "extra").to_pydict() == {"k": [1, 2]}
+    assert "row 1, column 'extra'" in _get_error(tmp_path, [text])
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ('{"k":1,"v":{"a":1}}\n', "not supported"),
+        ('{"k":1,"x":[1\n{"k":2}\n3]}\n', "row 0 is not one JSON object"),
+        ('{"k":1,"v":1,"v":"a"}\n', "field 'v' twice"),
+        ('{"k":1,"v":1,"v":2}\n', "v) was specified twice"),
+    ],
+)
+def test_json_that_would_lose_a_value_is_refused(tmp_path, text, message):
+    assert message in _get_error(tmp_path, [text], "--ignore-column", "x")

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include <arrow/type_fwd.h>
+
+#include "base/status.h"
+#include "input/block_reader.h"
+
+namespace buftree {
+
+// A named pandas index of evenly spaced integers, which a Parquet or Arrow file has only in its
+// metadata.
+struct RangeIndex {
+  std::string name;
+  int64_t start = 0;
+  int64_t step = 0;
+
+  // REQUIRES: the rows are within the file.
+  FileColumn MakeColumn(int64_t first_row_index, int64_t row_count) const;
+};
+
+// As pandas does, disregards an index whose length is not the result of `count_rows`: a filter
+// keeps the metadata. Also disregards one with the name of a column.
+Result<std::optional<RangeIndex>> FindRangeIndex(
+    const arrow::Schema& schema, const std::function<Result<int64_t>()>& count_rows);
+
+}  // namespace buftree
