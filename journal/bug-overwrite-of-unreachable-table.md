@@ -10,6 +10,6 @@ read.
 `submit` now say so. If the cluster reports unreachable ranges, the first rows of every range are read before
 anything is moved.
 
-**Cost.** One `status` call per `--overwrite`.
+**Cost.** One `status` call and one read per `--overwrite`.
 
 **Test.** `test_overwrite_keeps_the_export_of_an_unreachable_table` in `test_export_safety.py`.

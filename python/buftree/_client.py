@@ -1,7 +1,6 @@
 """The entry point: `connect` and Client."""
 
 import contextlib
-import json
 import os
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -13,6 +12,7 @@ import pyarrow as pa
 
 from buftree import _export_directory, _results, _sort
 from buftree._batch_queue import BatchQueue
+from buftree._cluster_directory import read_gateway_addresses
 from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._credentials import Credentials
 from buftree._errors import (
@@ -410,7 +410,7 @@ def connect(
         if os.path.isdir(cluster):
             if not credentials and Path(cluster, "credentials/tokens.json").exists():
                 credentials = Path(cluster, "credentials/clients/writer")
-            cluster = _read_gateway_addresses(Path(cluster))
+            cluster = read_gateway_addresses(Path(cluster))
         else:
             cluster = [address.strip() for address in os.fspath(cluster).split(",")]
     for address in cluster:
@@ -419,13 +419,3 @@ def connect(
             raise InvalidInputError(f"cluster {address!r} is neither a directory nor HOST:PORT")
     loaded_credentials = Credentials.load(Path(credentials)) if credentials else None
     return Client(GatewayPool(cluster, retry_timeout, loaded_credentials))
-
-
-def _read_gateway_addresses(cluster_directory: Path) -> list[str]:
-    path = cluster_directory / "cluster.json"
-    if not path.is_file():
-        raise InvalidInputError(
-            f"{str(cluster_directory)!r} is not a cluster: it has no {path.name}"
-        )
-    addresses: list[str] = json.loads(path.read_text())["gateways"]
-    return addresses

@@ -30,6 +30,10 @@ class ResultExpiredError(BuftreeError):
     """A result was confirmed elsewhere, cancelled, released or expired before it was complete."""
 
 
+class NoResultError(ResultExpiredError, InvalidInputError):
+    """A request names a batch whose result has ended, or which has no queries."""
+
+
 class ClientClosedError(BuftreeError):
     """The client was closed, so no retry can succeed."""
 
@@ -66,4 +70,7 @@ _GATEWAY_MESSAGE = re.compile(
 def parse_gateway_error(message: str) -> BuftreeError | None:
     """Returns the error that a gateway reported, or None if `message` is from the connection."""
     match = _GATEWAY_MESSAGE.fullmatch(message)
-    return _ERROR_CLASSES[match[1]](match[2]) if match else None
+    if match is None:
+        return None
+    is_without_result = re.match(r"sequence \d+ has no results", match[2])
+    return (NoResultError if is_without_result else _ERROR_CLASSES[match[1]])(match[2])

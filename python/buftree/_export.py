@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from buftree import _export_directory
 from buftree._export_pin import ExportPin
-from buftree._export_reader import ExportReader
+from buftree._export_reader import ExportReader, StickyErrorIterator
 from buftree._gateways import GatewayPool, JsonObject
 
 
@@ -26,8 +26,12 @@ class Export:
         self._reader = ExportReader(self._pin)
 
     def open_reader(self) -> pa.RecordBatchReader:
-        """Streams every record in key order. It reads up to about 300 MiB ahead."""
-        return pa.RecordBatchReader.from_batches(self.schema, self._reader.read_record_batches())
+        """Streams every record in key order. It reads up to about 300 MiB ahead.
+
+        After an error the reader repeats it; open another one to start again.
+        """
+        record_batches = StickyErrorIterator(self._reader.read_record_batches())
+        return pa.RecordBatchReader.from_batches(self.schema, record_batches)
 
     def write_parquet(
         self, output_directory: str | os.PathLike[str], *, thread_count: int = 4

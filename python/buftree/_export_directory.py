@@ -6,7 +6,6 @@ import functools
 import threading
 import uuid
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
@@ -18,6 +17,7 @@ from buftree._export_range import RangeWriter
 from buftree._gateways import GatewayPool, JsonObject
 from buftree._parts import write_part
 from buftree._schema import format_schema, parse_table_info
+from buftree._threads import BoundedPool
 
 DEFAULT_PART_BYTES = 512 << 20
 DEFAULT_RESUME_TIMEOUT_SECONDS = 3600
@@ -204,7 +204,7 @@ class _ExportWriter:
         indices = range(len(self.pin.tickets))
         with contextlib.ExitStack() as stack:
             stack.callback(self._end_own_pin)
-            executor = stack.enter_context(ThreadPoolExecutor(thread_count))
+            executor = stack.enter_context(BoundedPool(thread_count, "buftree-export"))
             stack.callback(setattr, self, "_is_stopped", True)
             # The second pass waits for other writers' ranges, and finishes those of failed ones.
             for operation in (fcntl.LOCK_EX | fcntl.LOCK_NB, fcntl.LOCK_EX):

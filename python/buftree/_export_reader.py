@@ -5,12 +5,13 @@ import dataclasses
 import itertools
 import threading
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 
 import pyarrow as pa
 
 from buftree._errors import InvalidInputError
 from buftree._export_pin import ExportPin
+from buftree._threads import BoundedPool
 
 _THREAD_COUNT = 8
 _PREFIX_BYTES = 32 << 20
@@ -25,12 +26,29 @@ class _Prefix:
     next_ticket: str | None = None
 
 
+class StickyErrorIterator(Iterator[pa.RecordBatch]):
+    """Repeats the error of a generator, which would report a normal end afterwards."""
+
+    def __init__(self, record_batches: Iterator[pa.RecordBatch]) -> None:
+        self._record_batches = record_batches
+        self._error: BaseException | None = None
+
+    def __next__(self) -> pa.RecordBatch:
+        if self._error:
+            raise self._error
+        try:
+            return next(self._record_batches)
+        except BaseException as error:
+            self._error = error
+            raise
+
+
 class ExportReader:
     """Ends each call once it has a prefix, so that no gateway waits for a slow consumer."""
 
     def __init__(self, pin: ExportPin) -> None:
         self._pin = pin
-        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "buftree-export")
+        self._executor = BoundedPool(_THREAD_COUNT, "buftree-export")
         self._is_closed = threading.Event()
 
     def read_record_batches(self) -> Iterator[pa.RecordBatch]:

@@ -3,7 +3,7 @@
 import queue
 import threading
 from collections.abc import Callable, Generator, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Self
 
 import pyarrow as pa
@@ -13,6 +13,7 @@ from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._errors import InvalidInputError
 from buftree._gateways import GatewayPool
 from buftree._schema import TableInfo
+from buftree._threads import BoundedPool
 from buftree._upload import Batch
 
 # An acknowledged batch; None after the last one; or the error that ended the submission.
@@ -25,7 +26,7 @@ class Confirmer:
     def __init__(self, gateways: GatewayPool) -> None:
         self._gateways = gateways
         self._sequences: queue.SimpleQueue[int] = queue.SimpleQueue()
-        self._executor = ThreadPoolExecutor(1, "buftree-confirm")
+        self._executor = BoundedPool(1, "buftree-confirm")
 
     def confirm_result(self, sequence: int) -> None:
         self._sequences.put(sequence)

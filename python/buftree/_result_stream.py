@@ -2,8 +2,9 @@
 
 import collections
 import dataclasses
+import operator
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Self
 
 import pyarrow as pa
@@ -26,6 +27,7 @@ from buftree._gateways import (
 from buftree._results import RawResult, RawRows, build_results, take_group
 from buftree._schema import format_table_reference
 from buftree._selection import ResultColumns
+from buftree._threads import BoundedPool
 
 _MAX_SORT_THREAD_COUNT = 16
 
@@ -52,7 +54,7 @@ class ResultStream:
         self._gateways = gateways
         self._table = table
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
-        self._sorters = ThreadPoolExecutor(thread_count, "buftree-sort")
+        self._sorters = BoundedPool(thread_count, "buftree-sort")
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._futures: dict[int, Future[pa.Table]] = {}
@@ -68,6 +70,7 @@ class ResultStream:
 
     def subscribe(self, sequence: int) -> Future[pa.Table]:
         """Requests the result of a batch with queries. Does not block or confirm it."""
+        sequence = operator.index(sequence)
         with self._changed:
             if self._error:
                 raise self._error
@@ -76,7 +79,7 @@ class ResultStream:
                 self._futures[sequence].set_running_or_notify_cancel()
                 if self._call:
                     self._call.unsubscribed_sequences.append(sequence)
-                    self._changed.notify_all()
+                self._changed.notify_all()
             return self._futures[sequence]
 
     def close(self) -> None:
@@ -95,6 +98,7 @@ class ResultStream:
         with self._changed:
             self._error = self._error or error
             futures, self._futures = self._futures, {}
+            self._changed.notify_all()
             if self._call:
                 self._end_call(self._call, BuftreeError("the result stream has ended"))
         for future in futures.values():
@@ -117,6 +121,12 @@ class ResultStream:
                 try:
                     self._read_from_gateway(self._gateways.select_gateway(), retry_policy)
                 except BuftreeError as error:
+                    with self._changed:
+                        # An outage counts against retry_timeout only while a result is awaited.
+                        if not self._futures:
+                            self._changed.wait_for(lambda: self._error or self._futures)
+                            retry_policy.record_progress()
+                            continue
                     if not self._error:
                         retry_policy.wait_or_raise(error)
         except BaseException as error:

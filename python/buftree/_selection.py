@@ -52,8 +52,11 @@ def _format_bound(name: str, value: object) -> str | JsonObject:
             return value.isoformat()
         case decimal.Decimal():
             return format(value, "f")
-        case str() | int():
-            return str(value)
+        # A subclass, such as an enumeration, may print something else than its value.
+        case str():
+            return str.__str__(value)
+        case int():
+            return int.__repr__(value)
     raise InvalidInputError(f"key_range[{name!r}] has the unsupported type {type(value).__name__}")
 
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from buftree._errors import InvalidInputError
+from buftree._export_reader import StickyErrorIterator
 from buftree._parts import collect_tables
 from buftree._schema import format_schema, parse_table_info
 
@@ -52,7 +53,9 @@ def open_sort(
                 pa.RecordBatch.from_arrays(batch.columns[:column_count], schema=output_schema)
                 for batch in export.open_reader()
             )
-            yield pa.RecordBatchReader.from_batches(output_schema, record_batches)
+            yield pa.RecordBatchReader.from_batches(
+                output_schema, StickyErrorIterator(record_batches)
+            )
     finally:
         client.drop_table(table)
 

@@ -1,14 +1,31 @@
-"""Threads for calls that may block forever. ThreadPoolExecutor would join them at exit."""
+"""Thread pools.
 
+ThreadPoolExecutor joins calls that may block forever at exit, and takes no call once the main
+thread has returned, although other threads still run.
+"""
+
+import collections
+import functools
 import queue
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
-from typing import TypeVar
+from concurrent.futures import Executor, Future
+from typing import Any, TypeVar
 
 _T = TypeVar("_T")
 
 _IDLE_TIMEOUT_SECONDS = 1.0
+# Short, because the process cannot exit before it.
+_BOUNDED_IDLE_TIMEOUT_SECONDS = 0.1
+
+
+def _run_call(function: Callable[[], _T], future: Future[_T]) -> None:
+    if not future.set_running_or_notify_cancel():
+        return
+    try:
+        future.set_result(function())
+    except BaseException as error:
+        future.set_exception(error)
 
 
 class DaemonPool:
@@ -25,16 +42,9 @@ class DaemonPool:
 
     def start_call(self, function: Callable[[], _T]) -> Future[_T]:
         future: Future[_T] = Future()
-
-        def run_task() -> None:
-            try:
-                future.set_result(function())
-            except BaseException as error:
-                future.set_exception(error)
-
         if not self._idle_threads.acquire(blocking=False):
             threading.Thread(target=self._run_tasks, name=self._thread_name, daemon=True).start()
-        self._tasks.put(run_task)
+        self._tasks.put(functools.partial(_run_call, function, future))
         return future
 
     def _run_tasks(self) -> None:
@@ -48,3 +58,52 @@ class DaemonPool:
             task()
             del task
             self._idle_threads.release()
+
+
+class BoundedPool(Executor):
+    """Runs calls in order on at most `thread_count` threads, which end when idle. Thread-safe."""
+
+    def __init__(self, thread_count: int, thread_name: str) -> None:
+        self._max_thread_count = thread_count
+        self._thread_name = thread_name
+        # Guards the attributes below.
+        self._lock = threading.Lock()
+        self._has_task = threading.Condition(self._lock)
+        self._is_idle = threading.Condition(self._lock)
+        self._tasks: collections.deque[Callable[[], None]] = collections.deque()
+        self._thread_count = 0
+        self._unfinished_count = 0
+
+    def submit(self, function: Callable[..., _T], /, *args: Any, **kwargs: Any) -> Future[_T]:
+        future: Future[_T] = Future()
+        call = functools.partial(function, *args, **kwargs)
+        with self._lock:
+            if self._thread_count < min(self._unfinished_count + 1, self._max_thread_count):
+                threading.Thread(
+                    target=self._run_tasks, name=self._thread_name, daemon=False
+                ).start()
+                self._thread_count += 1
+            self._unfinished_count += 1
+            self._tasks.append(functools.partial(_run_call, call, future))
+            self._has_task.notify()
+        return future
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """Waits for every call."""
+        with self._lock:
+            self._is_idle.wait_for(lambda: self._unfinished_count == 0)
+
+    def _run_tasks(self) -> None:
+        while task := self._take_task():
+            task()
+            del task
+            with self._lock:
+                self._unfinished_count -= 1
+                self._is_idle.notify_all()
+
+    def _take_task(self) -> Callable[[], None] | None:
+        with self._lock:
+            if self._has_task.wait_for(lambda: self._tasks, _BOUNDED_IDLE_TIMEOUT_SECONDS):
+                return self._tasks.popleft()
+            self._thread_count -= 1
+            return None

@@ -111,8 +111,8 @@ class PipelinedSession final : public Session {
   }
 
   Result<Acknowledgement> SaveBatch(Batch& batch, Lock& lock) {
-    // A repeated batch that differs from the saved one is invalid, but does not end the attempt.
-    // New batches wait for the repeated ones, or they could commit after it.
+    // A repeated batch that differs from the saved one is invalid. New batches wait for the
+    // repeated ones, or they could commit before that is known.
     state_changed_.wait(lock, [&] {
       return batch.counter < repeated_batch_count_ || head_counter_ >= repeated_batch_count_;
     });

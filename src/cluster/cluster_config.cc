@@ -152,11 +152,31 @@ Result<std::optional<ClusterConfig>> ReadClusterConfig(const std::filesystem::pa
   }
 }
 
+std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory) {
+  const auto read_field = [](const std::filesystem::path& path, const char* name) {
+    const std::string text = ReadWholeFile(path / kClusterConfigFileName).ValueOr("");
+    const auto document = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+    return document.contains(name) ? document.at(name) : nlohmann::json();
+  };
+  const nlohmann::json recorded_directory = read_field(directory, "directory");
+  if (!recorded_directory.is_string()) return std::nullopt;
+  const std::filesystem::path original = recorded_directory.get<std::string>();
+  std::error_code ignored_error;
+  if (std::filesystem::equivalent(directory, original, ignored_error) ||
+      read_field(directory, "gateways") != read_field(original, "gateways")) {
+    return std::nullopt;
+  }
+  return original;
+}
+
 Status WriteClusterConfig(const std::filesystem::path& directory, const ClusterConfig& config) {
-  // Clients in other languages read "gateways".
-  const nlohmann::json document = {
-      {"version", kConfigVersion}, {"gateways", GetFlightAddresses(config)}, {"config", config}};
-  return ReplaceFile(directory / kClusterConfigFileName, document.dump(2) + "\n");
+  // Clients in other languages read "directory" and "gateways".
+  const nlohmann::json document = {{"version", kConfigVersion},
+                                   {"directory", directory.string()},
+                                   {"gateways", GetFlightAddresses(config)},
+                                   {"config", config}};
+  return ReplaceFile(directory / kClusterConfigFileName,
+                     document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
 Result<ClusterConfig> ApplyClusterOptions(const std::optional<ClusterConfig>& stored,

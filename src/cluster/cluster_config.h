@@ -52,6 +52,11 @@ std::vector<std::string> GetFlightAddresses(const ClusterConfig& config);
 // Returns nothing if `directory` holds no cluster.
 Result<std::optional<ClusterConfig>> ReadClusterConfig(const std::filesystem::path& directory);
 
+// Returns the directory of which `directory` is a copy, if that still exists and both have the same
+// gateway addresses.
+std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory);
+
+// REQUIRES: `directory` is absolute.
 Status WriteClusterConfig(const std::filesystem::path& directory, const ClusterConfig& config);
 
 // Returns `stored`, or else the defaults, changed by `options`. New processes have no port yet.

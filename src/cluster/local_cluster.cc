@@ -73,6 +73,10 @@ Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& op
   if (options.is_secure && !IsSecureCluster(resolved.directory)) {
     ARROW_RETURN_NOT_OK(CreateCredentials(resolved.directory));
   }
+  // Otherwise the clients of either directory would reach whichever cluster is running.
+  if (FindOriginalDirectory(resolved.directory)) {
+    for (ProcessConfig& gateway : config.gateways) gateway.port = 0;
+  }
   ARROW_RETURN_NOT_OK(AssignPorts(config));
   ARROW_RETURN_NOT_OK(WriteClusterConfig(resolved.directory, config));
   ARROW_RETURN_NOT_OK(LaunchCluster(config, resolved));
@@ -141,6 +145,10 @@ Result<std::vector<std::string>> ResolveGatewayAddresses(const std::string& clus
         "or to gateway addresses separated by commas");
   }
   ARROW_ASSIGN_OR_RAISE(const auto config, ReadClusterConfig(cluster));
+  if (const auto original = FindOriginalDirectory(cluster)) {
+    return Status::Invalid("--cluster '", cluster, "' is a copy of '", original->string(),
+                           "' and has its gateway addresses; `cluster start` gives it its own");
+  }
   if (config) return GetFlightAddresses(*config);
   auto addresses = cluster | std::views::split(',') | std::ranges::to<std::vector<std::string>>();
   for (const std::string& address : addresses) {

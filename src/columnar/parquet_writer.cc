@@ -11,6 +11,7 @@
 #include <arrow/record_batch.h>
 #include <arrow/type.h>
 #include <arrow/util/byte_size.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/exception.h>
 #include <parquet/file_writer.h>
 #include <parquet/properties.h>
@@ -189,6 +190,12 @@ Result<std::shared_ptr<arrow::ipc::RecordBatchWriter>> MakeParquetWriter(
   ARROW_ASSIGN_OR_RAISE(auto file_schema,
                         MakeParquetSchema(schema, options.declared_columns, *properties));
   ARROW_ASSIGN_OR_RAISE(auto key_values, SerializeDeclaredFields(options.declared_columns));
+  if (!options.metadata.empty()) {
+    auto all_key_values =
+        key_values ? key_values->Copy() : std::make_shared<arrow::KeyValueMetadata>();
+    for (const auto& [key, value] : options.metadata) all_key_values->Append(key, value);
+    key_values = std::move(all_key_values);
+  }
   ARROW_RETURN_NOT_OK(output->Write(std::string_view("PAR1")));
   return std::make_shared<ParquetWriter>(output, schema, std::move(file_schema),
                                          std::move(properties), std::move(key_values), options);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include <arrow/io/interfaces.h>
@@ -23,6 +25,8 @@ struct ParquetOptions {
   std::vector<int> key_indices;
   // Empty, or one for each field, whose type must be the plain type of its declaration.
   std::vector<DeclaredColumn> declared_columns;
+  // For the key-value metadata of the footer.
+  std::map<std::string, std::string> metadata;
 };
 
 // Returns a writer that retains the record batches of one row group of bounded size. timestamp[s]

@@ -141,7 +141,13 @@ wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
     if (entry == state.sessions.end()) return MakeOutcome(MakeMissingSessionError());
     session = &entry->second;
     RecordSessionUse(state, *session);
-    if (auto outcome = CheckSessionOrder(*session, command)) return *outcome;
+    if (auto outcome = CheckSessionOrder(*session, command)) {
+      if (state.entry_version >= 3 && GetStatus(*outcome).IsInvalid() &&
+          command.id().attempt() == session->attempt()) {
+        StartAttempt(state, *session);
+      }
+      return *outcome;
+    }
   }
   Status status = CheckBatch(state, command);
   if (status.ok() && session != nullptr) status = ReserveSavedBatch(state, *session, command);

@@ -111,7 +111,8 @@ Result<FlightData> ParseFlightData(const Bytes& message) {
     }
     const std::string_view value = ViewBytes(message).substr(input.CurrentPosition() - size, size);
     const uint32_t field = tag >> 3;
-    if (field != kIpcBodyField && value.size() > kMaxHeaderBytes) {
+    // IpcParser checks the header, by which time the descriptor has named the session to abort.
+    if (field != kIpcBodyField && field != kIpcHeaderField && value.size() > kMaxHeaderBytes) {
       return Status::Invalid("FlightData field ", field, " has ", size, " bytes; the limit is ",
                              kMaxHeaderBytes);
     }
@@ -157,6 +158,10 @@ Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::ParseMessage(const Flight
 }
 
 Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::DecodeMessage(const FlightData& data) {
+  if (data.ipc_header.size() > kMaxHeaderBytes) {
+    return Status::Invalid("its header has ", data.ipc_header.size(), " bytes; the limit is ",
+                           kMaxHeaderBytes);
+  }
   ARROW_ASSIGN_OR_RAISE(const Bytes header, SimplifyIpcTypes(data.ipc_header).Map(MakeBytes));
   ARROW_ASSIGN_OR_RAISE(const size_t decoded_header_bytes, MeasureIpcHeader(ViewBytes(header)));
   ARROW_ASSIGN_OR_RAISE(const auto message, arrow::ipc::Message::Open(header, data.ipc_body));

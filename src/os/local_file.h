@@ -36,6 +36,9 @@ class AtomicFile {
 
   const std::shared_ptr<arrow::io::FileOutputStream>& output() const { return output_; }
 
+  // Replaces the path that a commit gives the file by another on the same file system.
+  void SetPath(const std::filesystem::path& path) { path_ = std::filesystem::absolute(path); }
+
   // Syncs and closes the file, renames it over `path`, and syncs the directory.
   Status Commit();
 

@@ -221,14 +221,15 @@ std::string MakeExportId() {
   return std::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
 }
 
-// If the cluster has unreachable ranges, reads the first rows of each of the export's.
+// Reads the first rows of the first range, or of each if the cluster reports unreachable ones.
 Status CheckIsReadable(const Client& client, const TableExport& table_export) {
   ARROW_ASSIGN_OR_RAISE(const nlohmann::json status, client.GetStatus());
-  if (status.value("unreachable_shard_count", 0) == 0) return Status::OK();
+  const bool checks_all_ranges = status.value("unreachable_shard_count", 0) > 0;
   for (const std::string& ticket : table_export.pin().tickets) {
     const Status read_status = table_export.ReadRows(
         ticket, [](const auto&, const auto&) { return Status::Cancelled("it is readable"); });
     if (!read_status.IsCancelled()) ARROW_RETURN_NOT_OK(read_status);
+    if (!checks_all_ranges) break;
   }
   return Status::OK();
 }

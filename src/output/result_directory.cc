@@ -5,12 +5,18 @@
 #include <functional>
 #include <utility>
 
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/exception.h>
+#include <parquet/file_reader.h>
+
 #include "os/local_file.h"
 #include "os/machine.h"
 #include "output/part_writer.h"
 
 namespace buftree {
 namespace {
+
+constexpr const char* kTableIdKey = "buftree.table_id";
 
 // Rows beyond this memory are sorted twice, and stop the stream while they are spilled.
 size_t GetSorterMemoryBytes() {
@@ -33,6 +39,8 @@ Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& cli
   const TableSchema& schema = selection.output();
   ARROW_RETURN_NOT_OK(PrepareOutputDirectory(options.directory));
   std::unique_ptr<ResultDirectory> results(new ResultDirectory());
+  results->table_id_ = table.id;
+  ARROW_ASSIGN_OR_RAISE(results->staging_directory_, StagingDirectory::Create(options.directory));
   const size_t memory_bytes = GetSorterMemoryBytes();
   results->sorter_ = ResultSorter::Make(
       schema.GetKeyIndices(), {.spill_directory = options.directory, .memory_bytes = memory_bytes});
@@ -76,7 +84,6 @@ std::filesystem::path ResultDirectory::GetPath(uint64_t sequence) const {
 }
 
 Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcome) {
-  std::error_code ignored_error;
   if (outcome.ok()) {
     ARROW_RETURN_NOT_OK(WaitForWriters(max_writer_count_ - 1));
     const std::scoped_lock lock(writer_mutex_);
@@ -84,8 +91,7 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
     writers_.push_back(writer.get_future());
     return writer_threads_->Spawn(std::move(writer));
   }
-  if (!outcome.IsInvalid() || !options_.accepts_existing_files ||
-      !std::filesystem::exists(GetPath(sequence), ignored_error)) {
+  if (!outcome.IsInvalid() || !options_.accepts_existing_files || !HasResultFile(sequence)) {
     first_batch_error_ &= outcome.WithMessage("sequence ", sequence, ": ", outcome.message());
     return Status::OK();
   }
@@ -93,13 +99,29 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
   return Status::OK();
 }
 
+bool ResultDirectory::HasResultFile(uint64_t sequence) const {
+  try {
+    const auto metadata =
+        parquet::ParquetFileReader::OpenFile(GetPath(sequence))->metadata()->key_value_metadata();
+    // The files of versions before 0.3.0 have no id.
+    return metadata == nullptr || metadata->Get(kTableIdKey).ValueOr(table_id_) == table_id_;
+  } catch (const parquet::ParquetException&) {
+    return false;
+  }
+}
+
 Status ResultDirectory::WriteResultFile(uint64_t sequence) {
-  ARROW_ASSIGN_OR_RAISE(const auto writer, PartWriter::Create(GetPath(sequence), file_schema_, {}));
+  const std::filesystem::path path = GetPath(sequence);
+  ARROW_ASSIGN_OR_RAISE(
+      const auto writer,
+      PartWriter::Create(staging_directory_->path() / path.filename(), file_schema_, {},
+                         {.metadata = {{kTableIdKey, table_id_}}}));
   ARROW_RETURN_NOT_OK(sorter_->FinishBatch(sequence, [&](const auto& rows) {
     return writer->WriteRows(
         *arrow::RecordBatch::Make(file_schema_, rows->num_rows(), rows->column_data()));
   }));
   ARROW_ASSIGN_OR_RAISE(auto file, writer->Finish());
+  file->SetPath(path);
   return committer_.AddFile(std::move(file), [this, sequence] { ConfirmResult(sequence); });
 }
 

@@ -16,6 +16,7 @@
 #include "client/result_stream.h"
 #include "output/file_committer.h"
 #include "output/result_sorter.h"
+#include "output/staging_directory.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -26,8 +27,8 @@ class ResultDirectory {
  public:
   struct Options {
     std::filesystem::path directory;
-    // Whether a result that the cluster no longer has counts as fetched if its file exists, as it
-    // does when a session is repeated.
+    // Whether a result that the cluster no longer has counts as fetched if this table's file of it
+    // exists, as it does when a session is repeated.
     bool accepts_existing_files = false;
     ColumnNames columns;
   };
@@ -53,12 +54,15 @@ class ResultDirectory {
   ResultDirectory() = default;
 
   Status HandleCompletion(uint64_t sequence, const Status& outcome);
+  bool HasResultFile(uint64_t sequence) const;
   Status WriteResultFile(uint64_t sequence);
   // Returns the first error of any writer once at most `max_count` are left.
   Status WaitForWriters(size_t max_count);
   void ConfirmResult(uint64_t sequence);
 
   Options options_;
+  std::string table_id_;
+  std::unique_ptr<StagingDirectory> staging_directory_;
   std::shared_ptr<arrow::Schema> file_schema_;
   size_t max_writer_count_ = 0;
   std::atomic<uint64_t> file_count_ = 0;

@@ -1,12 +1,14 @@
 """The Python client against a scripted gateway, for cases that a cluster cannot be made to show."""
 
 import json
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pytest
+from local_cluster import TIMEOUT_SECONDS, wait_until
 from model import convert_to_rows
 from pyarrow import flight
 
@@ -75,9 +77,10 @@ class ScriptedGateway(flight.FlightServerBase):
         return flight.FlightInfo(_SCHEMA, descriptor, endpoints, app_metadata=metadata)
 
     def do_get(self, context: object, ticket: flight.Ticket) -> flight.GeneratorStream:
+        error_class = self.get_error
         self.tickets.append(json.loads(ticket.ticket))
-        if self.get_error:
-            raise flight.FlightServerError(f"{self.get_error}: scripted error")
+        if error_class:
+            raise flight.FlightServerError(f"{error_class}: scripted error")
         messages = self.streams.pop(0)
 
         def generate_messages() -> Iterator[tuple[pa.RecordBatch, bytes]]:
@@ -324,3 +327,26 @@ def test_batch_is_retried_through_another_gateway(gateway: ScriptedGateway, mess
             with buftree.connect(ordered_addresses, retry_timeout=0) as client:
                 client.submit("names", _BATCH)
     assert gateway.saved_count == 2
+
+
+def test_export_reader_repeats_its_error(gateway: ScriptedGateway, client: buftree.Client) -> None:
+    gateway.get_error = "refused"
+    with client.open_export("names") as export:
+        reader = export.open_reader()
+        for _ in range(2):
+            with pytest.raises(buftree.RefusedError):
+                reader.read_all()
+
+
+def test_outage_of_an_idle_result_stream_is_no_error(
+    gateway: ScriptedGateway, client: buftree.Client
+) -> None:
+    gateway.get_error = "refused"
+    with client.open_result_stream("names") as stream:
+        wait_until(lambda: gateway.tickets, gateway.tickets.copy)
+        # Long enough to use up the retries.
+        time.sleep(0.5)
+        first_message = (_create_result_message()[0], {"stream": "1"})
+        gateway.streams = [[first_message, _create_result_message(complete=[1])]]
+        gateway.get_error = ""
+        assert stream.subscribe(1).result(TIMEOUT_SECONDS).num_rows == 0

@@ -1,8 +1,10 @@
 """Uses of the Python client that could change, lose or misorder rows, or end the process."""
 
+import enum
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -94,6 +96,8 @@ def test_dictionaries_of_views_are_accepted(client: buftree.Client, scores: str)
 def test_sequences_may_be_many_numpy_integers(client: buftree.Client, scores: str) -> None:
     sequence = np.uint64(client.submit(scores, pa.table({"op": ["lookup"], "id": [1]})).sequence)
     assert client.read_result(scores, sequence).num_rows == 0
+    with client.open_result_stream(scores) as stream:
+        assert stream.subscribe(sequence).result(TIMEOUT_SECONDS).num_rows == 0
     client.confirm_results(np.full(200_000, sequence))
     with pytest.raises(buftree.InvalidInputError):
         client.read_result(scores, sequence)
@@ -165,3 +169,46 @@ def test_forked_worker_of_an_open_client_gets_an_error(cluster: LocalCluster, sc
     before, after = _run_program(_FORKING_PROGRAM, cluster.directory, scores).stdout.splitlines()
     assert before == scores
     assert "forked while a client was open" in after
+
+
+_OUTLIVING_PROGRAM = """
+import sys, threading
+import pyarrow as pa
+import buftree
+
+def use_client(cluster, table, directory):
+    threading.main_thread().join()
+    with buftree.connect(cluster) as client:
+        with client.open_export(table) as export:
+            print(export.write_parquet(directory)["row_count"])
+        batch = pa.table({"op": ["insert", "lookup"], "id": [1, 1]})
+        print(len(list(client.execute_many(table, [batch] * 3))))
+
+threading.Thread(target=use_client, args=sys.argv[1:]).start()
+"""
+
+
+def test_thread_may_outlive_the_main_thread(
+    cluster: LocalCluster, scores: str, tmp_path: Path
+) -> None:
+    process = _run_program(_OUTLIVING_PROGRAM, cluster.directory, scores, tmp_path)
+    assert process.stdout.split() == ["0", "3"], process.stderr
+
+
+def test_key_range_takes_the_values_of_enumerations(client: buftree.Client, table: str) -> None:
+    country = enum.Enum("Country", {"GERMANY": "DE"}, type=str).GERMANY
+    level = enum.Enum("Level", {"HIGH": 2}, type=int).HIGH
+    rows = pa.table({"country": ["DE"], "level": [2]})
+    client.create_table(table, rows.schema, rows.column_names)
+    client.submit(table, rows)
+    with client.open_export(table, key_range={"country": country, "level": level}) as export:
+        assert export.open_reader().read_all().num_rows == 1
+
+
+def test_cancelled_result_has_expired(client: buftree.Client, scores: str) -> None:
+    sequence = client.submit(scores, pa.table({"op": ["lookup"], "id": [1]})).sequence
+    client.cancel_queries([sequence])
+    with pytest.raises(buftree.ResultExpiredError):
+        client.read_result(scores, sequence)
+    with client.open_result_stream(scores) as stream, pytest.raises(buftree.ResultExpiredError):
+        stream.subscribe(sequence).result()

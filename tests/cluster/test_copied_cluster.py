@@ -1,0 +1,29 @@
+"""The clients of a local cluster's directory never reach its copy or its original."""
+
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from local_cluster import LocalCluster
+
+import buftree
+
+
+def test_copy_has_its_own_gateway_addresses(private_cluster: LocalCluster, tmp_path: Path) -> None:
+    original, copy = private_cluster, LocalCluster(tmp_path / "copy")
+    original.start(2)
+    with buftree.connect(original.directory) as client:
+        client.create_table("ids", pa.schema({"id": pa.int64()}), ["id"])
+    original.stop()
+    shutil.copytree(original.directory, copy.directory)
+    assert "is a copy of" in copy.run("list-tables", expected_exit_code=2).stderr
+    with pytest.raises(buftree.InvalidInputError, match="is a copy of"):
+        buftree.connect(copy.directory)
+    try:
+        copy.start(2)
+        assert "ids" in copy.run("list-tables").stdout
+        original.run("drop-table", "ids", "--retry-timeout=1ms", expected_exit_code=3)
+    finally:
+        copy.destroy()
+        copy.remove_data_directories()
