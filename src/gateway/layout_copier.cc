@@ -10,6 +10,7 @@
 namespace buftree {
 namespace {
 
+constexpr size_t kMaxEntryBytes = sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxEncodedValueBytes;
 constexpr Duration kScanInterval = std::chrono::milliseconds(100);
 // A range that does not advance for this long passes to one more gateway.
 constexpr Duration kTakeoverTimeout = std::chrono::seconds(4);
@@ -83,15 +84,17 @@ Task<> LayoutCopier::RunJob(Job job) {
 
 Task<Status> LayoutCopier::CopySegment(Job& job, uint64_t& copy_number) {
   const size_t segment_bytes = uploader_.GetSegmentBytes();
+  const size_t chunk_bytes = segment_bytes / 4;
+  // Leaves room for the last chunk, which can exceed `chunk_bytes` by one entry.
+  const size_t fill_bytes =
+      std::min(segment_bytes, kMaxSegmentPackedBytes - kMaxEntryBytes) - chunk_bytes;
   const Time deadline = rpc_.runtime().GetTime() + kTakeoverTimeout / 2;
   std::string packed;
   KeyRange remaining_range = job.range;
-  // Leaves room for the last chunk, which can be one large record.
-  while (!remaining_range.IsEmpty() && packed.size() < segment_bytes * 3 / 4 &&
+  while (!remaining_range.IsEmpty() && packed.size() < fill_bytes &&
          rpc_.runtime().GetTime() < deadline) {
-    BUFTREE_CO_ASSIGN(
-        ExportChunk chunk,
-        co_await ReadStoredRange(rpc_, state_, job.snapshot, remaining_range, segment_bytes / 4));
+    BUFTREE_CO_ASSIGN(ExportChunk chunk, co_await ReadStoredRange(rpc_, state_, job.snapshot,
+                                                                  remaining_range, chunk_bytes));
     AppendWithTableKeys(ViewBytes(chunk.packed), packed);
     remaining_range = std::move(chunk.remaining_range);
   }
