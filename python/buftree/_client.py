@@ -45,10 +45,15 @@ class Client:
     def __init__(self, gateways: GatewayPool) -> None:
         self._gateways = gateways
 
+    def _call_fenced_action(self, action: str, **body: object) -> JsonObject:
+        """Calls `action` with a revision, so that no copy of the request undoes a later one."""
+        revision = self._gateways.call_action("get_revision")["revision"]
+        return self._gateways.call_action(action, revision=revision, **body)
+
     def create_table(self, table: str, schema: pa.Schema, key: Sequence[str]) -> None:
         """Succeeds without a change if `table` exists with the same columns and key."""
         schema = remove_pandas_index(schema, key)
-        self._gateways.call_action("create_table", table=table, schema=format_schema(schema, key))
+        self._call_fenced_action("create_table", table=table, schema=format_schema(schema, key))
 
     def describe_table(self, table: str) -> TableInfo:
         return parse_table_info(self._gateways.call_action("describe_table", table=table))
@@ -57,13 +62,15 @@ class Client:
         return list(map(parse_table_info, self._gateways.call_action("list_tables")["tables"]))
 
     def drop_table(self, table: str) -> None:
-        self.describe_table(table)
+        table_id = self.describe_table(table).id
         try:
-            self._gateways.call_action("drop_table", table=table)
+            self._call_fenced_action("drop_table", table=table)
         except AccessDeniedError:
             raise
         except InvalidInputError:
-            pass  # A retry finds no table if the reply to the first call was lost.
+            # A retry finds no table, or its successor, if the reply to the first try was lost.
+            if any(info.id == table_id for info in self.list_tables()):
+                raise
 
     def submit(
         self, table: str, batch: Batch, *, result_deadline: float | None = None
@@ -281,7 +288,7 @@ class Client:
 
         Their readers get an error. Returns the number of batches and exports.
         """
-        reply = self._gateways.call_action("release_pins", table=table, session=session)
+        reply = self._call_fenced_action("release_pins", table=table, session=session)
         return int(reply["released_count"])
 
     def open_export(
@@ -353,7 +360,7 @@ class Client:
 
         Draining is complete when the node's "mode" in `get_status` is "drained".
         """
-        self._gateways.call_action("set_node_mode", node=node, mode=mode)
+        self._call_fenced_action("set_node_mode", node=node, mode=mode)
 
     def close(self) -> None:
         self._gateways.close()

@@ -76,7 +76,8 @@ Status ReleasePins(const PinOptions& options) {
   json body = json::object();
   if (!options.table.empty()) body["table"] = options.table;
   if (!options.session.empty()) body["session"] = options.session;
-  ARROW_ASSIGN_OR_RAISE(const json reply, CallAction(options, "release_pins", body));
+  ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
+  ARROW_ASSIGN_OR_RAISE(const json reply, client.CallFencedAction("release_pins", body));
   std::cout << "Released results and exports: " << reply.at("released_count") << '\n';
   return Status::OK();
 }

@@ -47,10 +47,16 @@ Result<Client> Client::Connect(const std::vector<std::string>& gateway_addresses
   return Client(std::move(gateways));
 }
 
+Result<json> Client::CallFencedAction(const std::string& type, json body) const {
+  // Reading first also makes an unreachable cluster a refusal instead of an unknown outcome.
+  ARROW_ASSIGN_OR_RAISE(const json reply,
+                        CallReadOnlyAction(*gateways_, "get_revision", json::object()));
+  ARROW_ASSIGN_OR_RAISE(body["revision"], GetReplyField<uint64_t>(reply, "revision"));
+  return gateways_->CallAction(type, body);
+}
+
 Status Client::CreateTable(const std::string& name, const json& schema) const {
-  // Reading first makes an unreachable cluster a refusal instead of an unknown outcome.
-  ARROW_RETURN_NOT_OK(ListTables());
-  return gateways_->CallAction("create_table", {{"table", name}, {"schema", schema}}).status();
+  return CallFencedAction("create_table", {{"table", name}, {"schema", schema}}).status();
 }
 
 Result<TableDescription> Client::DescribeTable(const std::string& name) const {
@@ -71,11 +77,14 @@ Result<std::vector<TableDescription>> Client::ListTables() const {
 }
 
 Status Client::DropTable(const std::string& name) const {
-  ARROW_RETURN_NOT_OK(DescribeTable(name));
-  const Status status = gateways_->CallAction("drop_table", {{"table", name}}).status();
-  if (IsUnauthenticated(status)) return status;
-  // The table existed, so if it is missing now, a try whose reply was lost has dropped it.
-  return status.IsInvalid() && DescribeTable(name).status().IsInvalid() ? Status::OK() : status;
+  ARROW_ASSIGN_OR_RAISE(const TableDescription table, DescribeTable(name));
+  const Status status = CallFencedAction("drop_table", {{"table", name}}).status();
+  if (!status.IsInvalid() || IsUnauthenticated(status)) return status;
+  // The table existed, so if it is gone now, a try whose reply was lost has dropped it.
+  const Result<TableDescription> current = DescribeTable(name);
+  if (current.ok()) return current->id == table.id ? status : Status::OK();
+  if (current.status().IsInvalid() && !IsUnauthenticated(current.status())) return Status::OK();
+  return MakeUnknownOutcome(current.status().message());
 }
 
 Result<TableDescription> Client::FindResultTable(uint64_t sequence) const {
@@ -101,7 +110,7 @@ Result<json> Client::GetStatus() const {
 }
 
 Status Client::SetNodeMode(uint32_t node, const std::string& mode) const {
-  return gateways_->CallAction("set_node_mode", {{"node", node}, {"mode", mode}}).status();
+  return CallFencedAction("set_node_mode", {{"node", node}, {"mode", mode}}).status();
 }
 
 }  // namespace buftree

@@ -62,6 +62,9 @@ class Client {
   // `mode` is "active", "draining" or "removed"; see `set_node_mode` in docs/protocol.md.
   Status SetNodeMode(uint32_t node, const std::string& mode) const;
 
+  // Calls an action that takes a revision, so that no copy of the request undoes a later one.
+  Result<nlohmann::json> CallFencedAction(const std::string& type, nlohmann::json body) const;
+
   GatewayPool& gateways() const { return *gateways_; }
 
  private:

@@ -29,12 +29,24 @@ Json DescribeTableInfo(const TableInfo& table) {
           {"schema", Json::parse(table.schema, nullptr, /*allow_exceptions=*/false)}};
 }
 
+Result<std::optional<uint64_t>> ParseRevision(const JsonRequest& request) {
+  if (!request.Has("revision")) return std::nullopt;
+  return request.GetInteger("revision");
+}
+
+Reply GetRevision(ServerContext& context, const Caller&, const JsonRequest&) {
+  BUFTREE_CO_ASSIGN(const uint64_t revision, co_await context.CallGateway(&Gateway::GetRevision));
+  co_return Json{{"revision", revision}};
+}
+
 Reply CreateTable(ServerContext& context, const Caller&, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
   BUFTREE_CO_ASSIGN(const std::string schema_json, request.GetObject("schema"));
   BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(schema_json));
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
   co_return MakeEmptyReply(
-      (co_await context.CallGateway(&Gateway::CreateTable, name, schema.Serialize())).status());
+      (co_await context.CallGateway(&Gateway::CreateTable, name, schema.Serialize(), revision))
+          .status());
 }
 
 Reply DescribeTable(ServerContext& context, const Caller&, const JsonRequest& request) {
@@ -52,7 +64,8 @@ Reply ListTables(ServerContext& context, const Caller&, const JsonRequest&) {
 
 Reply DropTable(ServerContext& context, const Caller& caller, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
-  const Status status = co_await context.CallGateway(&Gateway::DropTable, name);
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
+  const Status status = co_await context.CallGateway(&Gateway::DropTable, name, revision);
   if (!status.IsInvalid()) {
     spdlog::info("drop_table {:?} by token {:?}: {}", name, caller.token_name,
                  status.ok() ? "dropped" : status.message());
@@ -71,8 +84,9 @@ Reply OpenSession(ServerContext& context, const Caller& caller, const JsonReques
 
 Reply CloseSession(ServerContext& context, const Caller& caller, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("session"));
-  co_return MakeEmptyReply(
-      co_await context.CallGateway(&Gateway::CloseSession, GetStoredSessionName(caller, name)));
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
+  co_return MakeEmptyReply(co_await context.CallGateway(
+      &Gateway::CloseSession, GetStoredSessionName(caller, name), revision));
 }
 
 Reply ForgetExpiredSessions(ServerContext& context, const Caller& caller, const JsonRequest&) {
@@ -116,8 +130,9 @@ Reply ReleasePins(ServerContext& context, const Caller&, const JsonRequest& requ
   if (request.Has("session")) {
     BUFTREE_CO_ASSIGN(session, request.GetString("session"));
   }
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
   BUFTREE_CO_ASSIGN(const uint64_t count,
-                    co_await context.CallGateway(&Gateway::ReleasePins, table, session));
+                    co_await context.CallGateway(&Gateway::ReleasePins, table, session, revision));
   co_return Json{{"released_count", count}};
 }
 
@@ -132,10 +147,11 @@ Reply SetNodeMode(ServerContext& context, const Caller&, const JsonRequest& requ
                                                         {"removed", NodeMode::kRemoved}};
   BUFTREE_CO_ASSIGN(const uint64_t node, request.GetInteger("node"));
   BUFTREE_CO_ASSIGN(const std::string mode, request.GetString("mode"));
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
   if (!std::in_range<uint32_t>(node)) co_return Status::Invalid("node ", node, " does not exist");
   if (!modes.contains(mode)) co_return Status::Invalid("mode must be active, draining or removed");
   co_return MakeEmptyReply(co_await context.CallGateway(
-      &Gateway::SetNodeMode, static_cast<uint32_t>(node), modes.at(mode)));
+      &Gateway::SetNodeMode, static_cast<uint32_t>(node), modes.at(mode), revision));
 }
 
 enum class Access { kReadWrite, kReadOnly };
@@ -149,20 +165,21 @@ struct Action {
 
 const std::map<std::string, Action>& GetActions() {
   static const std::map<std::string, Action> actions = {
-      {"create_table", {CreateTable, {"table", "schema"}}},
+      {"get_revision", {GetRevision, {}, Access::kReadOnly}},
+      {"create_table", {CreateTable, {"table", "schema", "revision"}}},
       {"describe_table", {DescribeTable, {"table"}, Access::kReadOnly}},
       {"list_tables", {ListTables, {}, Access::kReadOnly}},
-      {"drop_table", {DropTable, {"table"}}},
+      {"drop_table", {DropTable, {"table", "revision"}}},
       {"open_session", {OpenSession, {"session"}, Access::kReadOnly}},
-      {"close_session", {CloseSession, {"session"}, Access::kReadOnly}},
+      {"close_session", {CloseSession, {"session", "revision"}, Access::kReadOnly}},
       {"forget_expired_sessions", {ForgetExpiredSessions, {}, Access::kReadOnly}},
       {"subscribe", {SubscribeToResults, {"stream", "sequences"}, Access::kReadOnly}},
       {"confirm", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
       {"cancel", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
       {"list_pins", {ListPins, {}}},
-      {"release_pins", {ReleasePins, {"table", "session"}}},
+      {"release_pins", {ReleasePins, {"table", "session", "revision"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},
-      {"set_node_mode", {SetNodeMode, {"node", "mode"}}},
+      {"set_node_mode", {SetNodeMode, {"node", "mode", "revision"}}},
       {"status", {GetStatus, {}, Access::kReadOnly}}};
   return actions;
 }

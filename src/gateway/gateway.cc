@@ -33,20 +33,26 @@ class GatewayProcess final : public Gateway {
         copier_(rpc_, link_, uploader_),
         publisher_(rpc_.runtime(), link_) {}
 
-  Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) override {
+  Task<Result<uint64_t>> GetRevision() override {
+    BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    co_return state_.cluster.index();
+  }
+
+  Task<Result<TableInfo>> CreateTable(std::string name, std::string schema,
+                                      std::optional<uint64_t> revision) override {
     BUFTREE_CO_RETURN_NOT_OK(CheckName("table", name));
     wire::ClientRequest request;
     request.mutable_create_table()->set_name(name);
-    request.mutable_create_table()->set_schema(std::move(schema));
-    BUFTREE_CO_RETURN_NOT_OK(co_await Execute(std::move(request)));
-    co_return FindTable(name);
+    request.mutable_create_table()->set_schema(schema);
+    BUFTREE_CO_RETURN_NOT_OK((co_await ExecuteAtRevision(std::move(request), revision)).status());
+    co_return FindTable(name).ValueOr(TableInfo{.name = name, .schema = schema});
   }
 
-  Task<Status> DropTable(std::string name) override {
+  Task<Status> DropTable(std::string name, std::optional<uint64_t> revision) override {
     BUFTREE_CO_RETURN_NOT_OK(CheckName("table", name));
     wire::ClientRequest request;
     request.set_drop_table(std::move(name));
-    co_return co_await Execute(std::move(request));
+    co_return (co_await ExecuteAtRevision(std::move(request), revision)).status();
   }
 
   Task<Result<TableInfo>> GetTable(std::string name) override {
@@ -71,10 +77,12 @@ class GatewayProcess final : public Gateway {
     co_return SessionInfo{outcome.attempt(), outcome.next_counter()};
   }
 
-  Task<Status> CloseSession(std::string session) override {
+  Task<Status> CloseSession(std::string session, std::optional<uint64_t> revision) override {
     BUFTREE_CO_RETURN_NOT_OK(CheckName("session", session));
     wire::ClientRequest request;
     request.set_close_session(std::move(session));
+    // Most sessions have a name that is never used again, and their close needs no refresh.
+    if (revision) request.set_revision(*revision);
     co_return co_await Execute(std::move(request));
   }
 
@@ -166,22 +174,25 @@ class GatewayProcess final : public Gateway {
   Task<Result<std::string>> ListPins() override { return link_.ListPins(); }
 
   Task<Result<uint64_t>> ReleasePins(std::optional<std::string> table_name,
-                                     std::optional<std::string> session) override {
+                                     std::optional<std::string> session,
+                                     std::optional<uint64_t> revision) override {
     if (!table_name && !session) co_return Status::Invalid("name a table, a session or both");
     if (table_name) BUFTREE_CO_RETURN_NOT_OK(CheckName("table", *table_name));
     if (session) BUFTREE_CO_RETURN_NOT_OK(CheckName("session", *session));
     wire::ClientRequest request;
     request.mutable_release_pins()->set_table_name(table_name.value_or(""));
     request.mutable_release_pins()->set_session(session.value_or(""));
-    BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
+    BUFTREE_CO_ASSIGN(const wire::Outcome outcome,
+                      co_await ExecuteAtRevision(std::move(request), revision));
     co_return outcome.released_count();
   }
 
-  Task<Status> SetNodeMode(uint32_t node, NodeMode mode) override {
+  Task<Status> SetNodeMode(uint32_t node, NodeMode mode,
+                           std::optional<uint64_t> revision) override {
     wire::ClientRequest request;
     request.mutable_set_node_mode()->set_node(node);
     request.mutable_set_node_mode()->set_mode(static_cast<wire::NodeMode>(mode));
-    return Execute(std::move(request));
+    co_return (co_await ExecuteAtRevision(std::move(request), revision)).status();
   }
 
   Task<Result<std::map<uint64_t, uint64_t>>> GetOwners(OwnedKind kind,
@@ -209,6 +220,15 @@ class GatewayProcess final : public Gateway {
  private:
   Task<Status> Execute(wire::ClientRequest request) {
     co_return (co_await link_.Execute(std::move(request))).status();
+  }
+
+  Task<Result<wire::Outcome>> ExecuteAtRevision(wire::ClientRequest request,
+                                                std::optional<uint64_t> revision) {
+    if (!revision) {
+      BUFTREE_CO_ASSIGN(revision, co_await GetRevision());
+    }
+    request.set_revision(*revision);
+    co_return co_await link_.Execute(std::move(request));
   }
 
   Result<TableInfo> FindTable(const std::string& name) const {

@@ -129,9 +129,15 @@ class Gateway {
 
   virtual ~Gateway() = default;
 
-  // Succeeds without a change if the table exists with the same schema.
-  virtual Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) = 0;
-  virtual Task<Status> DropTable(std::string name) = 0;
+  // Returns a value for the `revision` of the calls below, with which a call never undoes a later
+  // one; see control/revision_fence.h. The default is the revision at the start of the call.
+  virtual Task<Result<uint64_t>> GetRevision() = 0;
+
+  // Succeeds without a change if the table exists with the same schema. The result has no id if
+  // another call has dropped the table again.
+  virtual Task<Result<TableInfo>> CreateTable(std::string name, std::string schema,
+                                              std::optional<uint64_t> revision) = 0;
+  virtual Task<Status> DropTable(std::string name, std::optional<uint64_t> revision) = 0;
   virtual Task<Result<TableInfo>> GetTable(std::string name) = 0;
   virtual Task<Result<std::vector<TableInfo>>> ListTables() = 0;
 
@@ -139,7 +145,7 @@ class Gateway {
   // commits afterwards.
   virtual Task<Result<SessionInfo>> OpenSession(std::string session, uint64_t owner) = 0;
   // Forgets a session, open or expired, whose batches will not be sent again.
-  virtual Task<Status> CloseSession(std::string session) = 0;
+  virtual Task<Status> CloseSession(std::string session, std::optional<uint64_t> revision) = 0;
   // Does the same for all expired sessions of `owner`.
   virtual Task<Status> ForgetExpiredSessions(uint64_t owner) = 0;
 
@@ -196,11 +202,13 @@ class Gateway {
   // Ends the unconfirmed results and the exports of a table, a session or both, and returns their
   // number. An export has no session.
   virtual Task<Result<uint64_t>> ReleasePins(std::optional<std::string> table_name,
-                                             std::optional<std::string> session) = 0;
+                                             std::optional<std::string> session,
+                                             std::optional<uint64_t> revision) = 0;
 
   // Draining moves a node's data to the others, in the background. Removal is refused unless the
   // node is down and has no replicas.
-  virtual Task<Status> SetNodeMode(uint32_t node, NodeMode mode) = 0;
+  virtual Task<Status> SetNodeMode(uint32_t node, NodeMode mode,
+                                   std::optional<uint64_t> revision) = 0;
 
   // Returns the owner of each of `ids` that is open now: of unconfirmed results by sequence
   // number, or of exports by id.

@@ -27,11 +27,14 @@ class FakeGateway final : public Gateway {
 
   explicit FakeGateway(Runtime& runtime) : changed(runtime) {}
 
-  Task<Result<TableInfo>> CreateTable(std::string name, std::string schema) override {
+  Task<Result<uint64_t>> GetRevision() override { co_return 1; }
+
+  Task<Result<TableInfo>> CreateTable(std::string name, std::string schema,
+                                      std::optional<uint64_t>) override {
     co_return tables[name] = {static_cast<uint32_t>(tables.size() + 1), name, schema};
   }
 
-  Task<Status> DropTable(std::string name) override {
+  Task<Status> DropTable(std::string name, std::optional<uint64_t>) override {
     tables.erase(name);
     co_return Status::OK();
   }
@@ -52,7 +55,9 @@ class FakeGateway final : public Gateway {
     co_return SessionInfo{.attempt = 3, .next_counter = committed.size()};
   }
 
-  Task<Status> CloseSession(std::string) override { co_return Status::OK(); }
+  Task<Status> CloseSession(std::string, std::optional<uint64_t>) override {
+    co_return Status::OK();
+  }
 
   Task<Status> ForgetExpiredSessions(uint64_t) override { co_return Status::OK(); }
 
@@ -163,12 +168,14 @@ class FakeGateway final : public Gateway {
   Task<Status> EndExport(uint64_t) override { co_return Status::OK(); }
 
   Task<Result<std::string>> ListPins() override { co_return std::string("{}"); }
-  Task<Result<uint64_t>> ReleasePins(std::optional<std::string>,
-                                     std::optional<std::string>) override {
+  Task<Result<uint64_t>> ReleasePins(std::optional<std::string>, std::optional<std::string>,
+                                     std::optional<uint64_t>) override {
     co_return 0;
   }
 
-  Task<Status> SetNodeMode(uint32_t, NodeMode) override { co_return Status::OK(); }
+  Task<Status> SetNodeMode(uint32_t, NodeMode, std::optional<uint64_t>) override {
+    co_return Status::OK();
+  }
 
   Task<Result<std::string>> GetStatus() override { co_return std::string(R"({"is_ready":true})"); }
 

@@ -206,7 +206,7 @@ TEST_F(IsolationTest, ReleasedPinsFreeTheirVersionsAndFail) {
   const auto release_pins = [&](std::optional<std::string> table,
                                 std::optional<std::string> session) {
     return *CallGateway<uint64_t>(
-        [=](Gateway& gateway) { return gateway.ReleasePins(table, session); });
+        [=](Gateway& gateway) { return gateway.ReleasePins(table, session, std::nullopt); });
   };
   EXPECT_GT(OverwriteTable(), 10 * kTableBytes);
   const Json pins = list_pins();

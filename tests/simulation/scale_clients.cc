@@ -94,7 +94,7 @@ void ScaleClients::CreateTable(const std::string& name) {
 }
 
 Task<> ScaleClients::CreateTableInGateway(Client& client, std::string name) {
-  while (!(co_await client.gateway().CreateTable(name, "{}")).ok()) {
+  while (!(co_await client.gateway().CreateTable(name, "{}", std::nullopt)).ok()) {
     ++statistics_.failed_call_count;
     co_await Sleep(client.runtime(), kRetryDelay);
   }

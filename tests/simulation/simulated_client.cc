@@ -113,7 +113,9 @@ class ResultCollector {
 }  // namespace
 
 Task<> SimulatedClient::CreateTable() {
-  const auto create = [this](Gateway& gateway) { return gateway.CreateTable(table_name_, "{}"); };
+  const auto create = [this](Gateway& gateway) {
+    return gateway.CreateTable(table_name_, "{}", std::nullopt);
+  };
   while (!(co_await cluster_.CallGateway<TableInfo>(cluster_.PickProcess(Role::kGateway), create,
                                                     kCallTimeout))
               .ok()) {
@@ -124,7 +126,7 @@ Task<Status> SimulatedClient::DropTable() {
   outstanding_sequences_.clear();
   unconfirmed_sequences_.clear();
   const auto drop = [this](Gateway& gateway) {
-    return AdaptStatus(gateway.DropTable(table_name_));
+    return AdaptStatus(gateway.DropTable(table_name_, std::nullopt));
   };
   BUFTREE_CO_RETURN_NOT_OK((co_await cluster_.CallGateway<bool>(
                                 cluster_.PickProcess(Role::kGateway), drop, kCallTimeout))

@@ -145,7 +145,7 @@ Task<Result<nlohmann::json>> SimulatedCluster::GetStatus() {
 
 Task<Status> SimulatedCluster::SetNodeMode(uint32_t node, NodeMode mode) {
   const auto set_mode = [node, mode](Gateway& gateway) {
-    return AdaptStatus(gateway.SetNodeMode(node, mode));
+    return AdaptStatus(gateway.SetNodeMode(node, mode, std::nullopt));
   };
   co_return (
       co_await CallGateway<bool>(PickProcess(Role::kGateway), set_mode, std::chrono::seconds(12)))

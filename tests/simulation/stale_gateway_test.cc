@@ -19,8 +19,9 @@ class StaleGatewayTest : public ClusterFixture {
   }
 
   Result<TableInfo> CreateTable(uint32_t gateway_id) {
-    return CallGateway<TableInfo>(
-        gateway_id, [](Gateway& gateway) { return gateway.CreateTable("other", "schema"); });
+    return CallGateway<TableInfo>(gateway_id, [](Gateway& gateway) {
+      return gateway.CreateTable("other", "schema", std::nullopt);
+    });
   }
 
   Result<UploadInfo> BeginUpload() {
@@ -41,8 +42,8 @@ class StaleGatewayTest : public ClusterFixture {
 TEST_F(StaleGatewayTest, CommitForAReplacedTableIsRefused) {
   IsolateGateway();
   const auto replace_table = [](Gateway& gateway) -> Task<Result<TableInfo>> {
-    BUFTREE_CO_RETURN_NOT_OK(co_await gateway.DropTable("other"));
-    co_return co_await gateway.CreateTable("other", "new schema");
+    BUFTREE_CO_RETURN_NOT_OK(co_await gateway.DropTable("other", std::nullopt));
+    co_return co_await gateway.CreateTable("other", "new schema", std::nullopt);
   };
   ASSERT_TRUE(CallGateway<TableInfo>(1, replace_table).ok());
   const Result<UploadInfo> upload = BeginUpload();
