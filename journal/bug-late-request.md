@@ -18,6 +18,8 @@ The last 1,024 drops are remembered for `create_table`.
 | The table's id in a drop | Exact for drops, but the other four actions would each need a fence of their own |
 | One counter for all changes, compared exactly | Unrelated drops, as by concurrent sorts, would make creations fail |
 
+The first version also counted a refused `set_node_mode` as a change. That made the client's own retry invalid, which an existing test showed.
+
 A plain Flight client that sends no `revision` is covered only from the moment at which its request reaches the gateway.
 
 **Cost.** One more round trip and control log entry for each of these actions, except that `create-table` no longer lists the

@@ -75,12 +75,13 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
     case Request::kEndExport:
       state.exports.erase(request.end_export());
       break;
-    case Request::kSetNodeMode:
-      if (const auto node = state.nodes.find(request.set_node_mode().node());
-          node != state.nodes.end() && state.entry_version >= 3) {
-        node->second.set_mode_index(state.cluster.index());
+    case Request::kSetNodeMode: {
+      const Status status = SetNodeMode(state, request.set_node_mode());
+      if (status.ok() && state.entry_version >= 3) {
+        state.nodes.at(request.set_node_mode().node()).set_mode_index(state.cluster.index());
       }
-      return MakeOutcome(SetNodeMode(state, request.set_node_mode()));
+      return MakeOutcome(status);
+    }
     case Request::REQUEST_NOT_SET:
       break;
   }

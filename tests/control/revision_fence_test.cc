@@ -86,6 +86,14 @@ TEST_F(RevisionFenceTest, LateModeChangeDoesNotUndoALaterOne) {
   EXPECT_EQ(state_.nodes[1].mode(), wire::NODE_MODE_DRAINING);
 }
 
+TEST_F(RevisionFenceTest, RefusedModeChangeCanBeRepeated) {
+  state_.nodes[1].set_state(wire::NODE_STATE_UP);
+  const wire::ClientRequest removal = MakeModeChange(wire::NODE_MODE_REMOVED);
+  ASSERT_TRUE(IsRefusal(Apply(removal)));
+  state_.nodes[1].set_state(wire::NODE_STATE_DOWN);
+  EXPECT_EQ(Apply(removal), Status::OK());
+}
+
 TEST_F(RevisionFenceTest, LateCloseKeepsAReopenedSession) {
   wire::ClientRequest open;
   open.set_open_session("job");
