@@ -87,7 +87,8 @@ std::vector<LocalProcess> ListLocalProcesses(const std::filesystem::path& direct
   return processes;
 }
 
-Result<ProcessHandles> FindNamedProcesses(const ProcessNameParser& parse_name) {
+Result<ProcessHandles> FindRunningProcesses(const std::filesystem::path& directory) {
+  const auto parse_name = std::bind_front(ParseProcessName, directory);
   RaiseOpenFileLimit();
   const auto has_name = [&](const auto& arguments) { return parse_name(arguments).has_value(); };
   ARROW_ASSIGN_OR_RAISE(auto processes, FindProcesses(has_name));
@@ -96,10 +97,6 @@ Result<ProcessHandles> FindNamedProcesses(const ProcessNameParser& parse_name) {
     handles.emplace(*parse_name(process.arguments), std::move(process.handle));
   }
   return handles;
-}
-
-Result<ProcessHandles> FindRunningProcesses(const std::filesystem::path& directory) {
-  return FindNamedProcesses(std::bind_front(ParseProcessName, directory));
 }
 
 Result<ProcessHandle> SpawnProcess(const std::filesystem::path& directory,

@@ -30,15 +30,10 @@ struct LocalProcess {
 
 // By process name.
 using ProcessHandles = std::multimap<std::string, ProcessHandle>;
-using ProcessNameParser =
-    std::function<std::optional<std::string>(const std::vector<std::string>& arguments)>;
 
 // Returns the coordinators, the nodes and the gateways, in that order.
 std::vector<LocalProcess> ListLocalProcesses(const std::filesystem::path& directory,
                                              const ClusterConfig& config);
-
-// Returns the running processes for whose arguments `parse_name` returns a name.
-Result<ProcessHandles> FindNamedProcesses(const ProcessNameParser& parse_name);
 
 // Recognizes the cluster's processes by their role and --dir arguments, so no pid file can be
 // stale.

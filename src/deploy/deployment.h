@@ -10,7 +10,6 @@
 
 namespace buftree {
 
-// Its first two arguments identify it among the processes of its machine.
 struct DeployedProcess : LocalProcess {
   // Empty for a role that stores nothing.
   std::filesystem::path data_directory;

@@ -1,11 +1,14 @@
 #include "deploy/machine_control.h"
 
 #include <algorithm>
+#include <format>
 #include <regex>
 #include <set>
 #include <thread>
 
 #include "os/files.h"
+#include "os/machine.h"
+#include "os/process_list.h"
 
 namespace buftree {
 namespace {
@@ -13,17 +16,40 @@ namespace {
 // A process with a wrong address, directory or certificate exits within this time.
 constexpr std::chrono::seconds kStartupTime(1);
 
+// An edit of the cluster file can change the directory or the address of a running process. It is
+// recognized by either, or by the log file that StartMachine gave it.
+bool IsInstanceOf(const RunningProcess& running, const DeployedProcess& process,
+                  const Machine& machine) {
+  if (running.arguments.front() != process.role) return false;
+  for (const std::string& argument : process.arguments) {
+    if ((argument.starts_with("--dir=") ||
+         (argument.starts_with("--listen=") && !process.is_removed)) &&
+        std::ranges::contains(running.arguments, argument)) {
+      return true;
+    }
+  }
+  std::error_code ignored_error;
+  return std::filesystem::equivalent(std::format("/proc/{}/fd/2", running.handle.pid()),
+                                     GetLogPath(machine.directory, process), ignored_error);
+}
+
 Result<ProcessHandles> FindMachineProcesses(const Machine& machine) {
-  return FindNamedProcesses(
-      [&](const std::vector<std::string>& arguments) -> std::optional<std::string> {
-        for (const DeployedProcess& process : machine.processes) {
-          if (std::ranges::equal(arguments | std::views::take(2),
-                                 process.arguments | std::views::take(2))) {
-            return process.GetName();
-          }
-        }
-        return std::nullopt;
-      });
+  RaiseOpenFileLimit();
+  const auto has_role = [&](const std::vector<std::string>& arguments) {
+    return !arguments.empty() &&
+           std::ranges::contains(machine.processes, arguments.front(), &DeployedProcess::role);
+  };
+  ARROW_ASSIGN_OR_RAISE(std::vector<RunningProcess> candidates, FindProcesses(has_role));
+  ProcessHandles handles;
+  for (RunningProcess& running : candidates) {
+    const auto process = std::ranges::find_if(machine.processes, [&](const auto& deployed) {
+      return IsInstanceOf(running, deployed, machine);
+    });
+    if (process != machine.processes.end()) {
+      handles.emplace(process->GetName(), std::move(running.handle));
+    }
+  }
+  return handles;
 }
 
 }  // namespace

@@ -163,6 +163,27 @@ def test_recovery_after_the_loss_of_every_etcd_directory(deployment: Deployment)
         check_recovered_table(client, recovery, sequences)
 
 
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("[[gateways]]", "[[gateways]]\nport = 7300"),
+        ("version = 1", 'version = 1\nlisten = "127.0.0.1"'),
+        ("disk[0-1]", "volume[0-1]"),
+        ('/{machine}"', '/{machine}/moved"'),
+    ],
+)
+def test_stop_finds_processes_after_an_edit(deployment: Deployment, old: str, new: str) -> None:
+    machine = f"{deployment.subnet}.1"
+    deployment.start_machine(machine)
+    processes = LocalCluster(deployment.directory)
+    assert len(processes.find_pids()) == 5
+    deployment.path.write_text(deployment.path.read_text().replace(old, new, 1))
+    deployment.run("stop", "--machine", machine)
+    remaining_pids = processes.find_pids()
+    processes.kill_processes(remaining_pids)
+    assert remaining_pids == []
+
+
 def test_start_reports_why_a_process_exits(deployment: Deployment) -> None:
     error = deployment.run("start", "--machine", f"{deployment.subnet}.3", expected_exit_code=1)
     assert "coordinator2 exited while starting" in error

@@ -1,0 +1,10 @@
+# `deploy stop` left processes running after an edit of the cluster file
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom:** after a change of a gateway's `port`, `deploy stop` exited with 0 and the gateway ran on.
+  `listen`, `directory` and `directories` did the same.
+- **Cause:** a process was recognized by the first argument that the edited file gave it.
+- **Fix:** it is recognized by its directory, its listen address, or the log file that `deploy start`
+  gave it. Only an edit of `directory` and of an address together still hides a process.
+- **Cost:** none.
+- **Test:** `test_stop_finds_processes_after_an_edit` in `tests/cluster/test_deployment.py`.
