@@ -52,8 +52,10 @@ std::string FindProblem(const json& process) {
   }
   if (!IsProcessServing(process)) return process.at("state");
   if (HasNonzeroCounter(process, "needs_etcd_rebuild")) return "etcd is being rebuilt";
-  const bool lacks_vote = process.at("role") == "coordinator" && !IsEtcdVoter(process["counters"]);
-  return lacks_vote ? "etcd is not a voter" : "";
+  if (process.at("role") != "coordinator") return "";
+  const json& counters = process.at("counters");
+  if (!IsEtcdVoter(counters)) return "etcd is not a voter";
+  return counters.value("can_read_etcd", 1) == 1 ? "" : "cannot read the control log from etcd";
 }
 
 std::string FindWarning(const json& process) {

@@ -1,5 +1,6 @@
 #include <limits>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -12,6 +13,7 @@
 #include "coordinator/coordinator.h"
 #include "etcd/etcd_control_store.h"
 #include "etcd/member_supervisor.h"
+#include "etcd/store_probe.h"
 #include "net/heartbeat_sender.h"
 
 namespace buftree {
@@ -99,11 +101,21 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("coordinator", arguments.server));
   ARROW_ASSIGN_OR_RAISE(const auto heartbeat_sender, StartHeartbeats(*process, arguments));
 
+  std::stop_source store_stop;
+  Status exit_status;
+  const auto stop_with_error = [&](Status cause) {
+    process->runtime().Post([&, cause = std::move(cause)] {
+      exit_status = cause;
+      store_stop.request_stop();
+      process->runtime().Stop();
+    });
+  };
   std::unique_ptr<MemberSupervisor> supervisor;
   if (arguments.store.endpoints.empty()) {
     ARROW_ASSIGN_OR_RAISE(auto member, MakeMemberOptions(*process, network.listen_address));
     member.key_prefix = arguments.store.key_prefix;
-    ARROW_ASSIGN_OR_RAISE(supervisor, MemberSupervisor::Start(member, GetRecovery(arguments)));
+    ARROW_ASSIGN_OR_RAISE(supervisor,
+                          MemberSupervisor::Start(member, GetRecovery(arguments), stop_with_error));
     arguments.store.endpoints = GetEtcdEndpoints(member.coordinator_addresses);
     std::swap(arguments.store.endpoints.front(), arguments.store.endpoints[id]);
   }
@@ -115,7 +127,6 @@ Status RunCoordinator(CoordinatorArguments arguments) {
     ARROW_ASSIGN_OR_RAISE(arguments.store.credentials,
                           HostCredentials::Load(arguments.etcd_credentials_directory));
   }
-  std::stop_source store_stop;
   arguments.store.stop_token = store_stop.get_token();
   const auto store = CreateEtcdControlStore(arguments.store);
   arguments.coordinator.process = process->options();
@@ -133,10 +144,17 @@ Status RunCoordinator(CoordinatorArguments arguments) {
       return supervisor->IsLeader();
     };
   }
+  std::optional<StoreProbe> store_probe;
+  if (!supervisor) {
+    store_probe.emplace(arguments.store);
+    arguments.coordinator.process.counter_readers["can_read_etcd"] = [&store_probe] {
+      return store_probe->HasReadLog();
+    };
+  }
   const auto coordinator =
       Coordinator::Start(process->runtime(), process->transport(), *store, arguments.coordinator);
   process->RunUntilSignal([&] { store_stop.request_stop(); });
-  return Status::OK();
+  return exit_status;
 }
 
 void AddEtcdOptions(CLI::App& command, CoordinatorArguments& arguments) {

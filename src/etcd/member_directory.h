@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "base/status.h"
 #include "etcd/raft_log.h"
+#include "etcd/start_rule.h"
 #include "os/files.h"
 
 namespace buftree {
@@ -11,14 +14,20 @@ namespace buftree {
 // A coordinator's data directory. Each change is durable on return.
 //   etcd/            etcd's files
 //   etcd.previous/   the files that a rebuild replaces, until the replacement is verified
+//   IDENTITY-<coordinator id>-<cluster id>[-all]
+//                    empty; its name is the ClusterIdentity, and is replaced atomically
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
 //   SURVIVOR         exists from when this member became the only voter until all members vote
 //   TLS              exists if the member's peer URL is https
 class MemberDirectory {
  public:
-  // Creates the directory if necessary. Fails if another process has it open.
-  static Result<MemberDirectory> Open(const std::filesystem::path& path);
+  // Creates the directory if necessary. Fails if another process has it open, or if it belongs to
+  // another coordinator than `member_id`.
+  static Result<MemberDirectory> Open(const std::filesystem::path& path, uint32_t member_id);
+
+  Result<ClusterIdentity> ReadIdentity() const;
+  Status WriteIdentity(ClusterIdentity identity) const;
 
   std::filesystem::path GetEtcdPath() const { return path_ / "etcd"; }
 
@@ -49,8 +58,11 @@ class MemberDirectory {
   Status RemovePreviousFiles() const { return RemovePath(GetPreviousPath()); }
 
  private:
-  MemberDirectory(std::filesystem::path path, Descriptor lock)
-      : path_(std::move(path)), lock_(std::move(lock)) {}
+  MemberDirectory(std::filesystem::path path, uint32_t member_id, Descriptor lock)
+      : path_(std::move(path)), member_id_(member_id), lock_(std::move(lock)) {}
+
+  // Returns an empty string if there is none.
+  Result<std::string> FindIdentityName() const;
 
   std::filesystem::path GetPreviousPath() const { return path_ / "etcd.previous"; }
   std::filesystem::path GetMarkerPath() const { return path_ / "REJOINING"; }
@@ -58,6 +70,7 @@ class MemberDirectory {
   std::filesystem::path GetTlsMarkerPath() const { return path_ / "TLS"; }
 
   std::filesystem::path path_;
+  uint32_t member_id_;
   Descriptor lock_;
 };
 

@@ -14,6 +14,7 @@
 #include <grpcpp/grpcpp.h>
 #include <spdlog/spdlog.h>
 
+#include "etcd/cluster_identity.h"
 #include "etcd/etcd.pb.h"
 #include "etcd/etcd_methods.h"
 #include "etcd/member_audit.h"
@@ -37,6 +38,9 @@ constexpr Duration kWarningInterval = std::chrono::seconds(5);
 constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kAuditInterval = std::chrono::seconds(5);
 constexpr Duration kAuditRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kIdentityRetryDelay = std::chrono::milliseconds(100);
+// A member that has not named a leader for this long is not reported as a voter.
+constexpr Duration kVoterTimeout = std::chrono::seconds(2);
 // How long etcd may answer no audit while the cluster commits.
 constexpr Duration kStallTimeout = std::chrono::seconds(20);
 // This many crashes or stalls, without a run of kStableRunTime between them, mean a faulty
@@ -62,14 +66,35 @@ ExitKind GetExitKind(const ProcessHandle& child) {
   return info.si_code == CLD_EXITED ? ExitKind::kCrashed : ExitKind::kKilled;
 }
 
-uint64_t GenerateStopId() {
+uint64_t GenerateNonzeroId() {
   std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
+  return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
 Status PrepareSoleSurvivor(const MemberDirectory& directory) {
   ARROW_RETURN_NOT_OK(CommitWholeLog(directory.GetEtcdPath()));
   return directory.SetSoleSurvivor(true);
+}
+
+Status MakeForeignDirectoryError(const MemberOptions& options) {
+  return Status::Invalid(
+      options.data_directory.string(),
+      " belongs to another cluster than the other coordinators' directories, and was left "
+      "unchanged. Correct --dir or the mount of whichever is wrong. To replace this directory, "
+      "move it aside");
+}
+
+// An operator's statement must not let etcd join the running members of another cluster.
+Status CheckRunningMembers(const MemberOptions& options, const MemberState& own_state) {
+  SupervisorClient supervisors(options.coordinator_addresses, {}, options.credentials);
+  for (uint32_t id = 0; id < options.coordinator_addresses.size(); ++id) {
+    if (id == options.id) continue;
+    const Result<MemberState> state = supervisors.GetState(id, /*includes_position=*/true);
+    if (state.ok() && state->is_running && AreOfDifferentClusters(own_state, *state)) {
+      return MakeForeignDirectoryError(options);
+    }
+  }
+  return Status::OK();
 }
 
 std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(
@@ -85,9 +110,12 @@ std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(
 
 class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor::Service {
  public:
-  EtcdSupervisor(MemberOptions options, MemberDirectory directory, EtcdRecovery recovery)
+  EtcdSupervisor(MemberOptions options, MemberDirectory directory, ClusterIdentity identity,
+                 EtcdRecovery recovery, RefusalHandler handle_refusal)
       : options_(std::move(options)),
         directory_(std::move(directory)),
+        handle_refusal_(std::move(handle_refusal)),
+        identity_(identity),
         recovery_(recovery),
         supervisors_(options_.coordinator_addresses, stop_.get_token(), options_.credentials),
         auditor_(options_, stop_.get_token()),
@@ -120,7 +148,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     return pid == 0 ? std::nullopt : std::optional(pid);
   }
 
-  bool IsVoter() const override { return is_verified_; }
+  bool IsVoter() const override { return is_verified_ && has_leader_; }
   bool NeedsRebuild() const override { return IsFailing() || directory_.IsMarkedForRebuild(); }
   int GetDamageCount() const override { return damage_count_; }
   bool IsLeader() const override { return is_voter_running_ && is_leader_; }
@@ -151,6 +179,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const std::scoped_lock lock(mutex_);
     response->mutable_observed_stop_ids()->Assign(observed_stop_ids_.begin(),
                                                   observed_stop_ids_.end());
+    response->mutable_identity()->set_id(identity_.id);
+    response->mutable_identity()->set_is_in_every_directory(identity_.is_in_every_directory);
     return grpc::Status::OK;
   }
 
@@ -191,6 +221,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       const Clock::time_point start_time = Clock::now();
       const Status reason = RunMember();
       is_voter_running_ = false;
+      if (!refusal_.ok()) return handle_refusal_(refusal_);
       ReportDelay(reason);
       const bool has_run_long = Clock::now() - start_time > kWarningInterval;
       retry_delay = has_run_long ? kPollInterval : std::min(retry_delay * 5 / 4, kMaxRetryDelay);
@@ -226,6 +257,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       if (verdicts.ok()) return ChooseStartModeWithQuorum(*verdicts);
       states = ObserveStates();
     }
+    if (states.status().IsInvalid()) return states.status();
     if (!states.ok()) {
       return Status::IOError(
           "there is no quorum, and any member may have the latest log. Start every "
@@ -235,9 +267,24 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     return ChooseStartModeWithoutQuorum(*states);
   }
 
+  // Reports the directory of another cluster as an empty one. Returns Invalid if this member must
+  // not run without a quorum because of such a directory.
+  Result<std::vector<MemberState>> CollectOwnClusterStates() {
+    ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, supervisors_.CollectStates());
+    ARROW_ASSIGN_OR_RAISE(const std::optional<size_t> foreign_id, FindForeignMember(states));
+    if (!foreign_id) return states;
+    if (foreign_id == options_.id) return MakeForeignDirectoryError(options_);
+    MemberState& foreign = states[*foreign_id];
+    if (foreign.is_running) {
+      return Status::Invalid("coordinator ", *foreign_id, " runs etcd of another cluster");
+    }
+    foreign.position = foreign.retained_position = {};
+    return states;
+  }
+
   // REQUIRES: etcd is not running.
   Result<std::vector<MemberState>> ObserveStates() {
-    ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, supervisors_.CollectStates());
+    ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, CollectOwnClusterStates());
     const std::scoped_lock lock(mutex_);
     observed_stop_ids_.clear();
     for (const MemberState& state : states) observed_stop_ids_.push_back(state.stop_id);
@@ -301,7 +348,16 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       }
     }
     const RaftPosition position = directory_.ReadPosition().ValueOr(RaftPosition{});
+    ARROW_ASSIGN_OR_RAISE(const ClusterIdentity identity, rejoin_client_->ReadIdentity());
+    // A directory records only an id that its cluster has committed.
+    if ((identity_.id != 0 && identity.id == 0) ||
+        AreOfDifferentClusters({.position = position, .identity = identity_},
+                               {.identity = identity})) {
+      // Not Invalid, whose exit code stops restarts: the others may be the ones that are wrong.
+      return refusal_ = Status::IOError(MakeForeignDirectoryError(options_).message());
+    }
     if (position == RaftPosition{} || IsFailing() || !voter_ids.contains(options_.id)) {
+      ARROW_RETURN_NOT_OK(SaveIdentity(identity));
       return StartMode::kRebuild;
     }
     if (NeedsTlsPeerUrl()) {
@@ -339,6 +395,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const Clock::time_point start_time = Clock::now();
     next_audit_time_ = last_leader_time_ = start_time;
     stall_start_time_.reset();
+    next_identity_time_ = start_time;
+    is_identity_current_ = false;
     Status reason;
     while (reason.ok() && !stop_.stop_requested()) {
       SleepFor(kPollInterval);
@@ -348,7 +406,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     is_verified_ = false;
     // A graceful shutdown would wait for seconds on peers that are stopping too.
     etcd.Kill();
-    stop_id_ = GenerateStopId();
+    stop_id_ = GenerateNonzeroId();
     etcd_pid_ = 0;
     if (!reason.ok()) spdlog::warn("etcd process {} ended: {}", etcd.pid(), reason.message());
     return Status::OK();
@@ -374,8 +432,44 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       ARROW_RETURN_NOT_OK(AuditOwnMember());
       next_audit_time_ = Clock::now() + (is_verified_ ? kAuditInterval : kAuditRetryDelay);
     }
+    if (is_verified_ && Clock::now() >= next_identity_time_) {
+      const Status status = RecordIdentity();
+      if (status.IsInvalid()) return refusal_ = status;
+      next_identity_time_ =
+          status.ok() ? Clock::time_point::max() : Clock::now() + kIdentityRetryDelay;
+    }
     return IsNextToTurnOnTls() ? Status::Cancelled("it restarts to turn on TLS for its peers")
                                : Status::OK();
+  }
+
+  Status SaveIdentity(ClusterIdentity identity) {
+    if (identity.id == 0) return Status::OK();
+    ARROW_RETURN_NOT_OK(directory_.WriteIdentity(identity));
+    const std::scoped_lock lock(mutex_);
+    identity_ = identity;
+    return Status::OK();
+  }
+
+  // Copies the identity from etcd to the directory. Succeeds once every directory has it, and
+  // returns Invalid if the directory is another coordinator's. REQUIRES: the member is verified.
+  Status RecordIdentity() {
+    if (!is_identity_current_) {
+      ARROW_RETURN_NOT_OK(CheckOwnRaftId(own_member_, options_));
+      ARROW_ASSIGN_OR_RAISE(const ClusterIdentity stored,
+                            CreateClusterIdentity(own_member_, GenerateNonzeroId()));
+      ARROW_RETURN_NOT_OK(SaveIdentity(stored));
+      is_identity_current_ = true;
+    }
+    if (identity_.is_in_every_directory) return Status::OK();
+    ARROW_ASSIGN_OR_RAISE(const auto states,
+                          supervisors_.CollectStates(/*includes_position=*/false));
+    for (const MemberState& state : states) {
+      if (state.identity.id != identity_.id)
+        return Status::IOError("a directory lacks the identity");
+    }
+    const ClusterIdentity identity{.id = identity_.id, .is_in_every_directory = true};
+    ARROW_RETURN_NOT_OK(UpdateClusterIdentity(own_member_, identity));
+    return SaveIdentity(identity);
   }
 
   Status CountFailure(const std::string& reason) {
@@ -406,6 +500,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     } else if (verdict == AuditVerdict::kVerified && !is_verified_) {
       failure_count_ = std::min<int>(failure_count_, kMaxFailureCount - 1);
       ReportDelay(directory_.RemovePreviousFiles());
+      last_leader_time_ = Clock::now();
+      has_leader_ = true;
       is_verified_ = true;
       spdlog::info("etcd has caught up and is verified");
     }
@@ -424,15 +520,18 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     next_leader_poll_time_ = Clock::now() + kLeaderPollInterval;
     if (status.ok() && status->leader_id() != 0) {
       last_leader_time_ = Clock::now();
+      has_leader_ = true;
       is_forcing_new_cluster_ = false;
       return Status::OK();
     }
+    if (Clock::now() - last_leader_time_ > kVoterTimeout) has_leader_ = false;
     return is_forcing_new_cluster_ || !rejoin_client_ ? Status::OK() : CheckWithoutLeader();
   }
 
-  // Returns an error if a quorum can form only after etcd has stopped.
+  // Returns an error if a quorum can form only after etcd has stopped, or should not form.
   Status CheckWithoutLeader() {
-    const auto states = supervisors_.CollectStates();
+    const auto states = CollectOwnClusterStates();
+    if (states.status().IsInvalid()) return states.status();
     if (!states.ok()) return Status::OK();
     const bool has_timed_out = Clock::now() - last_leader_time_ > kNoLeaderTimeout;
     if (has_timed_out &&
@@ -479,23 +578,31 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
 
   const MemberOptions options_;
   const MemberDirectory directory_;
+  const RefusalHandler handle_refusal_;
   std::stop_source stop_;
   std::atomic<bool> is_voter_running_ = false;
   std::atomic<bool> is_verified_ = false;
   std::atomic<int> failure_count_ = 0;
   std::atomic<int> damage_count_ = 0;
   std::atomic<bool> is_leader_ = false;
+  std::atomic<bool> has_leader_ = false;
   std::atomic<int> etcd_pid_ = 0;
-  std::atomic<uint64_t> stop_id_ = GenerateStopId();
+  std::atomic<uint64_t> stop_id_ = GenerateNonzeroId();
   std::mutex mutex_;
   // Guarded by `mutex_`.
   std::vector<uint64_t> observed_stop_ids_;
+  // As in the directory. Only `thread_` changes it, and holds `mutex_` to do so.
+  ClusterIdentity identity_;
 
   // Used by `thread_` only.
   EtcdRecovery recovery_;
   SupervisorClient supervisors_;
   MemberAuditor auditor_;
   HedgedClient own_member_;
+  Status refusal_;
+  // Whether `identity_` has been read from etcd since its start.
+  bool is_identity_current_ = false;
+  Clock::time_point next_identity_time_;
   Clock::time_point next_audit_time_;
   std::optional<Clock::time_point> stall_start_time_;
   Clock::time_point next_leader_poll_time_;
@@ -513,8 +620,11 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
 }  // namespace
 
 Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::Start(MemberOptions options,
-                                                                  EtcdRecovery recovery) {
-  ARROW_ASSIGN_OR_RAISE(MemberDirectory directory, MemberDirectory::Open(options.data_directory));
+                                                                  EtcdRecovery recovery,
+                                                                  RefusalHandler handle_refusal) {
+  ARROW_ASSIGN_OR_RAISE(MemberDirectory directory,
+                        MemberDirectory::Open(options.data_directory, options.id));
+  ARROW_ASSIGN_OR_RAISE(const ClusterIdentity identity, directory.ReadIdentity());
   if (!PathExists(directory.GetEtcdPath())) {
     ARROW_RETURN_NOT_OK(directory.SetTlsPeerUrl(options.credentials.has_value()));
   } else if (directory.HasTlsPeerUrl() && !options.credentials) {
@@ -527,12 +637,13 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::Start(MemberOptions 
       return Status::Invalid("cannot recover etcd from ", options.data_directory.string(),
                              ": it holds no complete log");
     }
+    ARROW_RETURN_NOT_OK(CheckRunningMembers(options, {.position = position, .identity = identity}));
   }
   if (recovery == EtcdRecovery::kSoleSurvivor) {
     ARROW_RETURN_NOT_OK(PrepareSoleSurvivor(directory));
   }
-  auto supervisor =
-      std::make_unique<EtcdSupervisor>(std::move(options), std::move(directory), recovery);
+  auto supervisor = std::make_unique<EtcdSupervisor>(std::move(options), std::move(directory),
+                                                     identity, recovery, std::move(handle_refusal));
   ARROW_RETURN_NOT_OK(supervisor->StartThreads());
   return std::unique_ptr<MemberSupervisor>(std::move(supervisor));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -31,23 +32,30 @@ enum class EtcdRecovery {
 // stalls on it. If a snapshot has copied the damage, the third member takes the entries that it
 // lacks from the write-ahead logs of the two, and becomes the only voter until they are rebuilt.
 //
+// A directory of another cluster or coordinator is never changed, and does not vote. While the
+// others have no quorum, it counts as the one faulty directory. Once they have one, it is refused.
+//
 // After TLS is turned on, the members start with their http peer URLs, and then restart with https
 // one at a time, in id order.
 //
 // No acknowledged write is lost if at most one directory at a time is faulty.
 class MemberSupervisor {
  public:
+  // Is called on the supervisor's thread, at most once. etcd is not started again.
+  using RefusalHandler = std::function<void(Status cause)>;
+
   // Fails if the directory or the supervisor's port is in use. Does not wait for etcd.
   static Result<std::unique_ptr<MemberSupervisor>> Start(
-      MemberOptions options, EtcdRecovery recovery = EtcdRecovery::kNone);
+      MemberOptions options, EtcdRecovery recovery = EtcdRecovery::kNone,
+      RefusalHandler handle_refusal = [](const Status&) {});
 
   virtual ~MemberSupervisor() = default;
 
   // Returns nothing while etcd is not running. Thread-safe.
   virtual std::optional<int> GetEtcdPid() const = 0;
 
-  // Returns whether etcd votes, and has caught up and passed the audit since its start.
-  // Thread-safe.
+  // Returns whether etcd votes, has caught up and passed the audit since its start, and has
+  // recently answered that it has a leader. Thread-safe.
   virtual bool IsVoter() const = 0;
 
   // Returns whether the directory is known to be faulty and is not yet rebuilt. Thread-safe.

@@ -123,6 +123,19 @@ Status RejoinClient::PromoteLearner(RaftPosition own_position) {
   return CommitProbe();
 }
 
+Status CheckOwnRaftId(HedgedClient& own_member, const MemberOptions& options) {
+  ARROW_ASSIGN_OR_RAISE(const auto status, own_member.Call<etcd::StatusResponse>(
+                                               etcd::kStatusMethod, etcd::Empty(), kSingleCall));
+  ARROW_ASSIGN_OR_RAISE(const auto response, ListMembers(own_member));
+  for (uint32_t id = 0; id < options.coordinator_addresses.size(); ++id) {
+    const auto member = FindMember(response, options.coordinator_addresses[id]);
+    if (id == options.id || !member || member->id() != status.header().member_id()) continue;
+    return Status::Invalid(options.data_directory.string(), " is the directory of coordinator ", id,
+                           ", but --id is ", options.id);
+  }
+  return Status::OK();
+}
+
 SupervisorClient::SupervisorClient(const std::vector<HostPort>& coordinator_addresses,
                                    const std::stop_token& stop_token,
                                    const std::optional<HostCredentials>& credentials) {
@@ -146,6 +159,9 @@ Status SupervisorClient::CheckAllVote() {
     if (!state.is_verified || state.needs_tls_peer_url) {
       return Status::IOError("the member of coordinator ", id,
                              state.is_verified ? " has yet to turn on TLS" : " is not a voter");
+    }
+    if (!state.identity.is_in_every_directory) {
+      return Status::IOError("coordinator ", id, " has yet to record the cluster's identity");
     }
   }
   return Status::OK();
@@ -185,15 +201,17 @@ Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_positi
     return Status::IOError("the process at the address of coordinator ", id, " has id ",
                            response->id());
   }
-  return MemberState{.position = {response->term(), response->index()},
-                     .is_running = response->is_running(),
-                     .is_failing = response->is_failing(),
-                     .is_verified = response->is_verified(),
-                     .needs_tls_peer_url = response->needs_tls_peer_url(),
-                     .retained_position = {response->retained_term(), response->retained_index()},
-                     .stop_id = response->stop_id(),
-                     .observed_stop_ids = {response->observed_stop_ids().begin(),
-                                           response->observed_stop_ids().end()}};
+  return MemberState{
+      .position = {response->term(), response->index()},
+      .is_running = response->is_running(),
+      .is_failing = response->is_failing(),
+      .is_verified = response->is_verified(),
+      .needs_tls_peer_url = response->needs_tls_peer_url(),
+      .retained_position = {response->retained_term(), response->retained_index()},
+      .stop_id = response->stop_id(),
+      .observed_stop_ids = {response->observed_stop_ids().begin(),
+                            response->observed_stop_ids().end()},
+      .identity = {response->identity().id(), response->identity().is_in_every_directory()}};
 }
 
 }  // namespace buftree

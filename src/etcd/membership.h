@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "etcd/cluster_identity.h"
 #include "etcd/etcd_command.h"
 #include "etcd/hedged_client.h"
 #include "etcd/start_rule.h"
@@ -24,6 +25,8 @@ class RejoinClient {
 
   // Returns the ids of the coordinators whose members are voters.
   Result<std::set<uint32_t>> ListVoters();
+
+  Result<ClusterIdentity> ReadIdentity() { return ReadClusterIdentity(other_members_); }
 
   // Changes this member's peer URL to https. REQUIRES: it is not running.
   Status SetTlsPeerUrl();
@@ -45,6 +48,9 @@ class RejoinClient {
   std::optional<uint64_t> previous_commit_index_;
 };
 
+// Returns Invalid if the running etcd of `own_member` has the Raft id of another coordinator.
+Status CheckOwnRaftId(HedgedClient& own_member, const MemberOptions& options);
+
 // Asks the members' supervisors. Thread-safe.
 class SupervisorClient {
  public:
@@ -55,15 +61,16 @@ class SupervisorClient {
   // Returns the state of every member, in id order, or else an error.
   Result<std::vector<MemberState>> CollectStates(bool includes_position = true);
 
-  // Succeeds if every member is a verified voter, and none has yet to turn on TLS.
+  Result<MemberState> GetState(uint32_t id, bool includes_position);
+
+  // Succeeds if every member is a verified voter, and none has yet to turn on TLS or to record the
+  // cluster's identity.
   Status CheckAllVote();
 
   // Extends the log in `etcd_path` to `end` with the entries of the log that member `id` retains.
   Status CopyRetainedLog(uint32_t id, RaftPosition end, const std::filesystem::path& etcd_path);
 
  private:
-  Result<MemberState> GetState(uint32_t id, bool includes_position);
-
   std::vector<std::unique_ptr<HedgedClient>> supervisors_;
 };
 

@@ -12,7 +12,38 @@ bool IsFaulty(const MemberState& state) {
   return state.is_failing || state.position == RaftPosition{};
 }
 
+bool HasLog(const MemberState& state) {
+  return std::max(state.position, state.retained_position).term > kBootstrapTerm;
+}
+
+bool IsExcludedBy(const MemberState& state, ClusterIdentity identity) {
+  if (state.identity.id == 0) return HasLog(state) && identity.is_in_every_directory;
+  return identity.id != 0 && identity.id != state.identity.id;
+}
+
 }  // namespace
+
+bool AreOfDifferentClusters(const MemberState& first, const MemberState& second) {
+  return IsExcludedBy(first, second.identity) || IsExcludedBy(second, first.identity);
+}
+
+Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> states) {
+  std::vector<size_t> conflict_counts;
+  for (const MemberState& state : states) {
+    conflict_counts.push_back(
+        std::ranges::count_if(states, std::bind_front(AreOfDifferentClusters, std::cref(state))));
+  }
+  const auto most = std::ranges::max_element(conflict_counts);
+  if (*most == 0) return std::nullopt;
+  // Each conflict is counted for both of its members.
+  if (*most > 1 && *most + 1 == states.size() &&
+      std::ranges::fold_left(conflict_counts, size_t{0}, std::plus()) == 2 * *most) {
+    return most - conflict_counts.begin();
+  }
+  return Status::Invalid(
+      "the coordinators' directories belong to different clusters, and no two to the same one. "
+      "Correct --dir or the mounts");
+}
 
 bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id) {
   const bool is_new_cluster = std::ranges::all_of(
@@ -64,10 +95,7 @@ std::optional<size_t> FindLogForSoleSurvivor(std::span<const MemberState> states
 }
 
 std::optional<size_t> FindSurvivorOfSharedFailure(std::span<const MemberState> states, size_t id) {
-  const auto has_log = [](const MemberState& state) {
-    return std::max(state.position, state.retained_position).term > kBootstrapTerm;
-  };
-  if (states.size() != 3 || !states[id].is_failing || !std::ranges::all_of(states, has_log) ||
+  if (states.size() != 3 || !states[id].is_failing || !std::ranges::all_of(states, HasLog) ||
       std::ranges::count_if(states, IsFaulty) != 2) {
     return std::nullopt;
   }

@@ -10,6 +10,15 @@
 
 namespace buftree {
 
+// Tells apart the etcd clusters that have run at the same addresses, whose own ids are equal. A
+// directory records it once its member has been verified.
+struct ClusterIdentity {
+  // Random. 0 until it is recorded, and in a directory of version 0.2.0 or older.
+  uint64_t id = 0;
+  // Whether all members have recorded `id`, so that a directory without an id is not theirs.
+  bool is_in_every_directory = false;
+};
+
 // What a supervisor reports about its member.
 struct MemberState {
   // {0, 0} if the directory is empty, unreadable, or marked for a rebuild.
@@ -30,7 +39,15 @@ struct MemberState {
   uint64_t stop_id = 0;
   // The `stop_id` of every member, as observed before this member's etcd started. May be empty.
   std::vector<uint64_t> observed_stop_ids = {};
+  ClusterIdentity identity = {};
 };
+
+// Returns whether the directories of two members cannot belong to one cluster.
+bool AreOfDifferentClusters(const MemberState& first, const MemberState& second);
+
+// Returns the member whose directory is of another cluster than those of all others, or nothing if
+// there is only one cluster. Fails if there are several, but no such member.
+Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> states);
 
 // Decides whether member `id` may start on its own directory when the others have no quorum.
 // `states` holds all members, in id order, as observed after that member stopped.

@@ -195,7 +195,7 @@ TEST_F(SharedDamageTest, KillsAtEveryStepOfTheRecoveryLoseNothing) {
   AppendWithoutMemberOne(60);
   for (const uint32_t id : {0, 2}) {
     DamageHead(id);
-    ASSERT_TRUE(MemberDirectory::Open(cluster_.GetDirectory(id))->MarkAsDamaged().ok());
+    ASSERT_TRUE(MemberDirectory::Open(cluster_.GetDirectory(id), id)->MarkAsDamaged().ok());
   }
   const auto count_members = [&](const auto& predicate) { return predicate(0) + predicate(2); };
   const auto has_new_log = [&](uint32_t id) {

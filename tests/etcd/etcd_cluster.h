@@ -70,8 +70,12 @@ class EtcdCluster {
   }
 
   void Start(uint32_t id, EtcdRecovery recovery = EtcdRecovery::kNone) {
-    supervisors_[id] = *MemberSupervisor::Start(GetOptions(id), recovery);
+    is_refused_[id] = false;
+    supervisors_[id] = *MemberSupervisor::Start(
+        GetOptions(id), recovery, [this, id](const Status&) { is_refused_[id] = true; });
   }
+
+  bool IsRefused(uint32_t id) const { return is_refused_[id]; }
 
   // Starts etcd on whatever the directory holds, as a plain service manager would.
   void StartUnsupervised(uint32_t id) {
@@ -160,6 +164,7 @@ class EtcdCluster {
 
   TemporaryDirectory directory_;
   std::vector<HostPort> addresses_;
+  std::array<std::atomic<bool>, kMemberCount> is_refused_;
   std::array<std::unique_ptr<MemberSupervisor>, kMemberCount> supervisors_;
   std::array<std::optional<ProcessHandle>, kMemberCount> plain_members_;
 };

@@ -98,5 +98,20 @@ TEST(StartRuleTest, FailureIsSharedOnlyByTwoMembersWithLogs) {
   EXPECT_EQ(FindSurvivorOfSharedFailure(std::vector(3, failing), 0), std::nullopt);
 }
 
+TEST(StartRuleTest, AMemberIsForeignOnlyIfTheOthersAgree) {
+  const MemberState first{.position = {2, 9}, .identity = {1, true}};
+  const MemberState second{.position = {5, 9}, .identity = {2, true}};
+  const MemberState upgrading{.position = {2, 9}, .identity = {3, false}};
+  const MemberState old_version{.position = {3, 9}};
+  const MemberState empty;
+  EXPECT_EQ(*FindForeignMember(std::array{first, second, first}), 1);
+  EXPECT_EQ(*FindForeignMember(std::array{first, first, old_version}), 2);
+  EXPECT_EQ(*FindForeignMember(std::array{first, old_version, old_version}), 0);
+  EXPECT_EQ(*FindForeignMember(std::array{first, first, empty}), std::nullopt);
+  EXPECT_EQ(*FindForeignMember(std::array{upgrading, upgrading, old_version}), std::nullopt);
+  EXPECT_TRUE(FindForeignMember(std::array{first, second, empty}).status().IsInvalid());
+  EXPECT_TRUE(FindForeignMember(std::array{first, second, upgrading}).status().IsInvalid());
+}
+
 }  // namespace
 }  // namespace buftree

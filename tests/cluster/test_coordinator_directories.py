@@ -1,0 +1,59 @@
+"""A coordinator that is given the directory of another coordinator or another cluster."""
+
+import shutil
+
+import bulk_data
+from local_cluster import LocalCluster, run_buftree
+from model import read_export
+
+import buftree
+
+_IDS = range(100)
+
+
+def _create_stopped_cluster(cluster: LocalCluster) -> None:
+    cluster.start(2)
+    with buftree.connect(cluster.directory) as client:
+        bulk_data.create_table(client, "records")
+        client.submit("records", bulk_data.create_records(_IDS))
+    cluster.stop()
+
+
+def _fail_to_start(cluster: LocalCluster) -> str:
+    error = run_buftree("cluster", "start", "--dir", cluster.directory, expected_exit_code=1).stderr
+    cluster.stop()
+    return error
+
+
+def _assert_records_are_intact(cluster: LocalCluster) -> None:
+    cluster.start(2)
+    with buftree.connect(cluster.directory) as client:
+        bulk_data.assert_records_equal(read_export(client, "records"), _IDS)
+
+
+def test_swapped_directories_are_refused(private_cluster: LocalCluster) -> None:
+    def swap_directories() -> None:
+        first, second = (private_cluster.directory / f"coordinator{index}" for index in (0, 1))
+        temporary = first.rename(first.with_name("temporary"))
+        second.rename(first)
+        temporary.rename(second)
+
+    _create_stopped_cluster(private_cluster)
+    swap_directories()
+    assert "is the directory of coordinator" in _fail_to_start(private_cluster)
+    swap_directories()
+    _assert_records_are_intact(private_cluster)
+
+
+def test_directory_of_an_earlier_cluster_is_refused(private_cluster: LocalCluster) -> None:
+    directory = private_cluster.directory / "coordinator2"
+    private_cluster.start(2)
+    private_cluster.stop()
+    earlier_directory = directory.rename(directory.with_name("earlier"))
+    private_cluster.remove_data_directories()
+    _create_stopped_cluster(private_cluster)
+    shutil.rmtree(directory)
+    earlier_directory.rename(directory)
+    assert "coordinator2 belongs to another cluster" in _fail_to_start(private_cluster)
+    shutil.rmtree(directory)
+    _assert_records_are_intact(private_cluster)

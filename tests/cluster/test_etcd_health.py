@@ -1,0 +1,61 @@
+"""`status` is not healthy while a coordinator cannot use etcd."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster, is_running, reserve_address, wait_until
+
+
+def _get_coordinator(cluster: LocalCluster, is_active: bool) -> dict:
+    coordinators = cluster.get_processes("coordinator")
+    return next(item for item in coordinators if (item["state"] == "active") == is_active)
+
+
+def test_paused_member_is_no_voter(private_cluster: LocalCluster) -> None:
+    private_cluster.start(2)
+    private_cluster.run("status", "--wait")
+    (pid,) = private_cluster.find_pids("coordinator1/etcd")
+    os.kill(pid, signal.SIGSTOP)
+    problem = "etcd is not a voter: coordinator1"
+    wait_until(lambda: problem in private_cluster.run("status").stdout, private_cluster.get_status)
+    # The supervisor replaces it only after a stall of 20 s.
+    assert is_running(pid)
+
+
+@pytest.mark.parametrize("mistake", ["endpoints", "prefix"])
+def test_standby_that_cannot_read_an_external_etcd(
+    private_cluster: LocalCluster, mistake: str
+) -> None:
+    """The members of the other two coordinators serve as its external etcd."""
+    private_cluster.start(2)
+    active, standby = (_get_coordinator(private_cluster, is_active) for is_active in (True, False))
+    command = Path(f"/proc/{standby['pid']}/cmdline").read_text().split("\0")[:-1]
+    host, port = active["address"].split(":")
+    endpoints_option = f"--etcd-endpoints={host}:{int(port) + 1}"
+    problem = f"cannot read the control log from etcd: coordinator{standby['id']}"
+    private_cluster.kill_processes([standby["pid"]])
+
+    with reserve_address() as address:
+        wrong_options = {
+            "endpoints": [f"--etcd-endpoints={address}"],
+            "prefix": [endpoints_option, "--etcd-prefix=/other/"],
+        }[mistake]
+        with subprocess.Popen([*command, *wrong_options]) as process:
+            try:
+                private_cluster.wait_for_status(
+                    lambda status: process.pid in (item["pid"] for item in status["processes"])
+                )
+                wait_until(
+                    lambda: problem in private_cluster.run("status").stdout,
+                    private_cluster.get_status,
+                )
+            finally:
+                process.kill()
+    with subprocess.Popen([*command, endpoints_option]) as process:
+        try:
+            private_cluster.run("status", "--wait")
+        finally:
+            process.kill()

@@ -1,0 +1,130 @@
+#include "etcd/cluster_identity.h"
+
+#include "base/status_matchers.h"
+#include "etcd/etcd_cluster.h"
+
+namespace buftree {
+namespace {
+
+// Members that never had a supervisor leave directories like those of version 0.2.0.
+enum class Origin { kSupervised, kUnsupervised };
+
+class ClusterIdentityTest : public testing::TestWithParam<Origin> {
+ protected:
+  // Leaves a stopped cluster with `entry_count` entries.
+  void CreateCluster(Origin origin, uint64_t entry_count) {
+    if (origin == Origin::kSupervised) {
+      cluster_.StartAll();
+    } else {
+      for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) cluster_.StartUnsupervised(id);
+    }
+    AppendThrough(*store_, entry_count);
+    ExpectEqualMembers(cluster_, entry_count);
+    cluster_.KillAll();
+  }
+
+  void MoveAllDirectoriesAside() {
+    for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) {
+      cluster_.SaveDirectory(id);
+      cluster_.EraseDirectory(id);
+    }
+  }
+
+  void SwapFirstTwoDirectories() {
+    const std::filesystem::path temporary = cluster_.GetDirectory(3);
+    std::filesystem::rename(cluster_.GetDirectory(0), temporary);
+    std::filesystem::rename(cluster_.GetDirectory(1), cluster_.GetDirectory(0));
+    std::filesystem::rename(temporary, cluster_.GetDirectory(1));
+  }
+
+  // Fails as soon as the member starts instead.
+  void ExpectRefusal(uint32_t id) {
+    WaitUntil([&] { return cluster_.IsRefused(id) || cluster_.GetEtcdPid(id); });
+    ASSERT_TRUE(cluster_.IsRefused(id));
+  }
+
+  EtcdCluster cluster_;
+  std::unique_ptr<ControlStore> store_ = cluster_.CreateStore();
+};
+
+INSTANTIATE_TEST_SUITE_P(Origins, ClusterIdentityTest,
+                         testing::Values(Origin::kSupervised, Origin::kUnsupervised));
+
+TEST_P(ClusterIdentityTest, LongerLogOfAnEarlierClusterIsRefusedAndKept) {
+  CreateCluster(GetParam(), 200);
+  MoveAllDirectoriesAside();
+  CreateCluster(Origin::kSupervised, 10);
+  cluster_.RestoreDirectory(2);
+  const RaftPosition position = *ReadRaftPosition(cluster_.GetDirectory(2) / "etcd");
+  cluster_.StartStoppedMembers();
+  ASSERT_NO_FATAL_FAILURE(ExpectRefusal(2));
+  ExpectEntries(*store_, 10);
+  cluster_.Kill(2);
+  EXPECT_THAT(MemberSupervisor::Start(cluster_.GetOptions(2), EtcdRecovery::kTrustDirectory),
+              IsInvalidWith("another cluster"));
+  EXPECT_EQ(*ReadRaftPosition(cluster_.GetDirectory(2) / "etcd"), position);
+
+  std::filesystem::remove_all(cluster_.GetDirectory(2) / "etcd");
+  cluster_.StartAll();
+  ExpectEqualMembers(cluster_, 10);
+}
+
+TEST_P(ClusterIdentityTest, OriginalDirectoriesReturnOneAtATime) {
+  CreateCluster(GetParam(), 10);
+  MoveAllDirectoriesAside();
+  cluster_.StartAll();
+  AppendThrough(*store_, 50);
+  cluster_.Kill(0);
+  cluster_.RestoreDirectory(0);
+  cluster_.Start(0);
+  ASSERT_NO_FATAL_FAILURE(ExpectRefusal(0));
+
+  cluster_.Kill(0);
+  cluster_.Kill(1);
+  cluster_.RestoreDirectory(1);
+  cluster_.StartStoppedMembers();
+  WaitUntil([&] { return cluster_.IsRefused(2); });
+  ExpectEntries(*store_, 10);
+
+  cluster_.Kill(2);
+  cluster_.RestoreDirectory(2);
+  cluster_.StartAll();
+  ExpectEqualMembers(cluster_, 10);
+}
+
+TEST_P(ClusterIdentityTest, SwappedDirectoriesAreRefused) {
+  CreateCluster(GetParam(), 10);
+  SwapFirstTwoDirectories();
+  if (GetParam() == Origin::kSupervised) {
+    EXPECT_THAT(MemberSupervisor::Start(cluster_.GetOptions(0)),
+                IsInvalidWith("is the directory of coordinator 1, but --id is 0"));
+  } else {
+    cluster_.StartStoppedMembers();
+    WaitUntil([&] { return cluster_.IsRefused(0) || cluster_.IsRefused(1); });
+    cluster_.KillAll();
+  }
+  SwapFirstTwoDirectories();
+  cluster_.StartAll();
+  ExpectEqualMembers(cluster_, 10);
+}
+
+TEST_F(ClusterIdentityTest, DirectoriesWithoutAnIdentityJoinOneAtATime) {
+  for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) cluster_.StartUnsupervised(id);
+  AppendThrough(*store_, 10);
+  ExpectEqualMembers(cluster_, 10);
+  const std::set<uint64_t> raft_ids = cluster_.GetRaftIds();
+  HedgedClient etcd(cluster_.GetEndpoints());
+  for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) {
+    cluster_.Kill(id);
+    cluster_.Start(id);
+    WaitUntil([&] {
+      return cluster_.GetSupervisor(id).IsVoter() &&
+             ReadClusterIdentity(etcd).ValueOr(ClusterIdentity{}).id != 0;
+    });
+  }
+  cluster_.WaitUntilAllVote();
+  EXPECT_EQ(cluster_.GetRaftIds(), raft_ids);
+}
+
+}  // namespace
+}  // namespace buftree
