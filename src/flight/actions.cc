@@ -94,8 +94,9 @@ Reply ForgetExpiredSessions(ServerContext& context, const Caller& caller, const 
       co_await context.CallGateway(&Gateway::ForgetExpiredSessions, GetOwnerId(caller)));
 }
 
-Reply SubscribeToResults(ServerContext& context, const Caller&, const JsonRequest& request) {
+Reply SubscribeToResults(ServerContext& context, const Caller& caller, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, request.GetId("stream"));
+  BUFTREE_CO_RETURN_NOT_OK(AuthorizeSubscription(context, caller, stream_id));
   BUFTREE_CO_ASSIGN(const auto sequences, request.GetIntegers("sequences"));
   co_return MakeEmptyReply(
       co_await context.CallGateway(&Gateway::SubscribeToResults, stream_id, sequences));

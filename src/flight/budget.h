@@ -45,6 +45,7 @@ class Budget {
 
   std::optional<Reservation> TryReserve(size_t amount);
 
+  size_t capacity() const { return capacity_; }
   bool HasWaiters() const { return !waiters_.empty(); }
 
  private:

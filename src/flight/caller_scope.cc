@@ -17,6 +17,17 @@ uint64_t GetOwnerId(const Caller& caller) {
   return caller.is_read_only ? hash | 1 : (hash | 2) & ~uint64_t{1};
 }
 
+Status AuthorizeSubscription(const ServerContext& context, const Caller& caller,
+                             uint64_t stream_id) {
+  if (!caller.is_read_only) return Status::OK();
+  const auto stream = context.stream_owners.find(stream_id);
+  if (stream == context.stream_owners.end()) {
+    return MakeRefusal("result stream ", stream_id, " is not open on this gateway");
+  }
+  if (stream->second == GetOwnerId(caller)) return Status::OK();
+  return MakePermissionDenied(caller, "subscribe on the result stream of another token");
+}
+
 Task<Result<std::vector<uint64_t>>> AuthorizeRelease(ServerContext& context, Caller caller,
                                                      OwnedKind kind, std::vector<uint64_t> ids) {
   if (!caller.is_read_only) co_return ids;

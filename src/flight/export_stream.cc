@@ -1,5 +1,7 @@
 #include "flight/export_stream.h"
 
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include <arrow/record_batch.h>
@@ -42,6 +44,13 @@ Result<std::string> ParseBound(const JsonRequest& ticket, const char* name) {
   return key;
 }
 
+// Omits repeated names, which every ticket and message would carry.
+Result<ColumnNames> ParseColumnNames(const JsonRequest& request) {
+  ARROW_ASSIGN_OR_RAISE(const ColumnNames names, request.GetStrings("columns"));
+  if (!names) return std::nullopt;
+  return std::ranges::to<std::vector>(std::set(names->begin(), names->end()));
+}
+
 // Removes the records of one message from the front of `packed`. `next_range` follows `packed`.
 Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const TicketScope& scope,
                                        std::string_view& packed, KeyRange next_range) {
@@ -66,7 +75,7 @@ Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const T
 Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& request,
                                    const arrow::flight::FlightDescriptor& descriptor) {
   TicketScope scope{.export_id = pin.id};
-  ARROW_ASSIGN_OR_RAISE(scope.column_names, request.GetStrings("columns"));
+  ARROW_ASSIGN_OR_RAISE(scope.column_names, ParseColumnNames(request));
   ARROW_ASSIGN_OR_RAISE(const TableSchema table, TableSchema::Parse(pin.table.schema));
   ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table, scope.column_names));
   KeyRange keys = GetTableRange(pin.table.id);
@@ -120,7 +129,8 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
   co_return info;
 }
 
-Task<Status> ServeExport(ServerContext& context, GrpcCall& call, const JsonRequest& ticket) {
+Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest ticket,
+                         Budget::Reservation ticket_memory) {
   BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "export", "lower", "upper", "columns"}));
   BUFTREE_CO_ASSIGN(const uint64_t export_id, ticket.GetId("export"));
   KeyRange range;
@@ -133,9 +143,11 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, const JsonReque
                               ", or to table '", table.name, "' before it was created again");
   }
   TicketScope scope{.export_id = export_id};
-  BUFTREE_CO_ASSIGN(scope.column_names, ticket.GetStrings("columns"));
+  BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
   BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(table.schema));
   BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(schema, scope.column_names));
+  ticket.Clear();
+  ticket_memory = {};
   BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));
   BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
 

@@ -17,6 +17,8 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
                                       arrow::flight::FlightDescriptor descriptor);
 
 // Serves a DoGet call whose ticket has the type "export".
-Task<Status> ServeExport(ServerContext& context, GrpcCall& call, const JsonRequest& ticket);
+// Releases `ticket_memory` before it waits for the client.
+Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest ticket,
+                         Budget::Reservation ticket_memory);
 
 }  // namespace buftree

@@ -77,8 +77,8 @@ Task<Status> ServeGetFlightInfo(ServerContext& context, GrpcCall& call, const Ca
                     co_await ReadRequest<arrow::flight::FlightDescriptor>(context, call, memory));
   BUFTREE_CO_ASSIGN(std::string info,
                     co_await BeginExport(context, GetOwnerId(caller), descriptor));
-  std::vector<Bytes> message = {MakeBytes(std::move(info))};
-  co_return co_await call.WriteMessage(std::move(message));
+  call.QueueMessage({MakeBytes(std::move(info))});
+  co_return co_await call.FlushOutput(std::move(memory));
 }
 
 Task<Result<JsonRequest>> ReadTicket(ServerContext& context, GrpcCall& call,
@@ -96,7 +96,8 @@ Task<Status> ServeDoGet(ServerContext& context, GrpcCall& call, const Caller& ca
     co_return co_await ServeResults(context, call, GetOwnerId(caller), std::move(ticket),
                                     std::move(memory));
   }
-  if (type == "export") co_return co_await ServeExport(context, call, ticket);
+  if (type == "export")
+    co_return co_await ServeExport(context, call, std::move(ticket), std::move(memory));
   co_return Status::Invalid("unknown ticket type '", type, "'; expected results or export");
 }
 

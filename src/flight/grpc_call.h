@@ -50,6 +50,7 @@ class GrpcCall {
     std::string method;
     std::string authorization;
     bool requests_heartbeats = false;
+    bool is_retry = false;
     std::optional<Duration> timeout;
   };
 
@@ -60,6 +61,8 @@ class GrpcCall {
   const std::string& GetMethod() const { return headers_.method; }
   const std::string& GetAuthorization() const { return headers_.authorization; }
   bool RequestsHeartbeats() const { return headers_.requests_heartbeats; }
+  // Returns whether the client's gRPC library has sent this call before, by its `retryPolicy`.
+  bool IsRetry() const { return headers_.is_retry; }
   bool IsClosed() const { return stream_ == nullptr; }
   // Returns whether the client's `grpc-timeout` has passed.
   bool IsExpired() const {
@@ -81,7 +84,8 @@ class GrpcCall {
   // Returns the message in a mutable, aligned buffer.
   Result<Bytes> TakeMessage();
 
-  // Sends the response headers, after which a client's `retryPolicy` does not repeat the call.
+  // Sends the response headers. Once they arrive, a client's `retryPolicy` does not repeat the
+  // call.
   void DisableRetries();
 
   // Queues the concatenation of `parts` as one message, and returns its size.

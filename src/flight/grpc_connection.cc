@@ -208,6 +208,7 @@ struct GrpcConnection::Callbacks {
     if (name_text == ":path") headers.method = value_text;
     if (name_text == "authorization") headers.authorization = value_text;
     if (name_text == "buftree-heartbeats") headers.requests_heartbeats = value_text == "1";
+    if (name_text == "grpc-previous-rpc-attempts") headers.is_retry = value_text != "0";
     if (name_text == "grpc-timeout") headers.timeout = ParseGrpcTimeout(value_text);
     return 0;
   }

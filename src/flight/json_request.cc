@@ -11,6 +11,24 @@ constexpr uint64_t kProtocolVersion = 1;
 // Serializing JSON recurses, so the depth is limited.
 constexpr int kMaxDepth = 8;
 
+// The parser's callback could check this too, but makes it quadratic in an array of objects.
+bool IsTooDeep(std::string_view text) {
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t index = 0; index < text.size() && depth <= kMaxDepth; ++index) {
+    const char character = text[index];
+    if (character == '"') is_in_string = !is_in_string;
+    if (is_in_string) {
+      if (character == '\\') ++index;
+    } else if (character == '[' || character == '{') {
+      ++depth;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    }
+  }
+  return depth > kMaxDepth;
+}
+
 Status MakeFieldError(const char* name, std::string_view expected) {
   return Status::Invalid("the request needs a field \"", name, "\" that is ", expected);
 }
@@ -22,14 +40,10 @@ std::string FormatJson(const Json& value) {
 }
 
 Result<JsonRequest> JsonRequest::Parse(std::string_view text) {
-  bool is_too_deep = false;
-  const auto check_depth = [&](int depth, Json::parse_event_t, const Json&) {
-    is_too_deep = is_too_deep || depth > kMaxDepth;
-    return !is_too_deep;
-  };
+  const bool is_too_deep = IsTooDeep(text);
   JsonRequest request(Json::object());
   try {
-    if (!text.empty()) request.object_ = Json::parse(text, check_depth);
+    if (!text.empty() && !is_too_deep) request.object_ = Json::parse(text);
   } catch (const Json::exception& error) {
     return Status::Invalid("the request is not valid JSON: ", error.what());
   }

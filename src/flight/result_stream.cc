@@ -142,9 +142,11 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
   BUFTREE_CO_ASSIGN(ColumnSelection columns, ColumnSelection::Make(std::move(schema), names));
   BUFTREE_CO_ASSIGN(const uint64_t stream_id,
                     co_await context.CallGateway(&Gateway::OpenResultStream, table.id, owner));
+  context.stream_owners[stream_id] = owner;
   ResultStream stream(context, call, stream_id, std::move(columns));
   const Status status =
       co_await stream.Serve(std::move(sequences), is_following, std::move(memory));
+  context.stream_owners.erase(stream_id);
   co_await context.CallGateway(&Gateway::CloseResultStream, stream_id);
   co_return status;
 }

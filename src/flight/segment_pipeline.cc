@@ -1,6 +1,8 @@
 #include "flight/segment_pipeline.h"
 
 #include <algorithm>
+#include <chrono>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -14,6 +16,12 @@ static_assert(kMaxSegmentBytes + BatchEncoder::kMaxStepBytes <= kMaxSegmentPacke
 
 // Growing a large string by doubling would copy it and leave the heap fragmented.
 constexpr size_t kMinPreallocatedBytes = 64 * kKiB;
+
+// An upload without an encoder may always keep this many bytes of rows.
+constexpr size_t kUnreservedPausedBytes = 32 * kKiB;
+// It takes at most this fraction of ServerContext::paused_rows.
+constexpr size_t kPausedShareDivisor = 8;
+constexpr Duration kEncoderTimeSlice = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -29,6 +37,8 @@ SegmentPipeline::SegmentPipeline(ServerContext& context, UploadInfo upload,
 Task<> SegmentPipeline::AcquireEncoder() {
   if (HasEncoder()) co_return;
   encoder_permit_ = co_await context_.encoders.Reserve(1);
+  encoder_start_time_ = context_.runtime.GetTime();
+  paused_memory_ = {};
   has_cut_segment_ = false;
 }
 
@@ -88,12 +98,29 @@ Task<> SegmentPipeline::StoreSegment(Segment segment, Budget::Reservation memory
 }
 
 bool SegmentPipeline::ShouldYieldEncoder() const {
-  return has_cut_segment_ && context_.encoders.HasWaiters();
+  return HasEncoder() && context_.encoders.HasWaiters() &&
+         (has_cut_segment_ || context_.runtime.GetTime() - encoder_start_time_ > kEncoderTimeSlice);
+}
+
+Task<> SegmentPipeline::YieldEncoder() {
+  const size_t size = buffered_.updates.size() + buffered_.queries.size();
+  std::optional<Budget::Reservation> memory;
+  if (size <= kUnreservedPausedBytes) {
+    memory.emplace();
+  } else if (!has_cut_segment_ && size <= context_.paused_rows.capacity() / kPausedShareDivisor) {
+    memory = context_.paused_rows.TryReserve(size - kUnreservedPausedBytes);
+  }
+  if (!memory) co_return co_await ReleaseEncoder();
+  buffered_.updates.shrink_to_fit();
+  buffered_.queries.shrink_to_fit();
+  paused_memory_ = std::move(*memory);
+  encoder_permit_ = {};
 }
 
 Task<> SegmentPipeline::ReleaseEncoder() {
   co_await CutSegments(1);
   std::ignore = std::exchange(buffered_, {});
+  paused_memory_ = {};
   encoder_permit_ = {};
 }
 

@@ -15,8 +15,8 @@
 
 namespace buftree {
 
-// Turns the rows of one upload into stored segments. Encoding overlaps with storing. Rows are
-// buffered only while the pipeline holds one of ServerContext::encoders.
+// Turns the rows of one upload into stored segments. Encoding overlaps with storing. One of
+// ServerContext::encoders covers the buffered rows, or ServerContext::paused_rows after a yield.
 // WaitForStores must return before the pipeline is destroyed.
 class SegmentPipeline {
  public:
@@ -30,8 +30,13 @@ class SegmentPipeline {
   // REQUIRES: HasEncoder(), and BatchEncoder::EncodeRows accepts `rows`.
   Task<Status> AddRows(const arrow::RecordBatch& rows);
 
-  // Whether other uploads wait for the encoder, which has produced a whole segment.
+  // Whether other uploads wait for the encoder, which has produced a whole segment or has been
+  // held for long.
   bool ShouldYieldEncoder() const;
+
+  // Releases the encoder. Keeps the buffered rows if they are few, because a batch has a limited
+  // number of segments. REQUIRES: HasEncoder().
+  Task<> YieldEncoder();
 
   // Starts to store the buffered rows, and releases the encoder.
   Task<> ReleaseEncoder();
@@ -53,6 +58,8 @@ class SegmentPipeline {
   const size_t segment_bytes_;
   BatchEncoder encoder_;
   Budget::Reservation encoder_permit_;
+  Time encoder_start_time_;
+  Budget::Reservation paused_memory_;
   PackedOperations buffered_;
   // No query from this op_index on is in a segment yet.
   uint64_t first_buffered_query_index_ = 0;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <map>
 #include <memory>
 #include <type_traits>
 #include <utility>
@@ -57,8 +59,12 @@ class ServerContext {
   Budget encoder_input;  // Bytes of messages of uploads with an encoder. Never waited for.
   Budget dictionaries;   // Bytes that uploads keep between messages. Never waited for.
   Budget encoders;       // Uploads that may hold incomplete segments.
+  Budget paused_rows;    // Bytes of the incomplete segments of other uploads. Never waited for.
   Budget stores;         // Bytes of segments that are not yet durable.
   Budget outgoing;       // Bytes of results and exports.
+
+  // GetOwnerId of the caller of each open result stream, by the stream's id.
+  std::map<uint64_t, uint64_t> stream_owners;
 
  private:
   template <typename T, typename Resume>

@@ -60,6 +60,11 @@ class Upload {
     BUFTREE_CO_ASSIGN(std::optional<Message> first, co_await ReadMessage());
     if (!first) co_return Status::Invalid("the DoPut call has no descriptor");
     BUFTREE_CO_RETURN_NOT_OK(ParseDescriptor(first->data.descriptor));
+    if (call_->IsRetry() && batch_id_.session.empty()) {
+      co_return MakeUnknownOutcome(
+          "gRPC has repeated this call, and its earlier attempt may have saved the batch; only a "
+          "batch with a \"session\" can be retried");
+    }
     const auto heartbeat_token = std::make_shared<bool>();
     if (call_->RequestsHeartbeats()) {
       context_.Spawn(RepeatReply(context_.runtime, call_, heartbeat_token, R"({"heartbeat":true})",
@@ -128,7 +133,7 @@ class Upload {
             "the client sent nothing for 10 minutes; a batch ends with the "
             "commit marker and by closing the writing side");
       }
-      if (HasEncoder() && context_.encoders.HasWaiters()) co_await pipeline_->ReleaseEncoder();
+      if (HasEncoder() && context_.encoders.HasWaiters()) co_await pipeline_->YieldEncoder();
     }
     co_return Status::OK();
   }
@@ -139,7 +144,7 @@ class Upload {
     if (HasEncoder()) {
       if (auto memory = context_.encoder_input.TryReserve(size)) co_return std::move(*memory);
       if (auto memory = context_.incoming.TryReserve(size)) co_return std::move(*memory);
-      co_await pipeline_->ReleaseEncoder();
+      co_await pipeline_->YieldEncoder();
     }
     co_return co_await context_.incoming.Reserve(size);
   }
@@ -200,7 +205,6 @@ class Upload {
     BUFTREE_CO_RETURN_NOT_OK(ReserveParserMemory(parser));
     if (is_schema) co_return Status::OK();
     if (rows != nullptr) BUFTREE_CO_RETURN_NOT_OK(co_await pipeline_->AddRows(*rows));
-    if (pipeline_->ShouldYieldEncoder()) co_await pipeline_->ReleaseEncoder();
     co_return Status::OK();
   }
 
@@ -228,6 +232,7 @@ class Upload {
       if (!message->data.ipc_header.empty()) {
         BUFTREE_CO_RETURN_NOT_OK(co_await AddIpcMessage(parser, *table, message->data));
       }
+      if (pipeline_->ShouldYieldEncoder()) co_await pipeline_->YieldEncoder();
       BUFTREE_CO_RETURN_NOT_OK(HandleMetadata(message->data.app_metadata));
       message.reset();
       BUFTREE_CO_ASSIGN(message, co_await ReadMessage());

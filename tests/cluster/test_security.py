@@ -207,6 +207,29 @@ def test_read_only_token_cannot_reach_the_session_of_a_writer(
     assert writer.open_session(table).submit(table, _ROWS).sequence == sequence
 
 
+def test_read_only_token_subscribes_only_on_its_own_streams(
+    secure_cluster: LocalCluster, writer: buftree.Client, table: str
+) -> None:
+    sequence = writer.submit(table, _LOOKUP).sequence
+    clients = {
+        name: _connect_plain(secure_cluster, _get_bearer(secure_cluster, name))
+        for name in ("reader", "writer")
+    }
+    ticket = json.dumps({"type": "results", "table": table, "follow": True}).encode()
+    streams = {name: client.open_stream(ticket) for name, client in clients.items()}
+    ids = {
+        name: json.loads(stream.read_chunk().app_metadata.to_pybytes())["stream"]
+        for name, stream in streams.items()
+    }
+    with pytest.raises(FLIGHT_ERRORS, match=r"denied: .* stream of another token"):
+        clients["reader"].call_action("subscribe", stream=ids["writer"], sequences=[sequence])
+    for client in clients.values():
+        client.call_action("subscribe", stream=ids["reader"], sequences=[sequence])
+    for stream in streams.values():
+        stream.cancel()
+    writer.confirm_results([sequence])
+
+
 def test_read_only_token_releases_only_its_own_results_and_exports(
     secure_cluster: LocalCluster, writer: buftree.Client, reader: buftree.Client, table: str
 ) -> None:

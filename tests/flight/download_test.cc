@@ -138,6 +138,30 @@ TEST_F(DownloadTest, ExportsInKeyOrderAndResumes) {
   EXPECT_TRUE((*arrow::ConcatenateRecordBatches(parts))->Equals(*rows));
 }
 
+TEST_F(DownloadTest, ExportWithALongTicketDoesNotBlockOtherRequests) {
+  RunOnGateway([&] { gateway_.segment_bytes = kMiB; });
+  arrow::RecordBatchVector messages;
+  for (int64_t id = 0; id < 60; ++id) messages.push_back(MakeNotes(id, 1, 1'000'000));
+  CheckOk(Submit(messages).status());
+  const std::string entries = GetCommittedEntries(0);
+  RunOnGateway([&] {
+    for (const Entry entry : EntryRange(entries)) gateway_.records.emplace(entry.key, entry.value);
+  });
+  const auto info = *client_->GetFlightInfo(
+      arrow::flight::FlightDescriptor::Command(R"({"type": "export", "table": "notes"})"));
+  const std::string padding(500 * kKiB, ' ');
+  Json ticket = Json::parse(info->endpoints().front().ticket.ticket);
+  ticket["upper"] = Json::parse(info->endpoints().back().ticket.ticket)["upper"];
+  const auto stream = *OpenStream(ticket.dump() + padding);
+  CheckOk(stream->GetSchema().status());
+
+  // Each of the two requests reserves all of the memory for requests.
+  CheckOk(CallAction("list_tables", "{}" + padding).status());
+  const auto rows = stream->ToTable();
+  ASSERT_TRUE(rows.ok()) << rows.status();
+  EXPECT_EQ((*rows)->num_rows(), 60);
+}
+
 TEST_F(DownloadTest, RejectsMalformedTickets) {
   for (const std::string ticket :
        {"", "results", R"({"type": "rows"})", R"({"type": "results"})",

@@ -235,6 +235,41 @@ TEST_F(UploadTest, IdleClientsAndWaitingSuccessorsHoldNoMemory) {
   }
 }
 
+TEST_F(UploadTest, SlowUploadsThatShareAnEncoderCutNoSmallSegments) {
+  constexpr int64_t kMessageCount = 20;
+  constexpr int64_t kMessageRowCount = 50;
+  std::vector<Upload> uploads;
+  uploads.reserve(3);
+  while (uploads.size() < 3) {
+    uploads.push_back(*BeginUpload(R"({"table": "notes"})", MakeNotes(0, 0)->schema()));
+  }
+  for (int64_t index = 0; index < kMessageCount; ++index) {
+    for (const Upload& upload : uploads) {
+      CheckOk(upload.writer->WriteRecordBatch(
+          *MakeNotes(index * kMessageRowCount, kMessageRowCount, 100)));
+    }
+    // It commits only after the idle uploads have given up the one encoder.
+    CheckOk(Submit({MakeNotes(0, 1)}).status());
+  }
+  CheckOk(Submit({MakeNotes(0, kMessageCount * kMessageRowCount, 100)}).status());
+  for (size_t index = 0; index < uploads.size(); ++index) {
+    CheckOk(WriteMarker(uploads[index]));
+    CheckOk(ReadAcknowledgement(uploads[index]).status());
+    EXPECT_EQ(RunOnGateway([&] { return gateway_.committed.back().segments.size(); }), 1);
+    EXPECT_TRUE(GetCommittedEntries(kMessageCount + 1 + index) ==
+                GetCommittedEntries(kMessageCount));
+  }
+}
+
+TEST_F(UploadTest, UploadThatNeverFillsASegmentYieldsItsEncoder) {
+  const auto rows = MakeNotes(0, 0);
+  const Upload upload = *BeginUpload(R"({"table": "notes"})", rows->schema());
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) CheckOk(upload.writer->WriteRecordBatch(*rows));
+  });
+  for (int count = 0; count < 2; ++count) EXPECT_EQ((*Submit({MakeNotes(0, 1)}))["operations"], 1);
+}
+
 TEST_F(UploadTest, ClientThatStallsInsideAMessageLosesItsMemory) {
   const auto rows = MakeNotes(0, 30'000, 100);  // Two such messages exceed the budget.
   std::optional<StallingProxy> proxy(std::in_place, server_->GetPort(), kMiB);
