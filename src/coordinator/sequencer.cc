@@ -22,6 +22,9 @@ using std::chrono::milliseconds;
 
 constexpr Duration kPollInterval = milliseconds(20);
 constexpr Duration kProgressEntryInterval = milliseconds(50);
+// A longer time between two entries is a jump of the clock, or a pause during which no client could
+// use its results, pins or sessions. Neither may expire them.
+constexpr Duration kMaxElapsedTime = kControlStallTimeout;
 
 // After a failure, every open batch is routed again for a small part of the keys. No result is
 // complete until then, so this must not take one round per round of the original flood.
@@ -160,7 +163,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
       now - last_entry_time_ >= (has_progress ? kProgressEntryInterval : kIdleEntryInterval);
   urgent_tracker_.AddAnsweredSubscriptions(progress);
   is_needed |= !progress.answered_subscriptions().empty();
-  progress.set_elapsed_time((now - last_entry_time_).count());
+  progress.set_elapsed_time(std::min(now - last_entry_time_, kMaxElapsedTime).count());
   const AdmissionLimits admission_limits = monitor_.GetAdmissionLimits();
   progress.set_insert_limit_bytes(admission_limits.insert_limit_bytes);
   progress.set_paces_inserts(admission_.paces_inserts());
