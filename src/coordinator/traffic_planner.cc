@@ -6,6 +6,8 @@
 #include <span>
 #include <tuple>
 
+#include "record/entry.h"
+
 namespace buftree {
 namespace {
 
@@ -106,7 +108,9 @@ std::optional<HotRange> TrafficPlanner::FindHotRange(
     hot_range.striping = *heaviest->striping;
     hot_range.range = FromWire(heaviest->striping->range());
   } else {
-    const KeyRange shard_range = state_.directory->GetRange(heaviest->shard_index);
+    // A shard may span several tables, but a striping cannot.
+    const KeyRange shard_range =
+        state_.directory->GetRange(heaviest->shard_index).Intersect(GetTableRange(GetTableId(key)));
     for (const Layout::Interval& interval : layout_->SplitRange(shard_range)) {
       if (interval.range.Contains(key)) hot_range.range = interval.range;
     }

@@ -4,7 +4,10 @@
 #include <chrono>
 #include <ranges>
 
+#include "coordinator/move_planner.h"
+#include "record/entry.h"
 #include "simulation/cluster_fixture.h"
+#include "simulation/control_proposer.h"
 
 namespace buftree {
 namespace {
@@ -129,6 +132,31 @@ TEST_F(HotRangeTest, AppendsAreStriped) {
     ReadWholeTable();
     CheckRecordedHistory();
   }
+}
+
+TEST_F(HotRangeTest, AppendsAreStripedInAShardThatSpansTwoTables) {
+  ClusterShape shape = MakeShape();
+  shape.coordinator.round_bytes_per_node = 8 * kKiB;
+  shape.coordinator.cooling_bytes_per_node = 256 * kKiB;
+  shape.coordinator.min_move_bytes = kGiB;
+  StartCluster(shape);
+  ASSERT_TRUE(Submit(MakeInserts(0, kColdKeyCount)));
+  SimulatedClient other_client(*cluster_, history_, "other", "other");
+  cluster_->RunTask(other_client.CreateTable());
+  ControlProposer proposer(*cluster_);
+  const KeyRange range = {GetTableRange(1).lower + "z", GetTableRange(2).upper};
+  ASSERT_EQ(proposer.Propose(MakeSetReplicas(range, {0, 1})), Status::OK());
+  WaitForRepair();
+  const Directory& directory = *proposer.state().directory;
+  ASSERT_EQ(directory.GetRange(directory.FindShard(range.lower)).upper, range.upper);
+
+  for (int count = 0; count < 10; ++count) {
+    Batch batch = MakeInserts(0, kBatchSize);
+    for (Operation& operation : batch)
+      operation.key = "z" + WorkloadGenerator::MakeKey(next_time_++);
+    SubmitUntilSaved(batch);
+  }
+  EXPECT_THAT(GetStatus()["hot_ranges"], testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(HotRangeTest, FewBatchesForOneMerchantChangeNothing) {
