@@ -151,7 +151,7 @@ struct ControlState {
   // The sets that subscriptions name, and some that they no longer do.
   RangePool range_pool;
   std::map<uint64_t, wire::ExportRecord> exports;
-  // Consecutive, and ending at the last sequence number.
+  // Ascending, and ending at the last sequence number. See control/sequence_history.h.
   std::deque<wire::HistoryRecord> history;
   // By request id, until the request is fenced.
   std::map<uint64_t, wire::Outcome> outcomes;

@@ -23,9 +23,10 @@ RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& ba
   if (!HasQuerySegments(batch)) return {};
   const RangeSet avoided_ranges = FromWire(batch.avoided_ranges());
   const auto& listed_ranges = batch.urgency().queried_ranges();
-  RangeSet ranges(GetTableRange(batch.table_id()));
-  if (!listed_ranges.empty()) ranges = ranges.Intersect(FromWire(listed_ranges));
-  if (batch.layout_id() == 0) return ranges.Subtract(avoided_ranges);
+  RangeSet table_keys(GetTableRange(batch.table_id()));
+  if (!listed_ranges.empty()) table_keys = table_keys.Intersect(FromWire(listed_ranges));
+  if (batch.layout_id() == 0) return table_keys.Subtract(avoided_ranges);
+  RangeSet ranges = table_keys;
   const std::shared_ptr<const Layout> layout = state.GetLayout(batch.layout_id());
   const auto touches_stripes = [&](const KeyRange& range) {
     const auto next = layout->FindNextStriping(range.lower);
@@ -37,7 +38,18 @@ RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& ba
   for (const KeyRange& range : avoided_ranges) {
     ranges = ranges.Subtract(layout->GetStoredRanges(range));
   }
-  return ranges;
+  const RangeSet& unreachable_ranges = state.directory->GetUnreachableRanges();
+  if (state.entry_version < 3 || unreachable_ranges.IsEmpty()) return ranges;
+
+  // One range for all stripes keeps the set small, but includes stored keys that no query reads.
+  // The result must not wait for those.
+  RangeSet unneeded_ranges = state.GetIncompleteRanges(batch.layout_id());
+  unneeded_ranges.Add(unreachable_ranges);
+  RangeSet needed_ranges;
+  for (const KeyRange& range : table_keys.Subtract(avoided_ranges)) {
+    needed_ranges.Add(layout->GetStoredRanges(range));
+  }
+  return ranges.Subtract(unneeded_ranges.Subtract(needed_ranges));
 }
 
 template <typename Predicate>
@@ -172,15 +184,31 @@ void RepeatQueries(ControlState& state, const RangeSet& ranges) {
           pending_sets.try_emplace({subscription.pending_set(), batch.table_id(), batch.layout_id(),
                                     avoided_set, listed_set, repeats_all});
       if (is_new) {
-        RangeSet pending_ranges = GetQueriedRanges(state, batch);
-        if (!repeats_all) pending_ranges = pending_ranges.Intersect(ranges);
+        const RangeSet queried_ranges = GetQueriedRanges(state, batch);
+        RangeSet pending_ranges = repeats_all ? queried_ranges : queried_ranges.Intersect(ranges);
         pending_ranges.Add(state.range_pool.GetSet(subscription.pending_set()));
+        if (state.entry_version >= 3) pending_ranges = pending_ranges.Intersect(queried_ranges);
         pending_set->second = state.range_pool.AddSet(std::move(pending_ranges));
       }
       is_changed |= subscription.pending_set() != pending_set->second;
       subscription.set_pending_set(pending_set->second);
     }
     if (is_changed) state.UpdateBatchIndexes(sequence);
+  }
+}
+
+void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command) {
+  for (const uint64_t sequence : command.sequences()) {
+    if (!state.open_sequences.contains(sequence)) continue;
+    wire::BatchRecord& batch = state.batches.at(sequence);
+    // Replacing the earlier ones keeps the record's size bounded.
+    *batch.mutable_avoided_ranges() = command.ranges();
+    const RangeSet queried_ranges = GetQueriedRanges(state, batch);
+    for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
+      subscription.set_pending_set(state.range_pool.AddSet(
+          state.range_pool.GetSet(subscription.pending_set()).Intersect(queried_ranges)));
+    }
+    state.UpdateBatchIndexes(sequence);
   }
 }
 

@@ -4,9 +4,9 @@
 #include <chrono>
 #include <ranges>
 
-#include "base/bytes.h"
 #include "base/runtime.h"
 #include "control/revision_fence.h"
+#include "control/sequence_history.h"
 #include "control/transitions.h"
 #include "record/entry.h"
 
@@ -18,22 +18,6 @@ constexpr Duration kMinExportIdleTimeout = std::chrono::minutes(10);
 // A pin holds the old versions of its table, so it ends after this long even if it is in use.
 constexpr Duration kReadOnlyExportLifetime = std::chrono::days(1);
 constexpr Duration kReadWriteExportLifetime = std::chrono::days(14);
-
-// A superseded sequence number stays exportable for kMinHistoryAge, and up to history_retention
-// while the old versions that this retains are few and disks have room.
-constexpr Duration kMinHistoryAge = std::chrono::seconds(30);
-constexpr uint64_t kHistoryBytesPerNode = 64 * kMiB;
-constexpr size_t kMaxHistoryRecords = 16'384;
-
-bool IsOldestHistoryExpired(const ControlState& state, Duration history_retention) {
-  if (state.history.size() == 1) return false;
-  const Duration age(state.cluster.time() - state.history[1].commit_time());
-  const uint64_t later_bytes = state.cluster.committed_bytes() - state.history[0].committed_bytes();
-  const uint64_t max_bytes = kHistoryBytesPerNode * state.nodes.size();
-  const bool is_costly = later_bytes > max_bytes || !state.HasDiskSpace(max_bytes);
-  return age > history_retention || state.history.size() > kMaxHistoryRecords ||
-         (age > kMinHistoryAge && is_costly);
-}
 
 Status CheckSchemaQuota(const ControlState& state, const wire::TableRecord& table) {
   const uint64_t byte_count = CountSchemaBytes(state) + table.name().size() + table.schema().size();
@@ -169,7 +153,7 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
   if (state.entry_version >= 3) pin.set_begin_index(state.cluster.index());
   pin.set_id(export_id);
   pin.set_table_id(table->second.id());
-  pin.set_end_stamp(state.history[sequence - oldest_sequence].end_stamp());
+  pin.set_end_stamp(FindEndStamp(state, sequence));
   pin.set_use_time(state.cluster.time());
   pin.set_idle_timeout(command.idle_timeout());
   pin.set_owner(command.owner());
@@ -179,13 +163,14 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
 }
 
 void ExpireSnapshots(ControlState& state, uint64_t history_retention) {
+  const Duration renewal_age = state.entry_version >= 3 ? kExportRenewalAge : Duration::zero();
   std::erase_if(state.exports, [&](const auto& entry) {
     const wire::ExportRecord& pin = entry.second;
     return (pin.expiry_time() != 0 && state.cluster.time() >= pin.expiry_time()) ||
-           Duration(state.cluster.time() - pin.use_time()) >
+           Duration(state.cluster.time() - pin.use_time()) - renewal_age >
                std::max(kMinExportIdleTimeout, Duration(pin.idle_timeout()));
   });
-  while (IsOldestHistoryExpired(state, Duration(history_retention))) state.history.pop_front();
+  ExpireHistory(state, Duration(history_retention));
 }
 
 }  // namespace buftree

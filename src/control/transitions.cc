@@ -58,6 +58,9 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
       return MakeOutcome(AbortBatch(state, request.abort_batch()));
     case Request::kSubscribe:
       return MakeOutcome(Subscribe(state, request.subscribe()));
+    case Request::kExcludeRanges:
+      ExcludeRanges(state, request.exclude_ranges());
+      break;
     case Request::kConfirmResults:
       for (const uint64_t sequence : request.confirm_results().sequences()) {
         CloseResults(state, sequence);

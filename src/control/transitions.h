@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "base/runtime.h"
 #include "base/status.h"
 #include "control/commands.pb.h"
 #include "control/control_state.h"
@@ -91,6 +93,9 @@ void SetTokenOwners(ControlState& state, const wire::TokenOwners& command);
 
 // table_transitions.cc
 
+// A read renews its pin only if the last renewal is older than this, so the expiry adds it.
+inline constexpr Duration kExportRenewalAge = std::chrono::seconds(60);
+
 Status CreateTable(ControlState& state, const wire::TableRecord& command);
 Status DropTable(ControlState& state, const std::string& name);
 // Entries before version 3 recorded neither creations nor drops. If one of them dropped a table,
@@ -117,6 +122,7 @@ wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command,
 // Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
 // have been lost.
 void RepeatQueries(ControlState& state, const RangeSet& ranges);
+void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command);
 void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress);
 void ExpireResults(ControlState& state, uint64_t result_retention);
 

@@ -4,12 +4,15 @@
 #include <chrono>
 #include <utility>
 
+#include "control/transitions.h"
+
 namespace buftree {
 namespace {
 
 using std::chrono::seconds;
 
-constexpr Duration kRenewalAge = seconds(60);
+// A replica may refuse because the gateway's control state is outdated, if it is this old.
+constexpr Duration kMaxStateAgeAfterRefusal = seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr size_t kChunkBytes = kMiB;
 // The merges of striped intervals share an eighth of the gateway's memory.
@@ -62,8 +65,10 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
 Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange range) {
   const Time deadline = rpc_.runtime().GetTime() + ClusterLink::kUnavailableTimeout;
   while (true) {
+    // Cluster time stands still in an outdated state, so the pin would never be renewed.
+    BUFTREE_CO_RETURN_NOT_OK(co_await RefreshOutdatedState(kExportRenewalAge));
     BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(export_id));
-    if (Duration(state_.cluster.time() - pin.use_time()) > kRenewalAge) {
+    if (Duration(state_.cluster.time() - pin.use_time()) > kExportRenewalAge) {
       wire::ClientRequest renewal;
       renewal.set_renew_export(export_id);
       BUFTREE_CO_RETURN_NOT_OK((co_await link_.Execute(std::move(renewal))).status());
@@ -78,12 +83,24 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
     }
     co_await Sleep(rpc_.runtime(), kRetryDelay);
     // A replica that is busy, or is still applying the pinned batches, is no failure.
-    if (IsRefusal(chunk.status())) co_return ExportChunk{MakeBytes(""), range};
+    if (IsRefusal(chunk.status())) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await RefreshOutdatedState(kMaxStateAgeAfterRefusal));
+      co_return ExportChunk{MakeBytes(""), range};
+    }
     if (rpc_.runtime().GetTime() > deadline) {
       co_return MakeRefusal("no replica of an exported range can be read: ",
                             chunk.status().message());
     }
   }
+}
+
+Task<Status> Exporter::RefreshOutdatedState(Duration max_age) {
+  const Time now = rpc_.runtime().GetTime();
+  if (std::exchange(seen_index_, state_.cluster.index()) != state_.cluster.index()) {
+    seen_index_time_ = now;
+  }
+  if (now - seen_index_time_ <= max_age) co_return Status::OK();
+  co_return co_await link_.Refresh();
 }
 
 Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRange range) {
@@ -97,8 +114,9 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
     co_return is_unreachable ? Status::IOError("its previous replicas are down")
                              : MakeRefusal("the range is being copied");
   }
-  const Snapshot snapshot{pin.end_stamp(), *round};
+  Snapshot snapshot{pin.end_stamp(), *round};
   if (interval.striping == nullptr) {
+    snapshot.last_layout_id = state_.cluster.last_layout_id();
     const std::optional<NodeId> replica = co_await router_.ChooseReplica(interval.range);
     co_return co_await ReadStoredRange(rpc_, state_, snapshot, interval.range, kChunkBytes,
                                        replica);

@@ -39,6 +39,9 @@ class Exporter {
     std::optional<Time> idle_since;
   };
 
+  // Refreshes the control state if it has had no entry for `max_age`. The refusal of a gateway that
+  // is cut off makes the client continue through another one.
+  Task<Status> RefreshOutdatedState(Duration max_age);
   // Makes one attempt to read from the first interval of `range` that is stored alike.
   Task<Result<ExportChunk>> ReadInterval(wire::ExportRecord pin, KeyRange range);
   Result<std::list<Merge>::iterator> AcquireMerge(uint64_t export_id,
@@ -51,6 +54,9 @@ class Exporter {
   const ControlState& state_;
   ScanRouter router_;
   std::list<Merge> merges_;
+  // The control state's index at the last read, and the time of the first read that saw it.
+  uint64_t seen_index_ = 0;
+  Time seen_index_time_{};
   TaskScope scope_;
 };
 

@@ -8,6 +8,7 @@
 #include "gateway/exporter.h"
 #include "gateway/layout_copier.h"
 #include "gateway/owner_publisher.h"
+#include "gateway/query_checker.h"
 #include "gateway/result_router.h"
 #include "gateway/uploader.h"
 #include "net/rpc.h"
@@ -31,6 +32,7 @@ class GatewayProcess final : public Gateway {
         router_(rpc_, link_),
         exporter_(rpc_, link_),
         copier_(rpc_, link_, uploader_),
+        query_checker_(rpc_, link_),
         publisher_(rpc_.runtime(), link_) {}
 
   Task<Result<uint64_t>> GetRevision() override {
@@ -251,6 +253,7 @@ class GatewayProcess final : public Gateway {
   ResultRouter router_;
   Exporter exporter_;
   LayoutCopier copier_;
+  QueryChecker query_checker_;
   OwnerPublisher publisher_;
 };
 

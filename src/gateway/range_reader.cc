@@ -25,6 +25,7 @@ Task<Result<ExportChunk>> ReadStoredRange(Rpc& rpc, const ControlState& state, S
   *request.mutable_range() = ToWire(piece);
   request.set_end_stamp(snapshot.end_stamp);
   request.set_min_round(snapshot.min_round);
+  if (snapshot.last_layout_id) request.set_last_layout_id(*snapshot.last_layout_id);
   request.set_credit_bytes(byte_limit);
   std::vector<NodeId> nodes = GetCompleteNodes(state.directory->GetShard(index));
   std::ranges::stable_partition(nodes, [&](NodeId node) { return node == first_replica; });

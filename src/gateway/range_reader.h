@@ -16,6 +16,8 @@ namespace buftree {
 struct Snapshot {
   Stamp end_stamp = 0;
   uint64_t min_round = 0;
+  // See wire::ReadRange. Stripes need none, because their stored keys are never used again.
+  std::optional<uint32_t> last_layout_id;
 };
 
 // Makes one attempt to read up to `byte_limit` bytes, or one record, from the start of

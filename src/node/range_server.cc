@@ -68,6 +68,13 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
   if (!co_await local_.changed().WaitUntil(is_covered, kCatchUpTimeout)) {
     co_return MakeRefusal("node ", local_.id(), " does not hold every update of the range yet");
   }
+  if (request.has_last_layout_id() &&
+      request.last_layout_id() < local_.state().cluster.last_layout_id()) {
+    co_return MakeRefusal("the reader does not know layout change ",
+                          local_.state().cluster.last_layout_id(), " yet");
+  }
+  // A cursor outlasts the changes of other ranges.
+  request.clear_last_layout_id();
 
   const std::string key = GetPosition(request);
   std::shared_ptr<Cursor> cursor;

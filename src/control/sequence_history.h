@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/runtime.h"
+#include "control/control_state.h"
+
+// The sequence numbers that can still be exported. Each has a record in ControlState::history until
+// there are too many. Those that are close in time then share one, at about a byte per batch, and
+// expire with the last of them.
+
+namespace buftree {
+
+// Returns the stamp after the last operation of `sequence`.
+// REQUIRES: `sequence` is between those of the first and the last record.
+uint64_t FindEndStamp(const ControlState& state, uint64_t sequence);
+
+void ExpireHistory(ControlState& state, Duration history_retention);
+
+}  // namespace buftree

@@ -1,0 +1,79 @@
+// A gateway that is cut off from the coordinators exports the pinned records, or fails.
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "simulation/placed_table_fixture.h"
+
+namespace buftree {
+namespace {
+
+class CutOffExportTest : public PlacedTableFixture {
+ protected:
+  void SetUp() override {
+    LoadTable(4);
+    const Result<ExportInfo> info = CallGateway<ExportInfo>(0, [](Gateway& gateway) {
+      return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
+    });
+    ASSERT_TRUE(info.ok()) << info.status();
+    export_id_ = info->id;
+    std::vector<std::string> addresses;
+    for (const auto& process : cluster_->processes()) {
+      if (process->role == Role::kCoordinator) addresses.push_back(process->address);
+    }
+    cluster_->network().Partition({cluster_->GetProcess(Role::kGateway, 0).address}, addresses);
+  }
+
+  template <typename T, typename Call>
+  Result<T> CallGateway(uint32_t id, Call call) {
+    return cluster_->RunTask(
+        cluster_->CallGateway<T>(cluster_->GetProcess(Role::kGateway, id), call, kTimeout));
+  }
+
+  // Returns Status::Cancelled if the export neither ends nor fails.
+  Result<size_t> CountExportedRows(uint32_t gateway_id) {
+    const Time deadline = cluster_->simulator().GetTime() + std::chrono::seconds(30);
+    size_t row_count = 0;
+    for (KeyRange range = GetTableRange(1); !range.IsEmpty();) {
+      if (cluster_->simulator().GetTime() > deadline) return Status::Cancelled("timed out");
+      ARROW_ASSIGN_OR_RAISE(const ExportChunk chunk,
+                            CallGateway<ExportChunk>(gateway_id, [&](Gateway& gateway) {
+                              return gateway.ReadExport(export_id_, range);
+                            }));
+      for ([[maybe_unused]] const Entry entry : EntryRange(ViewBytes(chunk.packed))) ++row_count;
+      range = chunk.remaining_range;
+    }
+    return row_count;
+  }
+
+  void ExpectOnlyTheOtherGatewayToExport() {
+    const Result<size_t> row_count = CountExportedRows(0);
+    EXPECT_TRUE(IsRefusal(row_count.status()))
+        << row_count.status() << ", rows: " << row_count.ValueOr(0);
+    EXPECT_EQ(CountExportedRows(1), kKeyCount);
+  }
+
+  uint64_t export_id_ = 0;
+};
+
+TEST_F(CutOffExportTest, SucceedsWhileNothingChanges) {
+  RunFor(std::chrono::seconds(40));
+  EXPECT_EQ(CountExportedRows(0), kKeyCount);
+}
+
+TEST_F(CutOffExportTest, FailsAfterAStripingAndUnstriping) {
+  ChangeLayoutAndSettle(GetTableRange(1), 2, {0, 1, 2, 3});
+  SubmitUntilSaved(MakeInserts(kKeyCount, kKeyCount + 100));
+  ASSERT_EQ(proposer_->ChangeLayout(GetTableRange(1), 0, {0, 1}), Status::OK());
+  RunFor(std::chrono::seconds(30));
+  ExpectOnlyTheOtherGatewayToExport();
+}
+
+TEST_F(CutOffExportTest, FailsAfterItsRangeHasMoved) {
+  MoveRange(GetTableRange(1), {2, 3});
+  ExpectOnlyTheOtherGatewayToExport();
+}
+
+}  // namespace
+}  // namespace buftree

@@ -1,0 +1,82 @@
+// A result waits for an unreachable range only if its queries read that range.
+
+#include <chrono>
+
+#include "simulation/placed_table_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+constexpr Operation::Type kLookup = Operation::Type::kLookup;
+
+// The keys from index 1000 on depend on the nodes 4 and 5. The batches are too large to list their
+// keys in the control state.
+class UnreachableRangeTest : public PlacedTableFixture {
+ protected:
+  void SetUp() override { LoadTable(6); }
+
+  // Returns the sequence number. Node 5 gets no segment, so each keeps a holder.
+  uint64_t SubmitLookups(uint64_t first_index, uint64_t end_index) {
+    const std::string& address = cluster_->GetProcess(Role::kGateway, 0).address;
+    const std::string& other_address = cluster_->GetProcess(Role::kGateway, 1).address;
+    cluster_->network().Partition({address, other_address}, {GetNode(5).address});
+    EXPECT_TRUE(Submit(MakeBatch(kLookup, first_index, end_index)));
+    cluster_->network().Heal();
+    return client_->last_sequence();
+  }
+
+  void KillLastNodes() {
+    for (const uint32_t host : {4, 5}) KillNodes(host);
+    WaitForStatus([](const Json& status) { return status["unreachable_shard_count"] > 0; });
+  }
+
+  void FetchResultsFor(Duration duration) {
+    cluster_->Spawn(client_->FetchResults());
+    RunFor(duration);
+  }
+};
+
+TEST_F(UnreachableRangeTest, EarlierBatchOfReachableKeysIsAnswered) {
+  MoveRange(MakeRange(1000, kKeyCount), {4, 5});
+  const uint64_t reachable_sequence = SubmitLookups(0, 1000);
+  const uint64_t blocked_sequence = SubmitLookups(0, 1001);
+  KillLastNodes();
+  FetchResultsFor(seconds(20));
+  EXPECT_TRUE(history_.results.contains(reachable_sequence));
+  EXPECT_FALSE(history_.results.contains(blocked_sequence));
+  StartAllProcesses();
+  RunFor(seconds(20));
+  EXPECT_TRUE(history_.results.contains(blocked_sequence));
+}
+
+TEST_F(UnreachableRangeTest, UnreachableStripeDelaysOnlyTheBatchesOfItsInterval) {
+  ChangeLayoutAndSettle(MakeRange(1000, kKeyCount), 2, {2, 3, 4, 5});
+  const uint64_t earlier_sequence = SubmitLookups(0, 1000);
+  const uint64_t blocked_sequence = SubmitLookups(900, 1500);
+  KillLastNodes();
+  const uint64_t later_sequence = SubmitLookups(0, 1000);
+  FetchResultsFor(seconds(20));
+  EXPECT_TRUE(history_.results.contains(earlier_sequence));
+  EXPECT_TRUE(history_.results.contains(later_sequence));
+  EXPECT_FALSE(history_.results.contains(blocked_sequence));
+  StartAllProcesses();
+  RunFor(seconds(20));
+  EXPECT_TRUE(history_.results.contains(blocked_sequence));
+}
+
+TEST_F(UnreachableRangeTest, FormerShardOfAnUnsettledStripingDelaysNoLaterBatch) {
+  MoveRange(MakeRange(1000, kKeyCount), {4, 5});
+  // Its open result keeps the former shard.
+  SimulatedClient idle_client(*cluster_, history_, "idle session");
+  ASSERT_EQ(cluster_->RunTask(idle_client.SubmitBatches({MakeBatch(kLookup, 0, 1)})), 1);
+  ASSERT_EQ(proposer_->ChangeLayout(MakeRange(1000, kKeyCount), 2, {0, 1, 2, 3}), Status::OK());
+  RunFor(seconds(20));
+  KillLastNodes();
+  const uint64_t sequence = SubmitLookups(0, kKeyCount);
+  FetchResultsFor(seconds(20));
+  EXPECT_TRUE(history_.results.contains(sequence));
+}
+
+}  // namespace
+}  // namespace buftree
