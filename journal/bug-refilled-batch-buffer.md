@@ -8,6 +8,7 @@ flight.
 
 **Fix.** A table or record batch from an iterable other than a list or tuple is copied before the next one is
 read. With `max_in_flight=1` the generator is resumed only after the acknowledgement, so nothing is copied.
+`sort` and `open_sort` copy the record batches of a reader, which they collect.
 
 **Cost.** One copy of each such batch, and its memory until the acknowledgement. Not measured.
 

@@ -34,11 +34,14 @@ def open_sort(
         for field, stored_field in zip(rows.schema, stored, strict=True)
     )
     if isinstance(rows, pa.Table):
-        rows = rows.to_reader(_SLICE_ROW_COUNT)
+        input_batches = rows.to_reader(_SLICE_ROW_COUNT)
+    else:
+        # The reader may refill its buffers while record batches are collected.
+        input_batches = (pa.concat_batches([record_batch]) for record_batch in rows)
 
     def generate_batches() -> Iterator[pa.Table]:
         row_count = 0
-        for batch in collect_tables(rows, _BATCH_BYTES):
+        for batch in collect_tables(input_batches, _BATCH_BYTES):
             yield _add_key_columns(batch.cast(output_schema), key, row_count)
             row_count += batch.num_rows
 

@@ -104,8 +104,21 @@ class Submission {
   Status AddDirectory(const std::filesystem::path& directory) {
     if (PathExists(directory / kManifestName)) return AddExportParts(directory);
     ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> paths, ListPartitionedFiles(directory));
-    for (const std::string& path : paths) files_.push_back({path});
-    return paths.empty() ? AddExportParts(directory) : Status::OK();
+    if (paths.empty()) return AddExportParts(directory);
+    std::map<std::filesystem::path, bool> is_export_by_directory;
+    for (const std::string& path : paths) {
+      const auto [entry, is_new] =
+          is_export_by_directory.try_emplace(std::filesystem::path(path).parent_path());
+      auto& [parent, is_export] = *entry;
+      if (is_new && PathExists(parent / kManifestName)) {
+        ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(parent));
+        // The output of `sort` needs its partition columns.
+        is_export = !manifest.table.empty();
+        if (is_export) ARROW_RETURN_NOT_OK(AddExportParts(parent));
+      }
+      if (!is_export) files_.push_back({path});
+    }
+    return Status::OK();
   }
 
   Status AddExportParts(const std::filesystem::path& directory) {

@@ -33,6 +33,13 @@ bool IsAuxiliary(const std::filesystem::directory_entry& entry) {
          (name.starts_with('_') && !(IsPartitionName(name) && entry.is_directory()));
 }
 
+// See docs/export.md.
+bool MarksUnfinishedExport(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  return (name == "_plan.json" || name == "_replaced" || name == "_replacing") &&
+         !std::filesystem::exists(path.parent_path() / "_manifest.json");
+}
+
 Result<ArrayPointer> RepeatValue(const PartitionColumn& column, int64_t row_count) {
   if (!column.value) return arrow::MakeArrayOfNull(arrow::utf8(), row_count);
   return arrow::MakeArrayFromScalar(arrow::StringScalar(*column.value), row_count);
@@ -179,6 +186,10 @@ Result<std::vector<std::string>> ListPartitionedFiles(const std::filesystem::pat
       return Status::Invalid("'", directory.string(),
                              "' holds a Delta Lake or Hudi table, whose files include deleted "
                              "rows; write its current rows to plain files first");
+    }
+    if (MarksUnfinishedExport(entry->path())) {
+      return Status::Invalid("'", entry->path().parent_path().string(),
+                             "' is not a complete export: it has no _manifest.json");
     }
     if (IsAuxiliary(*entry)) {
       entry.disable_recursion_pending();

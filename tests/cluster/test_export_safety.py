@@ -296,3 +296,21 @@ def test_zero_is_refused(
     _load_table(cluster, table)
     with pytest.raises(buftree.InvalidInputError, match=argument):
         client.export_parquet(table, tmp_path, **{argument: 0})
+
+
+def test_exports_in_partition_directories_are_checked(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    _load_table(cluster, table)
+    first, second = ([f"--range=id={key}", "--output", tmp_path / f"id={key}"] for key in (1, 2))
+    cluster.run("export", table, *first)
+    cluster.run("export", table, *second, "--plan-only")
+    restore = ("submit", f"{table}_restored", tmp_path)
+    client.create_table(f"{table}_restored", _ROWS.schema, ["id"])
+    assert "not a complete export" in cluster.run(*restore, expected_exit_code=2).stderr
+    cluster.run("export", table, *second, "--resume")
+    cluster.run(*restore)
+    assert read_export(client, f"{table}_restored")["id"].to_pylist() == [1, 2]
+    path = next(tmp_path.glob("id=2/part-*"))
+    path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"Parquet-cpp"))
+    assert "is damaged" in cluster.run(*restore, expected_exit_code=2).stderr

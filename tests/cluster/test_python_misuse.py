@@ -56,7 +56,7 @@ def test_nested_session_call_is_an_error(client: buftree.Client, scores: str, ca
     assert read_export(client, scores)["id"].to_pylist() == [0, 1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("method", ["submit_many", "execute_many", "reader"])
+@pytest.mark.parametrize("method", ["submit_many", "execute_many", "reader", "sort"])
 def test_generator_may_refill_its_buffer(client: buftree.Client, scores: str, method: str) -> None:
     ids = np.zeros(1000, np.int64)
 
@@ -65,9 +65,9 @@ def test_generator_may_refill_its_buffer(client: buftree.Client, scores: str, me
             ids[:] = np.arange(1000) + 1000 * index
             yield pa.record_batch({"id": ids})
 
-    if method == "reader":
-        schema = pa.schema({"id": pa.int64()})
-        client.submit(scores, pa.RecordBatchReader.from_batches(schema, generate_batches()))
+    reader = pa.RecordBatchReader.from_batches(pa.schema({"id": pa.int64()}), generate_batches())
+    if method in ("reader", "sort"):
+        client.submit(scores, reader if method == "reader" else client.sort(reader, ["id"]))
     else:
         list(getattr(client, method)(scores, generate_batches()))
     assert read_export(client, scores)["id"].to_pylist() == list(range(50_000))

@@ -5,6 +5,7 @@ import queue
 import sqlite3
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -117,3 +118,18 @@ def test_import_names_the_missing_flight_library() -> None:
         [sys.executable, "-c", code], cwd=REPOSITORY / "python", capture_output=True, text=True
     )
     assert "install the package libarrow-flight" in process.stderr
+
+
+def test_ended_execute_many_commits_no_later_batch(client: buftree.Client, counters: str) -> None:
+    source = queue.SimpleQueue()
+    source.put(_create_batch(0))
+    results = client.execute_many(counters, iter(source.get, None), max_in_flight=1)
+    next(results)
+    results.close()
+    source.put(_create_batch(1))
+    source.put(None)
+    wait_until(
+        lambda: all(thread.name != "buftree-submit" for thread in threading.enumerate()),
+        threading.enumerate,
+    )
+    assert client.execute(counters, _create_batch(2))["count"].to_pylist() == [0]
