@@ -1,5 +1,7 @@
 #include "flight/json_request.h"
 
+#include <ctime>
+
 #include <gtest/gtest.h>
 
 #include "base/status_matchers.h"
@@ -7,11 +9,18 @@
 namespace buftree {
 namespace {
 
-// In quadratic time, this would exceed the timeout of the test.
-TEST(JsonRequestTest, ParsesALongArrayOfObjects) {
-  std::string text = R"({"x": [{})";
-  for (int count = 0; count < 2'000'000; ++count) text += ",{}";
-  EXPECT_THAT(JsonRequest::Parse(text + "]}")->CheckFields({}), IsInvalidWith("unknown field"));
+// Returns the CPU time that a request of the largest size takes to parse.
+std::clock_t MeasureParsing(const std::string& element) {
+  std::string text = R"({"x": [)" + element;
+  for (int count = 0; count < 170'000; ++count) text += "," + element;
+  const std::clock_t start_time = std::clock();
+  EXPECT_THAT(JsonRequest::Parse(text + "]}").status(), IsOk());
+  return std::clock() - start_time;
+}
+
+// The ratio is about 1, and several hundred if the time for objects is quadratic.
+TEST(JsonRequestTest, ParsesObjectsInLinearTime) {
+  EXPECT_LT(MeasureParsing("{}"), 50 * MeasureParsing("[]"));
 }
 
 TEST(JsonRequestTest, LimitsTheDepthOutsideStrings) {

@@ -1,0 +1,9 @@
+# The test of late results raced with the pause detector
+
+- **Found by** repeated runs of the cluster tests on a loaded machine.
+- **Symptom:** `test_late_results_stay_late_after_a_takeover` waited for "results late", and the state
+  stayed "degraded".
+- **Cause:** the test paused three nodes one after the other. If the coordinator saw the first one silent
+  while its substitute still answered, it rightly demoted it, and that outranks late results.
+- **Fix:** the test pauses the only node of its cluster. Its assertions are unchanged.
+- **Cost:** none.
