@@ -228,6 +228,11 @@ Result<json> WaitForStatus(const Client& client, const std::string& label,
     Result<json> status = client.GetStatus();
     if (!status.ok() && !IsRefusal(status.status())) return status;
     std::string obstacle = status.status().message();
+    if (status.ok() && !status->contains("available_host_count")) {
+      return Status::Invalid(
+          "the cluster runs version 0.2.0 or older, whose processes cannot run together with this "
+          "version's; to upgrade, stop all of them, and then start all");
+    }
     if (status.ok()) {
       ARROW_ASSIGN_OR_RAISE(obstacle, find_obstacle(*status));
       if (obstacle.empty()) return status;

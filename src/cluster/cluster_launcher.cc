@@ -72,7 +72,15 @@ class ClusterLauncher {
     return StartMissingProcesses();
   }
 
-  Status RestartHosts(const RestartOptions& restart_options) {
+  Status RestartProcesses(const std::set<std::string>& names) {
+    ARROW_ASSIGN_OR_RAISE(auto handles, FindRunningProcesses(options_.directory));
+    std::erase_if(handles, [&](const auto& entry) { return !names.contains(entry.first); });
+    ARROW_RETURN_NOT_OK(StopProcesses(handles));
+    return Launch();
+  }
+
+  Status RestartHosts(const RestartOptions& restart_options,
+                      const std::function<Status(const RestartStep&)>& restart_host) {
     // By length first, so that host10 follows host9.
     std::map<std::pair<size_t, std::string>, RestartStep> steps;
     for (const LocalProcess& process : ListLocalProcesses(options_.directory, config_)) {
@@ -80,13 +88,6 @@ class ClusterLauncher {
       step.name = process.host;
       step.process_names.insert(process.GetName());
     }
-    const auto restart_host = [this](const RestartStep& step) -> Status {
-      ARROW_ASSIGN_OR_RAISE(auto handles, FindRunningProcesses(options_.directory));
-      std::erase_if(handles,
-                    [&](const auto& entry) { return !step.process_names.contains(entry.first); });
-      ARROW_RETURN_NOT_OK(StopProcesses(handles));
-      return Launch();
-    };
     return RunRollingRestart(client_, std::ranges::to<std::vector>(std::views::values(steps)),
                              restart_host, restart_options);
   }
@@ -197,10 +198,17 @@ std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_d
   return GetHostDirectory(GetCredentialsDirectory(cluster_directory), kDefaultHostName);
 }
 
+Status RestartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options,
+                               const std::set<std::string>& names) {
+  return RunLauncher(config, options,
+                     [&](ClusterLauncher& launcher) { return launcher.RestartProcesses(names); });
+}
+
 Status RestartClusterHosts(const ClusterConfig& config, const LocalClusterOptions& options,
-                           const RestartOptions& restart_options) {
+                           const RestartOptions& restart_options,
+                           const std::function<Status(const RestartStep&)>& restart_host) {
   return RunLauncher(config, options, [&](ClusterLauncher& launcher) {
-    return launcher.RestartHosts(restart_options);
+    return launcher.RestartHosts(restart_options, restart_host);
   });
 }
 

@@ -17,8 +17,13 @@ Status StartClusterProcesses(const ClusterConfig& config, const LocalClusterOpti
 // Returns the directory of the processes' credentials, or an empty path without TLS.
 std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory);
 
-// Restarts one host at a time. REQUIRES: as above.
+// Stops the processes with these names, and then does as LaunchCluster. REQUIRES: as above.
+Status RestartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options,
+                               const std::set<std::string>& names);
+
+// RunRollingRestart with one step per host. It needs no lock.
 Status RestartClusterHosts(const ClusterConfig& config, const LocalClusterOptions& options,
-                           const RestartOptions& restart_options);
+                           const RestartOptions& restart_options,
+                           const std::function<Status(const RestartStep&)>& restart_host);
 
 }  // namespace buftree

@@ -117,9 +117,16 @@ Status RecoverLocalCluster(const std::filesystem::path& directory, const Recover
 
 Status RestartLocalCluster(const std::filesystem::path& directory, const RestartOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, options.timeout));
-  ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
+  // Two restarts at once could stop two hosts. The cluster's lock is not held during a wait for
+  // health, which may need `cluster start`.
+  ARROW_ASSIGN_OR_RAISE(const Descriptor restart_lock,
+                        LockFile(resolved.directory / "restart.lock", /*is_blocking=*/true));
   ARROW_ASSIGN_OR_RAISE(const ClusterConfig config, PlanCluster(resolved));
-  return RestartClusterHosts(config, resolved, options);
+  return RestartClusterHosts(config, resolved, options, [&](const RestartStep& step) -> Status {
+    ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
+    ARROW_ASSIGN_OR_RAISE(const ClusterConfig current_config, PlanCluster(resolved));
+    return RestartClusterProcesses(current_config, resolved, step.process_names);
+  });
 }
 
 Status RetireLocalNodes(const std::string& cluster, const std::vector<uint32_t>& node_ids) {

@@ -14,12 +14,19 @@ namespace {
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
-std::map<std::string, int64_t> GetPids(const json& status) {
-  std::map<std::string, int64_t> pids;
-  for (const json& process : status.at("processes")) {
-    pids[GetProcessName(process)] = process.at("pid");
+std::map<std::string, json> GetProcessesByName(const json& status) {
+  std::map<std::string, json> processes;
+  for (const json& process : status.at("processes")) processes[GetProcessName(process)] = process;
+  return processes;
+}
+
+// A pid repeats in a container, or after a reboot. Counters are absent just after a takeover.
+bool HasRestarted(const json& before, const json& after) {
+  const json::json_pointer start_time("/counters/start_time_milliseconds");
+  if (before.contains(start_time) && after.contains(start_time)) {
+    return before.at(start_time) != after.at(start_time);
   }
-  return pids;
+  return before.at("pid") != after.at("pid");
 }
 
 Status RunStep(const Client& client, const RestartStep& step, const std::string& label,
@@ -28,13 +35,13 @@ Status RunStep(const Client& client, const RestartStep& step, const std::string&
                         WaitForStatus(client, label, SummarizeProblems, timeout));
   ARROW_RETURN_NOT_OK(restart(step));
   // A process that has just stopped is listed as up until its timeout passes.
-  const auto find_obstacle = [&, old_pids = GetPids(status)](const json& current) {
+  const auto find_obstacle = [&, old_processes = GetProcessesByName(status)](const json& current) {
     for (const json& process : current.at("processes")) {
       const std::string name = GetProcessName(process);
       if (!step.process_names.contains(name)) continue;
       if (!IsProcessServing(process)) return name + " is not up";
-      if (old_pids.contains(name) && process.at("pid") == old_pids.at(name)) {
-        return std::format("{} still has pid {}", name, old_pids.at(name));
+      if (old_processes.contains(name) && !HasRestarted(old_processes.at(name), process)) {
+        return name + " has not restarted";
       }
     }
     return SummarizeProblems(current);

@@ -33,8 +33,8 @@ struct RestartOptions {
 void AddRestartOptions(CLI::App& command, RestartOptions& options);
 
 // Calls `restart` for one step at a time, each only while the cluster is healthy. A step ends when
-// each of its processes serves with a new pid and the cluster is healthy again. Prints one line per
-// step. Stops at the first error, or if a wait times out.
+// each of its processes has restarted and serves, and the cluster is healthy again. Prints one line
+// per step. Stops at the first error, or if a wait times out.
 Status RunRollingRestart(const Client& client, const std::vector<RestartStep>& steps,
                          const std::function<Status(const RestartStep&)>& restart,
                          const RestartOptions& options);

@@ -76,6 +76,9 @@ void ConfigureServerLog(const std::string& role, const std::string& level) {
 ServerProcess::ServerProcess(ProcessOptions options)
     : options_(std::move(options)), signals_(runtime_.GetContext(), SIGTERM, SIGINT) {
   options_.pid = getpid();
+  options_.counter_readers["start_time_milliseconds"] = [now = std::chrono::system_clock::now()] {
+    return now.time_since_epoch() / std::chrono::milliseconds(1);
+  };
   options_.measure_usage = MeasureResourceUsage;
   if (options_.host.empty()) options_.host = asio::ip::host_name();
   if (!options_.data_directory.empty()) {
