@@ -4,6 +4,7 @@ import collections
 import dataclasses
 import functools
 import math
+import re
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -13,6 +14,10 @@ from buftree._errors import BuftreeError, InvalidInputError, RefusedError, Unkno
 from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
 from buftree._schema import format_table_reference
 from buftree._upload import BatchSource, SourceError, upload_batch
+
+_INVALID_REPETITION = re.compile(
+    r"batch \d+ of this session is already saved; this upload is invalid"
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,6 +111,9 @@ class BatchCommitter:
     ) -> None:
         """Starts a new attempt, or raises the error that states the batch's outcome."""
         self._attempt.cancellation.set()
+        if _INVALID_REPETITION.match(str(error)):
+            # The saved batch was valid, so this is another one, such as one that was skipped.
+            error = InvalidInputError(str(error))
         if isinstance(error, InvalidInputError):
             saved_counters = range(self._repeated_batch_count, self._attempt.first_unsaved_counter)
             if self.next_counter in saved_counters:

@@ -265,7 +265,10 @@ class Upload {
     const Status status =
         co_await context_.CallGateway(&Gateway::AbortUpload, upload_id, batch_id_);
     if (!IsUnknownOutcome(status)) co_return cause;
-    co_return status.WithMessage(status.message(), "; this upload failed because ",
+    const bool is_invalid =
+        cause.IsInvalid() && !IsUnauthenticated(cause) && !IsPermissionDenied(cause);
+    co_return status.WithMessage(status.message(), "; this upload ",
+                                 is_invalid ? "is invalid" : "failed", " because ",
                                  cause.message());
   }
 

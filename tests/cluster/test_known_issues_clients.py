@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 import pytest
-from local_cluster import TIMEOUT_SECONDS, LocalCluster
+from local_cluster import TIMEOUT_SECONDS
 
 import buftree
 
@@ -38,22 +38,3 @@ def test_ended_pipeline_leaves_the_next_batch_in_its_queue(
     results.close()
     source.put(_ROWS)
     assert not has_taken_batch.wait(30)
-
-
-@pytest.mark.xfail(
-    reason="a repeated session reports an unknown outcome for an invalid batch that it had skipped",
-    raises=AssertionError,
-    strict=True,
-)
-def test_skipped_invalid_batch_is_invalid_again(cluster: LocalCluster, table: str) -> None:
-    error_classes = []
-    with buftree.connect(cluster.directory, retry_timeout=2) as client:
-        client.create_table(table, _ROWS.schema, ["id"])
-        for _ in range(2):
-            session = client.open_session(table)
-            try:
-                session.submit(table, pa.table({"id": ["not a number"]}))
-            except buftree.BuftreeError as error:
-                error_classes.append(type(error))
-            session.submit(table, _ROWS)
-    assert error_classes == [buftree.InvalidInputError] * 2

@@ -67,6 +67,16 @@ def test_release_needs_an_existing_table_or_a_session(
             client.release_pins(**arguments)
 
 
+def test_empty_option_releases_nothing(
+    cluster: LocalCluster, client: buftree.Client, id_table: str
+) -> None:
+    with client.open_export(id_table):
+        for table_name, session in ((id_table, ""), ("", id_table)):
+            options = ("--table", table_name, "--session", session)
+            assert "is empty" in cluster.run("release-pins", *options, expected_exit_code=2).stderr
+        assert len(_list_pins(client, id_table)) == 1
+
+
 def test_cancel_discards_results_and_keeps_updates(
     cluster: LocalCluster, client: buftree.Client, id_table: str
 ) -> None:

@@ -27,3 +27,17 @@ def test_successor_of_an_invalid_repetition_is_refused(
         plain.submit(invalid_batch, counter=0, **command)
     with pytest.raises(FLIGHT_ERRORS, match="refused: attempt"):
         plain.submit(_ROWS, counter=1, **command)
+
+
+def test_skipped_invalid_batch_is_invalid_again(cluster: LocalCluster, table: str) -> None:
+    error_classes = []
+    with buftree.connect(cluster.directory) as client:
+        client.create_table(table, _ROWS.schema, ["id"])
+        for _ in range(2):
+            session = client.open_session(table)
+            try:
+                session.submit(table, pa.table({"id": ["not a number"]}))
+            except buftree.BuftreeError as error:
+                error_classes.append(type(error))
+            session.submit(table, _ROWS)
+    assert error_classes == [buftree.InvalidInputError] * 2
