@@ -6,10 +6,11 @@ Other names with outer spaces made the restore fail.
 
 **Cause.** A file's column names were trimmed before they were compared with the table's.
 
-**Fix.** A table column with exactly the file's name wins, in every format. Refusing such names at creation
-would not have helped the tables that exist.
+**Fix.** A table column with exactly the file's name wins, in every format, and `sort` keeps the
+names of Parquet and Arrow files. Refusing such names at creation would not have helped the tables that exist.
 
 **Cost.** None.
 
 **Test.** `test_restore_keeps_names_with_outer_spaces` and
-`test_csv_column_with_outer_spaces_is_not_the_operation` in `tests/cluster/test_restore.py`.
+`test_csv_column_with_outer_spaces_is_not_the_operation` in `tests/cluster/test_restore.py`, and
+`test_parquet_names_keep_their_outer_spaces` in `test_exact_input.py`.

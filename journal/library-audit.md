@@ -78,4 +78,3 @@ gRPC then waits 60 s for a ping's acknowledgement. That was not measured here; t
   after a transient error on both holders. `EIO` during log recovery stops the node.
 - OpenSSL does not renew TLS 1.3 keys by itself, and neither does buftree. A connection can exceed
   the 2^24.5 records that RFC 8446 advises for one AES-GCM key.
-- Parquet's size statistics are optional. Without them, long repeated strings still give large blocks.

@@ -16,6 +16,7 @@
 #include "os/local_file.h"
 #include "os/machine.h"
 #include "output/output_directory.h"
+#include "sort/cluster_block_store.h"
 #include "sort/file_sorter.h"
 
 namespace buftree {
@@ -53,11 +54,30 @@ bool IsInDirectory(const std::string& path, const std::filesystem::path& directo
   return false;
 }
 
+// Replaces a partitioned directory by its files.
+Result<std::vector<std::string>> ListInputFiles(const std::string& argument) {
+  ARROW_ASSIGN_OR_RAISE(const auto entries, ListPartitionedFiles(argument, IsOutputDirectory));
+  if (entries.empty()) return std::vector{argument};
+  std::vector<std::string> paths;
+  for (const std::string& entry : entries) {
+    if (!IsOutputDirectory(entry)) {
+      paths.push_back(entry);
+      continue;
+    }
+    ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(entry));
+    for (const PartDescription& part : manifest.parts) {
+      ARROW_RETURN_NOT_OK(VerifyPart(entry, part, /*reads_contents=*/true));
+      paths.push_back(std::filesystem::path(entry) / part.file);
+    }
+  }
+  return paths;
+}
+
 Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options) {
   std::vector<std::string> paths;
-  for (const std::string& path : options.paths) {
-    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> file_paths, ListPartitionedFiles(path));
-    paths.append_range(file_paths.empty() ? std::vector{path} : file_paths);
+  for (const std::string& argument : options.paths) {
+    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> file_paths, ListInputFiles(argument));
+    paths.append_range(file_paths);
   }
   InputOptions input_options = options.input;
   input_options.peer_files = MakePeerFiles(paths);
@@ -137,10 +157,11 @@ Status RunSort(const SortCommandOptions& options) {
   SortOptions output = options.output;
   output.guard = &guard;
   output.report_progress = std::bind_front(DrawProgress, std::ref(progress), std::cref(input));
+  const bool is_local = options.ignores_cluster || options.connection.cluster.empty();
+  if (!is_local) output.max_fence_key_bytes = kMaxClusterFenceKeyBytes;
   output.open_store = [&] {
-    return options.ignores_cluster || options.connection.cluster.empty()
-               ? OpenLocalSortStore(options.temporary_directory)
-               : OpenClusterSortStore(options.connection, input.schema, guard);
+    return is_local ? OpenLocalSortStore(options.temporary_directory)
+                    : OpenClusterSortStore(options.connection, input.schema, guard);
   };
   ARROW_ASSIGN_OR_RAISE(const Manifest manifest, SortFiles(input, limits, output));
   ARROW_RETURN_NOT_OK(guard.RunUninterrupted([&] {

@@ -50,6 +50,8 @@ struct BatchFile {
   std::string path;
   // What the manifest says, if the file is part of an export.
   std::optional<PartDescription> part;
+  // The parts of a directly named export have every column, wherever they are stored.
+  bool ignores_partitions = false;
 };
 
 class CountingReader final : public arrow::RecordBatchReader {
@@ -103,25 +105,19 @@ class Submission {
 
   Status AddDirectory(const std::filesystem::path& directory) {
     if (PathExists(directory / kManifestName)) return AddExportParts(directory);
-    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> paths, ListPartitionedFiles(directory));
-    if (paths.empty()) return AddExportParts(directory);
-    std::map<std::filesystem::path, bool> is_export_by_directory;
+    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> paths,
+                          ListPartitionedFiles(directory, IsOutputDirectory));
     for (const std::string& path : paths) {
-      const auto [entry, is_new] =
-          is_export_by_directory.try_emplace(std::filesystem::path(path).parent_path());
-      auto& [parent, is_export] = *entry;
-      if (is_new && PathExists(parent / kManifestName)) {
-        ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(parent));
-        // The output of `sort` needs its partition columns.
-        is_export = !manifest.table.empty();
-        if (is_export) ARROW_RETURN_NOT_OK(AddExportParts(parent));
+      if (IsOutputDirectory(path)) {
+        ARROW_RETURN_NOT_OK(AddExportParts(path, /*is_partition=*/true));
+      } else {
+        files_.push_back({path});
       }
-      if (!is_export) files_.push_back({path});
     }
-    return Status::OK();
+    return paths.empty() ? AddExportParts(directory) : Status::OK();
   }
 
-  Status AddExportParts(const std::filesystem::path& directory) {
+  Status AddExportParts(const std::filesystem::path& directory, bool is_partition = false) {
     ARROW_ASSIGN_OR_RAISE(directory_locks_.emplace_back(), ShareOutputDirectory(directory));
     ARROW_ASSIGN_OR_RAISE(Manifest manifest, ReadManifest(directory));
     for (const PartDescription& part : manifest.parts) {
@@ -136,7 +132,7 @@ class Submission {
       std::ranges::stable_sort(manifest.parts, {}, &PartDescription::sha256);
     }
     for (const PartDescription& part : manifest.parts) {
-      files_.push_back({directory / part.file, part});
+      files_.push_back({directory / part.file, part, !is_partition});
     }
     return Status::OK();
   }
@@ -215,8 +211,7 @@ class Submission {
   Result<InputFile> OpenFile(const BatchFile& batch_file, const TableSchema& table) {
     InputOptions options = options_.input;
     options.peer_files = peer_files_;
-    // An export's parts have every column, wherever they are stored.
-    options.ignores_partitions |= batch_file.part.has_value();
+    options.ignores_partitions |= batch_file.ignores_partitions;
     ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(batch_file.path, std::move(options)));
     std::vector<std::string> names = table.GetArrowSchema()->field_names();
     names.emplace_back(kOpColumn);

@@ -125,8 +125,13 @@ class TypedReader final : public FlatColumnReader {
       levels_.resize(max_count);
     }
     int64_t value_count = 0;
-    const int64_t row_count = chunk_->ReadBatch(max_count, levels_.data(), /*rep_levels=*/nullptr,
-                                                values_.data(), &value_count);
+    // The library reports an empty page as it does the end of the chunk.
+    constexpr int kMaxEmptyPageCount = 10'000;
+    int64_t row_count = 0;
+    for (int empty_count = 0; row_count == 0 && empty_count <= kMaxEmptyPageCount; ++empty_count) {
+      row_count = chunk_->ReadBatch(max_count, levels_.data(), /*rep_levels=*/nullptr,
+                                    values_.data(), &value_count);
+    }
     remaining_row_count_ -= row_count;
     has_nulls_ = value_count < row_count;
     const int64_t expected_count =

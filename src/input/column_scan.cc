@@ -24,8 +24,11 @@ Result<int64_t> ScanBlock(const InputOptions& options, InputSurvey& survey,
                           int64_t first_row_index, ScannedColumns& columns) {
   std::set<std::string> block_names;
   for (const FileColumn& column : block.columns) {
-    const std::optional<std::string> name = survey.ResolveColumnName(column.name);
+    std::optional<std::string> name = survey.ResolveColumnName(column.name);
     if (!name) continue;
+    // Only text has spaces around names by accident.
+    if (column.source == ColumnSource::kTyped && *name == TrimSpace(column.name))
+      name = column.name;
     ARROW_RETURN_NOT_OK(CheckIsNotNested(column, first_row_index));
     if (!block_names.insert(*name).second) {
       return Status::Invalid("the file has column '", *name, "' twice");

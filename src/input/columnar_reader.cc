@@ -14,6 +14,7 @@
 #include <arrow/record_batch.h>
 #include <parquet/api/reader.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/column_page.h>
 #include <parquet/size_statistics.h>
 
 #include "base/bytes.h"
@@ -309,12 +310,46 @@ uint64_t EstimateDecodedBytes(const parquet::RowGroupMetaData& group) {
   return std::max<uint64_t>(string_bytes, group.total_byte_size());
 }
 
-Result<int64_t> ChooseBatchRowCount(const parquet::FileMetaData& metadata) try {
+// Returns 0 if the chunk has size statistics or no dictionary of strings.
+uint64_t FindLongestUnmeasuredValue(parquet::RowGroupReader& group, int column) {
+  const auto chunk = group.metadata()->ColumnChunk(column);
+  const auto statistics = chunk->size_statistics();
+  const bool may_have_dictionary = std::ranges::any_of(chunk->encodings(), [](auto encoding) {
+    return encoding == parquet::Encoding::PLAIN_DICTIONARY ||
+           encoding == parquet::Encoding::RLE_DICTIONARY;
+  });
+  if (chunk->type() != parquet::Type::BYTE_ARRAY || chunk->num_values() == 0 ||
+      !may_have_dictionary ||
+      (statistics != nullptr && statistics->unencoded_byte_array_data_bytes)) {
+    return 0;
+  }
+  const auto pages = group.GetColumnPageReader(column);
+  const auto page = pages->NextPage();
+  if (page == nullptr || page->type() != parquet::PageType::DICTIONARY_PAGE) return 0;
+  const std::string_view values(reinterpret_cast<const char*>(page->data()), page->size());
+  uint64_t longest = 0;
+  for (size_t offset = 0; offset < values.size();) {
+    const uint64_t size = LoadInteger<uint32_t>(values, offset);
+    longest = std::max(longest, size);
+    offset += sizeof(uint32_t) + size;
+  }
+  return longest;
+}
+
+Result<int64_t> ChooseBatchRowCount(parquet::ParquetFileReader& file) try {
+  // A block exceeds kBlockBytes by this factor if every row has the longest values.
+  constexpr uint64_t kWorstCaseFactor = 16;
   uint64_t row_bytes = 1;
-  for (int index = 0; index < metadata.num_row_groups(); ++index) {
-    const auto group = metadata.RowGroup(index);
+  for (int index = 0; index < file.metadata()->num_row_groups(); ++index) {
+    const auto group = file.RowGroup(index);
+    const parquet::RowGroupMetaData& metadata = *group->metadata();
+    uint64_t worst_case_bytes = 0;
+    for (int column = 0; column < metadata.num_columns(); ++column) {
+      worst_case_bytes += FindLongestUnmeasuredValue(*group, column);
+    }
     row_bytes =
-        std::max(row_bytes, EstimateDecodedBytes(*group) / std::max<int64_t>(group->num_rows(), 1));
+        std::max({row_bytes, worst_case_bytes / kWorstCaseFactor,
+                  EstimateDecodedBytes(metadata) / std::max<int64_t>(metadata.num_rows(), 1)});
   }
   return std::clamp<int64_t>(kBlockBytes / row_bytes, 1, kMaxBlockRowCount);
 } catch (const parquet::ParquetException& error) {
@@ -377,7 +412,7 @@ Result<std::unique_ptr<BlockReader>> OpenParquetReader(
   ARROW_RETURN_NOT_OK(CheckIsSingleParquetFile(*contents, *file.metadata));
 
   file.arrow_properties.set_pre_buffer(false);
-  ARROW_ASSIGN_OR_RAISE(const int64_t batch_row_count, ChooseBatchRowCount(*file.metadata));
+  ARROW_ASSIGN_OR_RAISE(const int64_t batch_row_count, ChooseBatchRowCount(*builder.raw_reader()));
   file.arrow_properties.set_batch_size(batch_row_count);
   ARROW_ASSIGN_OR_RAISE(const auto int96_unit, ChooseInt96Unit(*builder.raw_reader()));
   file.arrow_properties.set_coerce_int96_timestamp_unit(int96_unit);

@@ -33,13 +33,6 @@ bool IsAuxiliary(const std::filesystem::directory_entry& entry) {
          (name.starts_with('_') && !(IsPartitionName(name) && entry.is_directory()));
 }
 
-// See docs/export.md.
-bool MarksUnfinishedExport(const std::filesystem::path& path) {
-  const std::string name = path.filename();
-  return (name == "_plan.json" || name == "_replaced" || name == "_replacing") &&
-         !std::filesystem::exists(path.parent_path() / "_manifest.json");
-}
-
 Result<ArrayPointer> RepeatValue(const PartitionColumn& column, int64_t row_count) {
   if (!column.value) return arrow::MakeArrayOfNull(arrow::utf8(), row_count);
   return arrow::MakeArrayFromScalar(arrow::StringScalar(*column.value), row_count);
@@ -170,7 +163,9 @@ Result<std::vector<PartitionColumn>> ParsePartitionColumns(const std::filesystem
   return columns;
 }
 
-Result<std::vector<std::string>> ListPartitionedFiles(const std::filesystem::path& directory) try {
+Result<std::vector<std::string>> ListPartitionedFiles(
+    const std::filesystem::path& directory,
+    const std::function<bool(const std::filesystem::path&)>& has_own_listing) try {
   std::vector<std::string> paths;
   const auto is_partition = [](const std::filesystem::directory_entry& entry) {
     return IsPartitionName(entry.path().filename().native()) && entry.is_directory();
@@ -187,13 +182,10 @@ Result<std::vector<std::string>> ListPartitionedFiles(const std::filesystem::pat
                              "' holds a Delta Lake or Hudi table, whose files include deleted "
                              "rows; write its current rows to plain files first");
     }
-    if (MarksUnfinishedExport(entry->path())) {
-      return Status::Invalid("'", entry->path().parent_path().string(),
-                             "' is not a complete export: it has no _manifest.json");
-    }
     if (IsAuxiliary(*entry)) {
       entry.disable_recursion_pending();
-    } else if (!entry->is_directory()) {
+    } else if (!entry->is_directory() || has_own_listing(entry->path())) {
+      entry.disable_recursion_pending();
       paths.push_back(entry->path());
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,8 +24,11 @@ struct PartitionColumn {
 Result<std::vector<PartitionColumn>> ParsePartitionColumns(const std::filesystem::path& path);
 
 // Returns the data files at any depth of `directory` in the order of their paths, or none unless
-// it has a partition directory. Every error is Invalid.
-Result<std::vector<std::string>> ListPartitionedFiles(const std::filesystem::path& directory);
+// it has a partition directory. A subdirectory that `has_own_listing` accepts is returned in place
+// of its files. Every error is Invalid.
+Result<std::vector<std::string>> ListPartitionedFiles(
+    const std::filesystem::path& directory,
+    const std::function<bool(const std::filesystem::path&)>& has_own_listing);
 
 // Appends `columns` as text to each block of `reader`, but not of its splits. They have one value
 // even in an empty block, from which their type can be inferred. If the file has such a column too,

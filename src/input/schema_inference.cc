@@ -149,7 +149,8 @@ class KeyScanner {
 Result<TableSchema> InferTableSchema(const InputFile& file,
                                      const std::vector<std::string>& key_names,
                                      const std::function<void(const Status&)>& handle_warning) {
-  ARROW_ASSIGN_OR_RAISE(const FileScan scan, ScanColumns(file, key_names));
+  ARROW_ASSIGN_OR_RAISE(FileScan scan, ScanColumns(file, key_names));
+  for (ScannedColumn& column : scan.columns) column.name = std::string(TrimSpace(column.name));
   if (!scan.has_types) {
     return Status::Invalid("the file has no rows to infer types from; pass --schema instead");
   }

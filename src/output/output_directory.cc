@@ -77,6 +77,17 @@ bool TryLock(const Descriptor& descriptor, int operation) {
   return TEMP_FAILURE_RETRY(flock(descriptor.get(), operation)) == 0 || errno != EWOULDBLOCK;
 }
 
+bool IsOutputDirectory(const fs::path& directory) {
+  // Other programs also write files with the manifest's name.
+  const auto is_own = [&](const std::string& name) {
+    return name == kManifestName
+               ? ReadManifest(directory).ok()
+               : IsOutputFile(name) || name == kReplacedName || name == kReplacingName;
+  };
+  const auto names = ListDirectory(directory);
+  return names.ok() && std::ranges::any_of(*names, is_own);
+}
+
 Status CheckOutputDirectory(const fs::path& directory) {
   ARROW_RETURN_NOT_OK(PrepareOutputDirectory(directory));
   ARROW_ASSIGN_OR_RAISE(const auto names, ListDirectory(directory));

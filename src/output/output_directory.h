@@ -27,6 +27,9 @@ std::string FormatRangeLogName(size_t range_index);
 // without locks is used without them.
 bool TryLock(const Descriptor& descriptor, int operation);
 
+// Returns whether `export` or `sort` has written to `directory`, completely or not.
+bool IsOutputDirectory(const std::filesystem::path& directory);
+
 // Creates `directory` if necessary. Returns Invalid if it has files that neither command writes.
 Status CheckOutputDirectory(const std::filesystem::path& directory);
 

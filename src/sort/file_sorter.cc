@@ -10,6 +10,7 @@
 #include "os/parallel.h"
 #include "record/schema.h"
 #include "sort/part_pipeline.h"
+#include "sort/row_size.h"
 #include "sort/row_sorter.h"
 #include "sort/run_reader.h"
 #include "sort/sort_key.h"
@@ -55,14 +56,16 @@ class FileSorter {
       ARROW_ASSIGN_OR_RAISE(std::optional<UnsortedRun> run,
                             reader_.ReadRun(limits_.GetRunBytes(read_bytes_)));
       if (!run) return Status::OK();
-      const bool is_resident = (read_bytes_ += run->byte_count) <= limits_.resident_bytes;
+      const uint64_t read_bytes = read_bytes_ += run->byte_count;
+      const bool is_resident = read_bytes <= limits_.resident_bytes;
       ARROW_ASSIGN_OR_RAISE(auto rows,
                             SortRows(std::exchange(run->slices, {}), input_.key_indices));
       read_row_count_ += rows->num_rows();
       std::vector<RunBlock> blocks =
           CutBlocks(*run, std::exchange(rows, nullptr),
                     limits_.GetBlockBytes(is_resident ? 0 : stored_run_count_++));
-      ARROW_RETURN_NOT_OK(is_resident ? KeepRun(std::move(blocks)) : StoreRun(std::move(blocks)));
+      ARROW_RETURN_NOT_OK(is_resident ? KeepRun(std::move(blocks))
+                                      : DeferOrStoreRun(std::move(blocks), read_bytes));
       ReportProgress();
     }
   }
@@ -71,15 +74,13 @@ class FileSorter {
                                   const std::shared_ptr<arrow::RecordBatch>& rows,
                                   uint64_t block_bytes) const {
     const SortKeyEncoder encoder(*rows, input_.key_indices);
-    const uint64_t row_count = rows->num_rows();
-    const uint64_t block_count = std::min(run.byte_count / block_bytes + 1, row_count);
     std::vector<RunBlock> blocks;
-    for (uint32_t index = 0; index < block_count; ++index) {
-      const auto begin = static_cast<uint32_t>(row_count * index / block_count);
-      const auto end = static_cast<uint32_t>(row_count * (index + 1) / block_count);
-      blocks.push_back({{encoder.EncodeKey(begin).substr(0, kMaxFenceKeyBytes), run.id, index},
+    for (uint32_t begin = 0, end = 0; end < rows->num_rows(); begin = end) {
+      end = std::max(begin + 1, FindRowsEnd(*rows, begin, block_bytes));
+      blocks.push_back({{encoder.EncodeKey(begin).substr(0, options_.max_fence_key_bytes), run.id,
+                         static_cast<uint32_t>(blocks.size())},
                         {rows, begin, end},
-                        run.byte_count / block_count});
+                        ComputeRowBytes(*rows, begin, end)});
     }
     return blocks;
   }
@@ -87,6 +88,18 @@ class FileSorter {
   Status KeepRun(std::vector<RunBlock> blocks) {
     const std::scoped_lock lock(resident_mutex_);
     resident_blocks_.append_range(blocks | std::views::as_rvalue);
+    return Status::OK();
+  }
+
+  // `read_bytes` is the input's size up to this run.
+  Status DeferOrStoreRun(std::vector<RunBlock> blocks, uint64_t read_bytes) {
+    std::unique_lock lock(resident_mutex_);
+    deferred_runs_.push_back(std::move(blocks));
+    needs_store_ |= read_bytes > limits_.unspilled_input_bytes;
+    if (!needs_store_) return Status::OK();
+    auto runs = std::exchange(deferred_runs_, {});
+    lock.unlock();
+    for (std::vector<RunBlock>& run : runs) ARROW_RETURN_NOT_OK(StoreRun(std::move(run)));
     return Status::OK();
   }
 
@@ -102,22 +115,25 @@ class FileSorter {
   }
 
   Result<std::vector<PartDescription>> MergeRuns() {
+    for (std::vector<RunBlock>& run : deferred_runs_) ARROW_RETURN_NOT_OK(KeepRun(std::move(run)));
     const uint64_t part_bytes = ChoosePartBytes();
-    PartPipeline pipeline({.directory = options_.directory,
-                           .extension = options_.extension,
-                           .compression = options_.compression,
-                           .schema = input_.schema,
-                           .declared_columns = input_.declared_columns,
-                           .key_indices = input_.key_indices,
-                           .thread_count = limits_.thread_count,
-                           .window_bytes = std::min(limits_.window_bytes, part_bytes),
-                           .max_part_bytes = part_bytes,
-                           .total_bytes = read_bytes_,
-                           .guard = options_.guard,
-                           .report_rows = [this](uint64_t row_count) {
-                             written_row_count_ += row_count;
-                             ReportProgress();
-                           }});
+    PartPipeline pipeline(
+        {.directory = options_.directory,
+         .extension = options_.extension,
+         .compression = options_.compression,
+         .schema = input_.schema,
+         .declared_columns = input_.declared_columns,
+         .key_indices = input_.key_indices,
+         .thread_count = limits_.thread_count,
+         .window_bytes = std::min({limits_.window_bytes, part_bytes, options_.part_bytes / 4}),
+         .target_part_bytes = part_bytes,
+         .max_part_bytes = options_.part_bytes,
+         .total_bytes = read_bytes_,
+         .guard = options_.guard,
+         .report_rows = [this](uint64_t row_count) {
+           written_row_count_ += row_count;
+           ReportProgress();
+         }});
     std::ranges::sort(resident_blocks_, {}, &RunBlock::fence);
     auto resident = resident_blocks_.begin();
     const auto add_resident_blocks = [&](const BlockFence* end) {
@@ -153,6 +169,9 @@ class FileSorter {
 
   std::mutex resident_mutex_;
   std::vector<RunBlock> resident_blocks_;
+  // The runs beyond SortLimits::resident_bytes, while the input may still fit without a store.
+  std::vector<std::vector<RunBlock>> deferred_runs_;
+  bool needs_store_ = false;
   std::once_flag store_flag_;
   Status store_status_;
   std::unique_ptr<BlockStore> store_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sort/row_size.h"
 #include "sort/sort_key.h"
 
 namespace buftree {
@@ -20,10 +21,9 @@ MergeWindow MergeFrontier::TakeWindow(const BlockFence* next_fence) {
     RowSlice& slice = block.slice;
     const uint32_t end = next_fence == nullptr ? slice.end : FindWindowEnd(block, *next_fence);
     if (end > slice.begin) {
-      const uint64_t byte_count = block.byte_count * (end - slice.begin) / slice.size();
+      const uint64_t byte_count = ComputeRowBytes(*slice.rows, slice.begin, end);
       window.slices.push_back({slice.rows, std::exchange(slice.begin, end), end});
       window.byte_count += byte_count;
-      block.byte_count -= byte_count;
     }
     entry = slice.size() == 0 ? blocks_.erase(entry) : std::next(entry);
   }

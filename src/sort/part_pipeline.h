@@ -19,6 +19,7 @@
 #include "os/cleanup_guard.h"
 #include "output/file_committer.h"
 #include "output/manifest.h"
+#include "output/part_writer.h"
 #include "sort/merge_frontier.h"
 
 namespace buftree {
@@ -36,6 +37,9 @@ class PartPipeline {
     std::vector<int> key_indices;
     size_t thread_count = 1;
     uint64_t window_bytes = 0;
+    // A thread takes windows of about this size at once, and divides them if they exceed
+    // max_part_bytes.
+    uint64_t target_part_bytes = 0;
     uint64_t max_part_bytes = 0;
     // An estimate of all blocks' size.
     uint64_t total_bytes = 0;
@@ -57,10 +61,12 @@ class PartPipeline {
   using Windows = std::vector<MergeWindow>;
 
   uint64_t ChoosePartBytes() const;
-  void CutWindow(const BlockFence* next_fence);
+  Status CutWindow(const BlockFence* next_fence);
   Status DispatchPart();
   void RunWriter(const std::stop_token& stop);
-  Result<PartDescription> WritePart(size_t part_index, Windows windows);
+  Result<std::vector<PartDescription>> WriteParts(size_t range_index, Windows windows);
+  Result<std::unique_ptr<PartWriter>> CreatePart(size_t range_index, size_t part_index) const;
+  Status CommitPart(PartWriter& writer, std::vector<PartDescription>& parts);
 
   const Options options_;
   MergeFrontier frontier_;
@@ -73,7 +79,8 @@ class PartPipeline {
   std::condition_variable_any state_changed_;
   // The windows of the last of parts_, until a thread takes them.
   std::optional<Windows> dispatched_part_;
-  std::vector<PartDescription> parts_;
+  // For each dispatch.
+  std::vector<std::vector<PartDescription>> parts_;
   size_t finished_part_count_ = 0;
   Status error_;
   // Last, because they use the other members.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <compare>
-#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -10,13 +9,10 @@
 
 namespace buftree {
 
-// Leaves room for the other columns of ClusterBlockStore's key.
-constexpr size_t kMaxFenceKeyBytes = 960;
-
 // The position of a block's first row in the output. A *run* is a sorted piece of the input, and
 // run ids ascend in input order.
 struct BlockFence {
-  // From SortKeyEncoder, truncated to kMaxFenceKeyBytes.
+  // From SortKeyEncoder, truncated to SortOptions::max_fence_key_bytes.
   std::string key;
   uint64_t run_id = 0;
   uint32_t block_index = 0;

@@ -51,8 +51,10 @@ std::optional<RunReader::OpenSplit> RunReader::AcquireSplit(uint64_t max_bytes) 
 }
 
 Result<UnsortedRun> RunReader::ReadFromSplit(OpenSplit& split, uint64_t max_bytes) const {
+  // An array's objects and padding, which dominate in record batches of a few rows.
+  constexpr uint64_t kBytesPerArray = 1024;
   UnsortedRun run{.id = (uint64_t{split.index} << 32) + split.run_count++};
-  for (uint64_t row_count = 0; run.byte_count + row_count * kSortBytesPerRow / 2 < max_bytes;) {
+  for (uint64_t overhead_bytes = 0; run.byte_count + overhead_bytes < max_bytes;) {
     if (split.reader == nullptr) {
       ARROW_ASSIGN_OR_RAISE(split.reader, splits_[split.index].open_reader());
     }
@@ -64,7 +66,8 @@ Result<UnsortedRun> RunReader::ReadFromSplit(OpenSplit& split, uint64_t max_byte
     }
     ARROW_ASSIGN_OR_RAISE(const int64_t byte_count, arrow::util::ReferencedBufferSize(*rows));
     run.byte_count += byte_count;
-    row_count += rows->num_rows();
+    overhead_bytes +=
+        (rows->num_rows() * kSortBytesPerRow / 2) + (rows->num_columns() * kBytesPerArray);
     run.slices.push_back(RowSlice::FromRows(rows));
   }
   return run;

@@ -164,7 +164,8 @@ void AddDeclarations(const BlockReader& reader, const InputOptions& options,
   for (const DeclaredColumn& column : columns) {
     const std::optional<std::string> name =
         ResolveColumnName(column.field->name(), options, has_column);
-    const std::optional<size_t> index = name ? FindColumnName(*name, names) : std::nullopt;
+    const std::optional<size_t> index =
+        name ? FindResolvedColumn(column.field->name(), *name, names) : std::nullopt;
     if (!index || column.field->type()->id() == arrow::Type::NA) continue;
     if (std::ranges::none_of(declarations[*index],
                              std::bind_front(&DeclaredColumn::HasEqualType, &column))) {

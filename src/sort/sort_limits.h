@@ -12,7 +12,8 @@ namespace buftree {
 struct SortLimits {
   SortLimits(uint64_t memory_bytes, size_t max_thread_count)
       : usable_bytes(memory_bytes - std::min(kBaseBytes, memory_bytes / 2)),
-        thread_count(std::clamp<size_t>(usable_bytes / kMinBytesPerThread, 1, max_thread_count)) {}
+        thread_count(std::clamp<size_t>(usable_bytes / kMinBytesPerThread, 1, max_thread_count)),
+        unspilled_input_bytes(memory_bytes / 3) {}
 
   // Runs start small enough for the caches, and grow with the input so that they remain few.
   uint64_t GetRunBytes(uint64_t bytes_so_far) const {
@@ -37,7 +38,9 @@ struct SortLimits {
 
   uint64_t usable_bytes;
   size_t thread_count;
-  // Sorted runs stay in memory up to this size, and further ones go to the BlockStore.
+  // An input of up to this size needs no memory for stored blocks, and so stays in memory whole.
+  uint64_t unspilled_input_bytes;
+  // Sorted runs stay in memory up to this size. Those of a larger input go to the BlockStore.
   uint64_t resident_bytes =
       usable_bytes / 2 - std::min(usable_bytes / 4, thread_count* kFileBufferBytes);
   // Each thread holds an unsorted and a sorted run, and two more are being uploaded.

@@ -233,6 +233,29 @@ def test_compressed_streams_may_be_concatenated_but_not_cut(tmp_path, codec):
     assert "Truncated" in _get_error(tmp_path, [contents[:-2]])
 
 
+def test_parquet_may_have_an_empty_page(tmp_path):
+    sink = io.BytesIO()
+    rows = pa.table({"k": [2, 1]}, pa.schema([pa.field("k", pa.int64(), nullable=False)]))
+    options = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+    pq.write_table(rows, sink, max_rows_per_page=1, write_batch_size=1, **options)
+
+    # The first of two pages is declared empty, and the second holds both values. These are the
+    # Thrift fields of a page's type, sizes and value count.
+    contents = sink.getvalue()
+    header = b"\x15\x00\x15\x10\x15\x10\x2c\x15\x02"
+    first, second = contents.index(header), contents.rindex(header)
+    other_fields = contents[first + len(header) : second - 8]
+    pages = b"\x15\x00\x15\x00\x15\x00\x2c\x15\x00" + other_fields
+    pages += b"\x15\x00\x15\x20\x15\x20\x2c\x15\x04" + other_fields + np.array([2, 1]).tobytes()
+    contents = contents[:first] + pages + contents[first + len(pages) :]
+    assert _sort_inputs(tmp_path, [contents])["k"].to_pylist() == [1, 2]
+
+
+def test_parquet_names_keep_their_outer_spaces(tmp_path):
+    rows = pa.table({"k ": [1], " op": ["delete"], "v": [2], "v ": [3]})
+    assert _sort_inputs(tmp_path, [rows]) == rows
+
+
 def test_csv_may_start_with_the_magic_number_of_parquet(tmp_path):
     assert _sort_inputs(tmp_path, ["PAR1,k\n5,2\n6,1\n"])["PAR1"].to_pylist() == [6, 5]
 

@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from local_cluster import run_buftree
 
 import buftree
 
@@ -53,6 +54,39 @@ def test_restore_into_another_key_merges_no_records(
     assert is_accepted or "key column 'code'" in process.stderr
     restored_rows = _read_table(cluster, f"{table}_copy", tmp_path / "copy")
     assert len(restored_rows[key[0]]) == (2 if is_accepted else 0)
+
+
+@pytest.mark.parametrize("damage", ["unfinished", "missing part", "changed part"])
+def test_exports_in_partition_directories_are_verified(cluster, client, table, tmp_path, damage):
+    backup = tmp_path / "backup"
+    _export_rows(cluster, client, table, backup / "day=1", pa.table({"id": [7]}), ["id"])
+    cluster.run("export", table, "--output", backup / "day=2")
+    schema = pa.schema({"day": pa.int64(), "id": pa.int64()})
+    client.create_table(f"{table}_copy", schema, ["day", "id"])
+    sort_arguments = (
+        "sort",
+        backup,
+        "--key",
+        "day",
+        "--output",
+        tmp_path / "sorted",
+        "--overwrite",
+    )
+    cluster.run("submit", f"{table}_copy", backup)
+    run_buftree(*sort_arguments)
+    expected = {"day": [1, 2], "id": [7, 7]}
+    assert _read_table(cluster, f"{table}_copy", tmp_path / "copy") == expected
+    assert pq.read_table(tmp_path / "sorted").to_pydict() == expected
+
+    (part,) = (backup / "day=2").glob("part-*")
+    if damage == "unfinished":
+        (backup / "day=2" / "_manifest.json").unlink()
+    elif damage == "missing part":
+        part.unlink()
+    else:
+        pq.write_table(pa.table({"id": [8]}), part)
+    assert "day=2" in cluster.run("submit", f"{table}_copy", backup, expected_exit_code=2).stderr
+    assert "day=2" in run_buftree(*sort_arguments, expected_exit_code=2).stderr
 
 
 def test_largest_timestamps_of_seconds_are_restored(cluster, client, table, tmp_path):

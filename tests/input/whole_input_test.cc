@@ -128,5 +128,21 @@ TEST_F(WholeInputTest, RefusesAConcatenationWhoseLastFileHasUnreferencedBytes) {
   EXPECT_THAT(ReadTable(file + padded_file), IsInvalidWith("concatenation of files"));
 }
 
+TEST_F(WholeInputTest, ReadsADictionaryWithoutSizeStatisticsInSmallBlocks) {
+  constexpr int64_t kRowCount = 400;
+  const auto rows = arrow::Table::Make(
+      arrow::schema({{"name", arrow::utf8()}}),
+      {*arrow::MakeArrayFromScalar(arrow::StringScalar(std::string(256 * kKiB, 'a')), kRowCount)});
+  const auto sink = arrow::io::BufferOutputStream::Create().ValueOrDie();
+  parquet::WriterProperties::Builder properties;
+  properties.set_size_statistics_level(parquet::SizeStatisticsLevel::None);
+  ASSERT_THAT(parquet::arrow::WriteTable(*rows, arrow::default_memory_pool(), sink, kRowCount,
+                                         properties.build()),
+              IsOk());
+  const auto blocks = ReadTable(sink->Finish().ValueOrDie()->ToString()).ValueOrDie();
+  EXPECT_EQ(blocks->num_rows(), kRowCount);
+  for (const auto& block : blocks->column(0)->chunks()) EXPECT_LE(block->length(), 64);
+}
+
 }  // namespace
 }  // namespace buftree

@@ -1,0 +1,27 @@
+"""Measures the memory of `buftree sort`."""
+
+import subprocess
+import sys
+
+import pyarrow.parquet as pq
+from local_cluster import BINARY
+
+# A child's peak starts at its parent's size, so a small process starts the command.
+_MEASURE_CODE = """
+import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True, stdout=subprocess.DEVNULL)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
+"""
+MEMORY_MIB = 128
+
+
+def measure_peak_mib(directory, key, store_options=("--no-cluster",)):
+    command = [BINARY, "sort", directory / "input", "--key", key, "--output", directory / "sorted"]
+    command += ["--memory", f"{MEMORY_MIB}MiB", "--temp-dir", directory, *store_options]
+    return int(subprocess.check_output([sys.executable, "-c", _MEASURE_CODE, *command])) // 1024
+
+
+def write_parquet(path, rows, repeat_count):
+    with pq.ParquetWriter(path, rows.schema, compression="zstd", use_dictionary=False) as writer:
+        for _ in range(repeat_count):
+            writer.write_table(rows)
