@@ -30,9 +30,10 @@ constexpr size_t kMaxChunkDivisor = 4;
 // Each search for a split key runs on the event loop.
 constexpr size_t kMaxCutRanges = 8;
 
+// `min_round` is part of the position: the copies of a layout change have stamp 0, so two snapshots
+// with the same `end_stamp` may differ.
 std::string GetPosition(wire::ReadRange request) {
   request.clear_credit_bytes();
-  request.clear_min_round();
   return request.SerializeAsString();
 }
 
