@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -23,6 +22,12 @@ void AddResultLimit(size_t offset, uint64_t limit, std::string& rows) {
   header.value_size += sizeof limit;
   std::memcpy(&rows[offset], &header, sizeof header);
   rows.append(reinterpret_cast<const char*>(&limit), sizeof limit);
+}
+
+// Returns the part of `range` from `key` on.
+StoredQuery GetRemainder(ActiveRanges::Iterator range, std::string_view key) {
+  const auto& [origin, limits, upper] = range->second;
+  return {key, range->first.first, true, origin, limits, upper};
 }
 
 double ComputeDensity(const RangeSet& ranges, const Run& data, const KeyRange& bounds) {
@@ -132,7 +137,8 @@ QueryJoin::QueryJoin(QueryBatch batch, size_t read_bytes, Stamp horizon, const T
       min_stamp_(batch.min_stamp),
       max_output_bytes_(std::min(limits.result_bytes / 3, kMiB)),
       max_active_bytes_(limits.active_range_bytes),
-      queries_(std::move(batch.sources), batch.range, read_bytes, limits) {
+      queries_(std::move(batch.sources), batch.range, read_bytes, limits),
+      active_ranges_(batch.range.upper) {
   has_query_ = queries_.LoadEntry();
 }
 
@@ -140,21 +146,11 @@ void QueryJoin::SetFilter(std::shared_ptr<const QueryFilter> filter) {
   if (filter == filter_) return;
   filter_ = std::move(filter);
   if (filter_ == nullptr) return;
-  std::vector<ActiveRange> kept_ranges;
-  size_t kept_matched_count = 0;
-  for (size_t index = 0; index < active_ranges_.size(); ++index) {
-    ActiveRange& range = active_ranges_[index];
-    const std::string key = GetResumeKey(index);
-    if (range.limits.remaining_count != 0 && key < range.upper &&
-        ApplyFilter({key, range.stamp, true, range.origin, range.limits, range.upper})) {
-      kept_matched_count += index < matched_count_ ? 1 : 0;
-      kept_ranges.push_back(std::move(range));
-    } else {
-      active_bytes_ -= range.GetMemoryBytes();
-    }
+  for (auto range = active_ranges_.begin(); range != active_ranges_.end();) {
+    const std::string key = GetResumeKey(range);
+    const bool is_kept = key < range->second.upper && ApplyFilter(GetRemainder(range, key));
+    range = is_kept ? std::next(range) : active_ranges_.RemoveRange(range);
   }
-  active_ranges_ = std::move(kept_ranges);
-  matched_count_ = kept_matched_count;
 }
 
 bool QueryJoin::ApplyFilter(const StoredQuery& query) {
@@ -168,9 +164,9 @@ bool QueryJoin::ApplyFilter(const StoredQuery& query) {
   return action == QueryFilter::Action::kAnswer;
 }
 
-std::string QueryJoin::GetResumeKey(size_t index) const {
-  return index < matched_count_ ? GetSuccessor(current_key_.GetView())
-                                : std::string(current_key_.GetView());
+std::string QueryJoin::GetResumeKey(ActiveRanges::Iterator range) const {
+  return active_ranges_.IsMatched(range) ? GetSuccessor(current_key_.GetView())
+                                         : std::string(current_key_.GetView());
 }
 
 void QueryJoin::AdvanceQuery() {
@@ -181,7 +177,10 @@ void QueryJoin::AdvanceQuery() {
 bool QueryJoin::MatchQueries(MergingCursor& versions) {
   const Entry version = versions.entry();
   const bool is_record = !versions.IsPlaceholder() && version.kind == EntryKind::kInsert;
-  if (active_ranges_.empty() || !current_key_.Equals(version.key)) StartKey(version.key);
+  if (!active_ranges_.IsEmpty() && !current_key_.Equals(version.key)) {
+    current_key_.Assign(version.key);
+    active_ranges_.StartKey(version.key);
+  }
 
   for (; IsQueryBefore(versions); AdvanceQuery()) {
     if (IsOutputFull()) return false;
@@ -193,52 +192,24 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     BUFTREE_CHECK(query.stamp >= min_stamp_);
     if (is_hit) AppendRow(version, query.stamp, query.origin.stream_id, kNoLimit);
     if (!query.is_range || query.upper <= version.key) continue;
-    if (active_bytes_ < max_active_bytes_) {
-      if (active_ranges_.empty()) current_key_.Assign(version.key);
-      ActivateRange(query);
+    if (active_ranges_.memory_bytes() < max_active_bytes_) {
+      if (active_ranges_.IsEmpty()) current_key_.Assign(version.key);
+      active_ranges_.AddRange(query);
     } else if (!DeferExcessRange(query, versions)) {
       return false;
     }
   }
   if (versions.IsPlaceholder()) return true;
 
-  bool has_finished_range = false;
-  for (; matched_count_ < active_ranges_.size(); ++matched_count_) {
-    ActiveRange& range = active_ranges_[matched_count_];
-    if (range.stamp <= version.stamp) break;
-    if (!is_record) continue;
+  if (!is_record) active_ranges_.MatchReaders(version.stamp);
+  while (active_ranges_.HasReader(version.stamp)) {
     if (IsOutputFull() || !versions.LoadValue()) return false;
-    AppendRow(version, range.stamp, range.origin.stream_id, range.limits.limit);
-    if (--range.limits.remaining_count != 0) continue;
-    has_finished_range = true;
-    first_end_key_.Assign({});
-  }
-  // Without this, a finished range would make the sweep read on until the next key.
-  if (has_finished_range && matched_count_ == active_ranges_.size() &&
-      std::ranges::all_of(active_ranges_, [](const ActiveRange& range) {
-        return range.limits.remaining_count == 0;
-      })) {
-    StartKey(kEndKey);
+    const auto match = active_ranges_.MatchNextRange();
+    ActiveRanges::Range& range = match->second;
+    AppendRow(version, match->first.first, range.origin.stream_id, range.limits.limit);
+    if (--range.limits.remaining_count == 0) active_ranges_.RemoveRange(match);
   }
   return true;
-}
-
-void QueryJoin::StartKey(std::string_view key) {
-  matched_count_ = 0;
-  if (active_ranges_.empty()) return;
-  current_key_.Assign(key);
-  if (CompareKeys(key, first_end_key_.GetView()) < 0) return;
-  first_end_key_.Assign(kEndKey);
-  std::erase_if(active_ranges_, [&](const ActiveRange& range) {
-    const bool is_finished =
-        range.limits.remaining_count == 0 || CompareKeys(range.upper, key) <= 0;
-    if (is_finished) {
-      active_bytes_ -= range.GetMemoryBytes();
-    } else if (CompareKeys(range.upper, first_end_key_.GetView()) < 0) {
-      first_end_key_.Assign(range.upper);
-    }
-    return is_finished;
-  });
 }
 
 // Defers the parts of a range that remain after a drop.
@@ -276,26 +247,13 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
   return true;
 }
 
-void QueryJoin::ActivateRange(const StoredQuery& query) {
-  if (query.upper < first_end_key_.GetView()) first_end_key_.Assign(query.upper);
-  const auto position =
-      std::ranges::upper_bound(active_ranges_, query.stamp, std::greater(), &ActiveRange::stamp);
-  active_bytes_ +=
-      active_ranges_
-          .insert(position, {query.stamp, query.origin, query.limits, std::string(query.upper)})
-          ->GetMemoryBytes();
-}
-
 bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
   const std::string& end_key = queries_.context().range.upper;
-  for (; !active_ranges_.empty(); active_ranges_.pop_back()) {
+  for (auto range = active_ranges_.begin(); range != active_ranges_.end();
+       range = active_ranges_.RemoveRange(range)) {
     if (IsOutputFull()) return false;
-    const ActiveRange& range = active_ranges_.back();
-    const std::string key =
-        has_seen_all_versions ? end_key : GetResumeKey(active_ranges_.size() - 1);
-    if (range.limits.remaining_count != 0 && key < range.upper) {
-      DeferQuery({key, range.stamp, true, range.origin, range.limits, range.upper});
-    }
+    const std::string key = has_seen_all_versions ? end_key : GetResumeKey(range);
+    if (key < range->second.upper) DeferQuery(GetRemainder(range, key));
   }
   for (; has_query_; AdvanceQuery()) {
     if (IsOutputFull()) return false;

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "tree/active_ranges.h"
 #include "tree/merging_cursor.h"
 #include "tree/query_buffer.h"
 #include "tree/query_filter.h"
@@ -53,13 +54,13 @@ class QueryJoin {
   // is full or a read failed; the call may then be repeated after TakeOutput.
   bool MatchVersion(MergingCursor& versions) {
     // Most versions that a merge reads concern no query.
-    return (active_ranges_.empty() && !IsQueryBefore(versions)) || MatchQueries(versions);
+    return (active_ranges_.IsEmpty() && !IsQueryBefore(versions)) || MatchQueries(versions);
   }
 
   // Moves the cursor to the next version that a query can need.
   // REQUIRES: MatchVersion has succeeded.
   void SkipVersions(MergingCursor& versions) const {
-    if (!active_ranges_.empty() || (has_query_ && queries_.CompareKeys(versions) == 0)) {
+    if (!active_ranges_.IsEmpty() || (has_query_ && queries_.CompareKeys(versions) == 0)) {
       versions.Next();
     } else {
       versions.Seek(has_query_ ? queries_.entry().key : kEndKey);
@@ -78,15 +79,6 @@ class QueryJoin {
   const std::optional<std::string>& overflow_key() const { return overflow_key_; }
 
  private:
-  struct ActiveRange {
-    Stamp stamp;
-    StoredQuery::Origin origin;
-    StoredQuery::Limits limits;
-    std::string upper;
-
-    size_t GetMemoryBytes() const { return sizeof(ActiveRange) + upper.size(); }
-  };
-
   // A placeholder's stamp is only a bound, so it lets no query with its key pass.
   bool IsQueryBefore(const MergingCursor& versions) const {
     if (!has_query_) return false;
@@ -97,7 +89,6 @@ class QueryJoin {
 
   bool IsOutputFull() const { return output_bytes_ >= max_output_bytes_; }
   bool MatchQueries(MergingCursor& versions);
-  void StartKey(std::string_view key);
   void AdvanceQuery();
   // Returns whether the join answers `query`, and otherwise outputs what remains of it.
   bool AdmitQuery(const StoredQuery& query) {
@@ -105,10 +96,9 @@ class QueryJoin {
            IsUnaffectedByDrops(query);
   }
   bool ApplyFilter(const StoredQuery& query);
-  // Returns the first key that the active range `index` has yet to read.
-  std::string GetResumeKey(size_t index) const;
+  // Returns the first key that `range` has yet to read.
+  std::string GetResumeKey(ActiveRanges::Iterator range) const;
   bool IsUnaffectedByDrops(const StoredQuery& query);
-  void ActivateRange(const StoredQuery& query);
   // Returns false if the value cannot be read.
   bool DeferExcessRange(StoredQuery query, MergingCursor& versions);
   void AppendRow(const Entry& version, Stamp stamp, uint64_t stream_id, uint64_t limit);
@@ -123,13 +113,9 @@ class QueryJoin {
   MergingCursor queries_;
   bool has_query_ = false;
 
-  // By descending stamp. The first `matched_count_` have seen their version of `current_key_`.
-  std::vector<ActiveRange> active_ranges_;
-  size_t matched_count_ = 0;
-  size_t active_bytes_ = 0;
+  ActiveRanges active_ranges_;
+  // Unspecified while there is no active range.
   KeyBuffer current_key_;
-  // No active range ends before this key.
-  KeyBuffer first_end_key_;
   std::optional<std::string> overflow_key_;
 
   Output output_;
