@@ -5,6 +5,7 @@
 #include <cstring>
 #include <format>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 // Inlining compiles the hash for this build's vector instructions.
@@ -14,8 +15,11 @@
 namespace buftree {
 namespace {
 
-constexpr int kFormatVersion = 1;
-constexpr size_t kSaltDigitCount = 16;
+constexpr int kFormatVersion = 2;
+constexpr size_t kFieldDigitCount = 16;
+// The record that ends each group from version 2 on. Its contents are a SegmentOrigin.
+constexpr SegmentId kOriginId = {UINT64_MAX, UINT32_MAX};
+static_assert(sizeof(SegmentOrigin) == 32);
 constexpr uint64_t kRecordAlignment = 8;
 // Recovery reads all unused space, so little is allocated ahead.
 constexpr uint64_t kAllocationStepBytes = kMiB;
@@ -42,17 +46,33 @@ uint64_t CountRecordBytes(uint64_t contents_size) {
   return RoundUp(sizeof(RecordHeader) + contents_size, kRecordAlignment);
 }
 
-std::string FormatName(bool holds_queries, uint64_t salt) {
-  return std::format("{}v{}-{}-{:016x}", LogFile::kNamePrefix, kFormatVersion,
-                     holds_queries ? "queries" : "updates", salt);
+struct NameFields {
+  // 0 in version 1.
+  uint64_t cluster_id = 0;
+  uint64_t salt = 0;
+};
+
+std::string FormatName(int version, bool holds_queries, const NameFields& fields) {
+  return std::format("{}v{}-{}-{}{:016x}", LogFile::kNamePrefix, version,
+                     holds_queries ? "queries" : "updates",
+                     version == 1 ? "" : std::format("{:016x}-", fields.cluster_id), fields.salt);
 }
 
-Result<uint64_t> ParseSalt(const std::string& name) {
-  uint64_t salt = 0;
-  const char* const end = name.data() + name.size();
-  std::from_chars(end - std::min(name.size(), kSaltDigitCount), end, salt, 16);
-  if (name == FormatName(false, salt) || name == FormatName(true, salt)) return salt;
-  return Status::NotImplemented("file ", name, " is not a log file of format version ",
+Result<NameFields> ParseName(const std::string& name) {
+  // Parses the hexadecimal field that starts `distance` characters before the end.
+  const auto parse_field = [&](size_t distance) {
+    uint64_t value = 0;
+    const char* const end = name.data() + name.size();
+    std::from_chars(end - std::min(name.size(), distance), end, value, 16);
+    return value;
+  };
+  const int version = name.starts_with(LogFile::kVersion1NamePrefix) ? 1 : kFormatVersion;
+  const NameFields fields{version == 1 ? 0 : parse_field((2 * kFieldDigitCount) + 1),
+                          parse_field(kFieldDigitCount)};
+  if (name == FormatName(version, false, fields) || name == FormatName(version, true, fields)) {
+    return fields;
+  }
+  return Status::NotImplemented("file ", name, " is not a log file of format version 1 or ",
                                 kFormatVersion);
 }
 
@@ -134,45 +154,56 @@ class AlignedBufferSlice final : public arrow::Buffer {
 }  // namespace
 
 Result<std::unique_ptr<LogFile>> LogFile::Create(FileSystem& file_system, bool holds_queries,
-                                                 uint64_t salt) {
-  std::string name = FormatName(holds_queries, salt);
+                                                 uint64_t cluster_id, uint64_t salt) {
+  std::string name = FormatName(kFormatVersion, holds_queries, {cluster_id, salt});
   ARROW_ASSIGN_OR_RAISE(auto file, file_system.CreateFile(name));
   ARROW_RETURN_NOT_OK(file_system.SyncDirectory());
-  return std::make_unique<LogFile>(std::move(name), salt, std::move(file), 0);
+  return std::make_unique<LogFile>(std::move(name), cluster_id, salt, std::move(file), 0);
 }
 
 Result<std::unique_ptr<LogFile>> LogFile::Open(FileSystem& file_system, const std::string& name) {
-  ARROW_ASSIGN_OR_RAISE(const uint64_t salt, ParseSalt(name));
+  ARROW_ASSIGN_OR_RAISE(const NameFields fields, ParseName(name));
   ARROW_ASSIGN_OR_RAISE(auto file, file_system.OpenFile(name));
   ARROW_RETURN_NOT_OK(file->Sync());
   ARROW_ASSIGN_OR_RAISE(const uint64_t size, file->GetSize());
-  return std::make_unique<LogFile>(name, salt, std::move(file), size - size % kIoAlignment);
+  return std::make_unique<LogFile>(name, fields.cluster_id, fields.salt, std::move(file),
+                                   size - size % kIoAlignment);
 }
 
-LogFile::LogFile(std::string name, uint64_t salt, std::shared_ptr<File> file, uint64_t size)
+LogFile::LogFile(std::string name, uint64_t cluster_id, uint64_t salt, std::shared_ptr<File> file,
+                 uint64_t size)
     : name_(std::move(name)),
+      cluster_id_(cluster_id),
       salt_(salt),
       file_(std::move(file)),
       synced_bytes_(size),
       allocated_bytes_(size) {}
 
-Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segment> segments) {
+uint64_t LogFile::ComputeChecksum(std::string_view contents) {
+  return XXH3_64bits(contents.data(), contents.size());
+}
+
+Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segment> segments,
+                                                          const SegmentOrigin& origin) {
+  std::vector<Segment> group(std::from_range, segments);
+  group.push_back(
+      {kOriginId, MakeBytes(std::string(reinterpret_cast<const char*>(&origin), sizeof origin))});
   const uint64_t group_offset = synced_bytes_;
   uint64_t group_bytes = 0;
-  for (const Segment& segment : segments) group_bytes += CountRecordBytes(segment.contents->size());
+  for (const Segment& segment : group) group_bytes += CountRecordBytes(segment.contents->size());
   ARROW_RETURN_NOT_OK(AllocateThrough(group_offset + RoundUpToIoAlignment(group_bytes)));
 
   std::vector<Record> records;
   GroupWriter writer(*file_, group_offset, group_bytes);
-  for (const Segment& segment : segments) {
+  for (const Segment& segment : group) {
     const std::string_view contents = ViewBytes(segment.contents);
-    RecordHeader header{.contents_checksum = XXH3_64bits(contents.data(), contents.size()),
+    RecordHeader header{.contents_checksum = ComputeChecksum(contents),
                         .group_offset = group_offset,
                         .upload_id = segment.id.upload_id,
                         .index = segment.id.index,
                         .size = static_cast<uint32_t>(contents.size())};
     header.checksum = ComputeHeaderChecksum(header, salt_, writer.GetOffset());
-    records.push_back({segment.id, writer.GetOffset(), header.size});
+    records.push_back({segment.id, writer.GetOffset(), header.size, header.contents_checksum});
     ARROW_RETURN_NOT_OK(writer.AppendBytes({reinterpret_cast<char*>(&header), sizeof(header)}));
     ARROW_RETURN_NOT_OK(writer.AppendBytes(contents));
     writer.PadTo(kRecordAlignment);
@@ -180,6 +211,7 @@ Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segmen
   ARROW_RETURN_NOT_OK(writer.Flush());
   ARROW_RETURN_NOT_OK(file_->Sync());
   synced_bytes_ = writer.GetOffset();
+  records.pop_back();
   return records;
 }
 
@@ -202,12 +234,13 @@ LogFile::Scan LogFile::ScanRecords(ReadWindow& window) const {
       offset = FindNextHeaderOffset(window, source, offset);
       continue;
     }
-    candidates.push_back({{header->upload_id, header->index}, offset, header->size});
+    candidates.push_back(
+        {{header->upload_id, header->index}, offset, header->size, header->contents_checksum});
     last_group_offset = header->group_offset;
     offset += CountRecordBytes(header->size);
   }
 
-  Scan scan{.has_read_error = unreadable_count > 0};
+  Scan scan{.origin = ExtractOrigin(candidates, window), .has_read_error = unreadable_count > 0};
   for (const Record& record : candidates) {
     const bool may_be_torn = record.offset >= last_group_offset;
     const Status status = may_be_torn ? ReadRecord(record, window).status() : Status::OK();
@@ -217,11 +250,24 @@ LogFile::Scan LogFile::ScanRecords(ReadWindow& window) const {
   return scan;
 }
 
+SegmentOrigin LogFile::ExtractOrigin(std::vector<Record>& records, ReadWindow& window) const {
+  SegmentOrigin origin{.cluster_id = cluster_id_};
+  for (const Record& record : records | std::views::reverse) {
+    if (record.id != kOriginId || record.size != sizeof origin) continue;
+    if (const Result<Bytes> contents = ReadRecord(record, window); contents.ok()) {
+      std::memcpy(&origin, (*contents)->data(), sizeof origin);
+      break;
+    }
+  }
+  std::erase_if(records, [](const Record& record) { return record.id == kOriginId; });
+  return origin;
+}
+
 Result<Bytes> LogFile::ReadRecord(const Record& record, ReadWindow& window) const {
   ARROW_ASSIGN_OR_RAISE(const Bytes bytes, ReadRecordBytes(record, window));
   const std::optional<RecordHeader> header = ParseHeader(ViewBytes(bytes), salt_, record.offset);
   Bytes contents = arrow::SliceBuffer(bytes, sizeof(RecordHeader));
-  if (!header || header->contents_checksum != XXH3_64bits(contents->data(), contents->size())) {
+  if (!header || header->contents_checksum != ComputeChecksum(ViewBytes(contents))) {
     return MakeCorruption("the record at offset ", record.offset, " of ", name_,
                           " fails its checksum");
   }

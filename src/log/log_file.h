@@ -21,6 +21,8 @@ namespace buftree {
 class LogFile {
  public:
   static constexpr std::string_view kNamePrefix = "log-";
+  // The files of format version 1 do not name their cluster.
+  static constexpr std::string_view kVersion1NamePrefix = "log-v1-";
   // A file takes no further group once it has this size.
   static constexpr uint64_t kFullBytes = 16 * kMiB;
   static constexpr size_t kMaxContentsBytes = 64 * kMiB;
@@ -36,10 +38,12 @@ class LogFile {
     uint64_t offset;
     // Of the contents.
     uint32_t size;
+    uint64_t checksum;
   };
 
   struct Scan {
     std::vector<Record> records;
+    SegmentOrigin origin;
     // The file may hold further records, which a later process may be able to read.
     bool has_read_error = false;
   };
@@ -47,16 +51,18 @@ class LogFile {
   // Creates a file and syncs the directory. `salt` is random. It is part of the name and seeds the
   // header checksums, so that bytes inside a segment never pass for a header.
   static Result<std::unique_ptr<LogFile>> Create(FileSystem& file_system, bool holds_queries,
-                                                 uint64_t salt);
+                                                 uint64_t cluster_id, uint64_t salt);
 
   // Opens a file of an earlier process for reading, and syncs it.
   static Result<std::unique_ptr<LogFile>> Open(FileSystem& file_system, const std::string& name);
 
-  LogFile(std::string name, uint64_t salt, std::shared_ptr<File> file, uint64_t size);
+  LogFile(std::string name, uint64_t cluster_id, uint64_t salt, std::shared_ptr<File> file,
+          uint64_t size);
 
   // Writes one group, starting at a new page, and syncs it. Returns a record for each segment.
   // REQUIRES: the file comes from Create, and no earlier call has failed.
-  Result<std::vector<Record>> AppendGroup(std::span<const Segment> segments);
+  Result<std::vector<Record>> AppendGroup(std::span<const Segment> segments,
+                                          const SegmentOrigin& origin);
 
   // Returns the records that have a valid header and cannot be torn. Blocks.
   Scan ScanRecords(ReadWindow& window) const;
@@ -64,16 +70,21 @@ class LogFile {
   // Returns the verified contents, a corruption error, or the error of the read.
   Result<Bytes> ReadRecord(const Record& record, ReadWindow& window) const;
 
+  static uint64_t ComputeChecksum(std::string_view contents);
+
   const std::string& name() const { return name_; }
   uint64_t GetSyncedBytes() const { return synced_bytes_; }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
 
  private:
   Status AllocateThrough(uint64_t end_offset);
+  // Returns the origin in the last readable one of `records`, and removes all origin records.
+  SegmentOrigin ExtractOrigin(std::vector<Record>& records, ReadWindow& window) const;
   // Returns the header and the contents.
   Result<Bytes> ReadRecordBytes(const Record& record, ReadWindow& window) const;
 
   const std::string name_;
+  const uint64_t cluster_id_;
   const uint64_t salt_;
   const std::shared_ptr<File> file_;
   std::atomic<uint64_t> synced_bytes_;

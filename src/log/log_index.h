@@ -19,6 +19,8 @@ using LogIndex = std::map<SegmentId, SegmentLocation>;
 
 struct RecoveredLog {
   LogIndex index;
+  // Of the files that name their cluster.
+  std::vector<SegmentOrigin> origins;
   // The files with pages that could not be read, and so perhaps with segments that `index` lacks.
   std::vector<std::shared_ptr<LogFile>> unreadable_files;
 };

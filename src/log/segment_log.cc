@@ -29,6 +29,7 @@ class GroupCommitLog final : public SegmentLog {
       : runtime_(runtime),
         file_system_(file_system),
         index_(std::move(recovered.index)),
+        recovered_origins_(std::move(recovered.origins)),
         unreadable_files_(std::move(recovered.unreadable_files)),
         damage_count_(unreadable_files_.size()) {
     for (const auto& [id, location] : index_) AddReference(location.file);
@@ -37,14 +38,24 @@ class GroupCommitLog final : public SegmentLog {
     scope_.Spawn(RunDeleteLoop());
   }
 
+  void SetOrigin(const SegmentOrigin& origin) override { origin_ = origin; }
+
+  const std::vector<SegmentOrigin>& GetRecoveredOrigins() const override {
+    return recovered_origins_;
+  }
+
   Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents) override {
     if (std::cmp_greater(contents->size(), LogFile::kMaxContentsBytes)) {
       co_return Status::Invalid("a segment of ", contents->size(), " bytes exceeds the limit of ",
                                 LogFile::kMaxContentsBytes);
     }
+    if (HasOtherContents(id, *contents)) {
+      co_return Status::Invalid("segment ", id.upload_id, ".", id.index,
+                                " is already stored with other contents");
+    }
     if (index_.contains(id)) co_return Status::OK();
     if (!pending_appends_.contains(id)) {
-      pending_appends_[id] = std::make_shared<PendingAppend>(Notifier(runtime_));
+      pending_appends_[id] = std::make_shared<PendingAppend>(Notifier(runtime_), contents);
       queued_bytes_ += contents->size();
       Stream& stream = streams_[holds_queries ? 1 : 0];
       stream.queue.push_back({id, std::move(contents)});
@@ -63,7 +74,9 @@ class GroupCommitLog final : public SegmentLog {
 
   Task<Result<Bytes>> VerifySegment(SegmentId id) override {
     BUFTREE_CO_ASSIGN(const SegmentLocation location, FindLocation(id));
-    const auto read = [&] {
+    const auto read = [&]() -> Result<Bytes> {
+      // A file that was removed from outside stays readable, but a restart would not find it.
+      ARROW_RETURN_NOT_OK(file_system_.OpenFile(location.file->name()));
       ReadWindow window(IoPriority::kBackground, IoPurpose::kScrub);
       return location.file->ReadRecord(location.record, window);
     };
@@ -105,6 +118,7 @@ class GroupCommitLog final : public SegmentLog {
 
   struct PendingAppend {
     Notifier finished;
+    Bytes contents;
     Status status;
   };
 
@@ -119,6 +133,14 @@ class GroupCommitLog final : public SegmentLog {
     // A segment of `active_file` is damaged.
     bool is_damaged = false;
   };
+
+  bool HasOtherContents(SegmentId id, const arrow::Buffer& contents) const {
+    if (const auto stored = index_.find(id); stored != index_.end()) {
+      return stored->second.record.checksum != LogFile::ComputeChecksum(std::string_view(contents));
+    }
+    const auto pending = pending_appends_.find(id);
+    return pending != pending_appends_.end() && !pending->second->contents->Equals(contents);
+  }
 
   Result<SegmentLocation> FindLocation(SegmentId id) const {
     for (const LogIndex* index : {&index_, &damaged_index_}) {
@@ -179,13 +201,16 @@ class GroupCommitLog final : public SegmentLog {
   }
 
   Task<Status> WriteGroup(Stream& stream, const Group& group) {
+    const SegmentOrigin origin = origin_;
     if (!stream.active_file) {
       const uint64_t salt = runtime_.GenerateRandom();
-      const auto create = [&] { return LogFile::Create(file_system_, stream.holds_queries, salt); };
+      const auto create = [&] {
+        return LogFile::Create(file_system_, stream.holds_queries, origin.cluster_id, salt);
+      };
       BUFTREE_CO_ASSIGN(stream.active_file, co_await Offload(runtime_, create));
       AddReference(stream.active_file);
     }
-    const auto append = [&] { return stream.active_file->AppendGroup(group); };
+    const auto append = [&] { return stream.active_file->AppendGroup(group, origin); };
     BUFTREE_CO_ASSIGN(const auto records, co_await Offload(runtime_, append));
     for (const LogFile::Record& record : records) {
       index_[record.id] = {stream.active_file, record};
@@ -258,6 +283,8 @@ class GroupCommitLog final : public SegmentLog {
   LogIndex index_;
   // Has no id of `index_`.
   LogIndex damaged_index_;
+  const std::vector<SegmentOrigin> recovered_origins_;
+  SegmentOrigin origin_;
   std::vector<FilePointer> unreadable_files_;
   uint64_t damage_count_;
   // One for each segment of either index in the file, and one while it is active or unreadable.

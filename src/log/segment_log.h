@@ -22,6 +22,16 @@ struct SegmentId {
   auto operator<=>(const SegmentId&) const = default;
 };
 
+// The cluster and the latest entry of its control log that a node knew when it stored a segment.
+struct SegmentOrigin {
+  uint64_t cluster_id = 0;
+  uint64_t recovery_count = 0;
+  uint64_t index = 0;
+  uint64_t term = 0;
+
+  auto operator<=>(const SegmentOrigin&) const = default;
+};
+
 // A node's share of the root buffer: durable segments, group-committed into preallocated files.
 // Updates and queries go to separate files, because they are retained for different times. Used on
 // the event loop only.
@@ -34,8 +44,15 @@ class SegmentLog {
 
   virtual ~SegmentLog() = default;
 
-  // Returns once the segment is durable, also if it is already stored or being stored. Returns a
-  // disk-full error if space runs out; any other write error ends the process.
+  // Becomes durable with the segments that are appended from now on. The cluster id never changes.
+  virtual void SetOrigin(const SegmentOrigin& origin) = 0;
+  // Returns the latest origin of each recovered file that has one. Only its cluster id is set if
+  // the rest is unreadable.
+  virtual const std::vector<SegmentOrigin>& GetRecoveredOrigins() const = 0;
+
+  // Returns once the segment is durable, also if it is already stored or being stored. Returns
+  // Invalid if `id` has other contents, and a disk-full error if space runs out; any other write
+  // error ends the process.
   virtual Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents) = 0;
 
   // Reads and verifies a durable segment. Returns KeyError if it is absent, and a corruption error

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "log/log_file.h"
 #include "tree/manifest.h"
 
 namespace buftree {
@@ -48,6 +49,14 @@ Status SetTreeAside(FileSystem& file_system) {
   return file_system.SyncDirectory();
 }
 
+Status SetVersion1LogAside(FileSystem& file_system) {
+  ARROW_ASSIGN_OR_RAISE(const Names names, ListFiles(file_system, LogFile::kVersion1NamePrefix));
+  for (const std::string& name : names) {
+    ARROW_RETURN_NOT_OK(file_system.RenameFile(name, FormatPrefix(1) + name));
+  }
+  return names.empty() ? Status::OK() : file_system.SyncDirectory();
+}
+
 Status RestoreDamagedTree(FileSystem& file_system) {
   ARROW_ASSIGN_OR_RAISE(const int number, FindLastNumber(file_system, kDataName));
   if (number == 0) return Status::OK();
@@ -61,6 +70,13 @@ Status RestoreDamagedTree(FileSystem& file_system) {
   for (const std::string& name : new_names | std::views::reverse) {
     ARROW_RETURN_NOT_OK(file_system.RemoveFile(name));
     ARROW_RETURN_NOT_OK(file_system.SyncDirectory());
+  }
+  // The first tree that was set aside is the one whose checkpoint covers these.
+  ARROW_ASSIGN_OR_RAISE(
+      const Names log_names,
+      ListFiles(file_system, FormatPrefix(number) + std::string(LogFile::kVersion1NamePrefix)));
+  for (const std::string& name : log_names) {
+    ARROW_RETURN_NOT_OK(file_system.RenameFile(name, name.substr(kDamagedPrefix.size())));
   }
   const std::string prefix = FormatPrefix(number);
   ARROW_ASSIGN_OR_RAISE(const Names old_names,

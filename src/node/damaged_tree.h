@@ -14,6 +14,10 @@ Status SetTreeAside(FileSystem& file_system);
 // error may pass. REQUIRES: no tree is open.
 Status RestoreDamagedTree(FileSystem& file_system);
 
+// Gives the log files of format version 1 the same prefix. Only a checkpoint ties those to a
+// cluster, and another cluster's would have this one's upload ids. RestoreDamagedTree undoes it.
+Status SetVersion1LogAside(FileSystem& file_system);
+
 Result<bool> HasDamagedTree(FileSystem& file_system);
 Status RemoveDamagedTrees(FileSystem& file_system);
 

@@ -52,8 +52,9 @@ Result<std::unique_ptr<LocalReplica>> LocalReplica::Open(Runtime& runtime, FileS
     tree = open_tree();
   }
   ARROW_ASSIGN_OR_RAISE(self->tree_, std::move(tree));
-  ARROW_ASSIGN_OR_RAISE(self->has_damaged_tree_, HasDamagedTree(file_system));
   ARROW_RETURN_NOT_OK(self->ReadDurableState());
+  if (!self->durable_.has_version()) ARROW_RETURN_NOT_OK(SetVersion1LogAside(file_system));
+  ARROW_ASSIGN_OR_RAISE(self->has_damaged_tree_, HasDamagedTree(file_system));
   self->applied_ = self->durable_;
   self->scope_.Spawn(self->WatchControlState());
   return self;

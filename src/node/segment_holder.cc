@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kScanInterval = std::chrono::milliseconds(500);
 // The scrub reads at most one segment per kScanInterval, and this many bytes per second.
 constexpr int64_t kScrubBytesPerSecond = 300 * kKiB;
+constexpr Duration kRegistrationTimeout = std::chrono::seconds(2);
 constexpr CallTimeouts kCopyTimeouts = {std::chrono::seconds(2), std::chrono::seconds(10)};
 
 }  // namespace
@@ -42,9 +43,25 @@ Task<Result<Bytes>> SegmentHolder::ReadSegment(SegmentId id) {
   co_return contents;
 }
 
+wire::LogPosition SegmentHolder::GetRecoveredPosition() const {
+  wire::LogPosition position;
+  if (log_->GetRecoveredOrigins().empty()) return position;
+  const SegmentOrigin origin = std::ranges::max(log_->GetRecoveredOrigins());
+  position.set_recovery_count(static_cast<uint32_t>(origin.recovery_count));
+  position.set_index(origin.index);
+  position.set_term(origin.term);
+  return position;
+}
+
+Task<Status> SegmentHolder::AppendSegment(SegmentId id, bool holds_queries, Bytes contents) {
+  const wire::LogPosition position = state_.GetPosition();
+  log_->SetOrigin(
+      {state_.cluster.cluster_id(), position.recovery_count(), position.index(), position.term()});
+  return log_->AppendSegment(id, holds_queries, std::move(contents));
+}
+
 Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSegment> request) {
   if (request.payloads.size() != 1) co_return Status::Invalid("StoreSegment needs one payload");
-  // The checkpoint ties the data directory, and so the segment ids in it, to this cluster.
   if (!local_.HasCheckpoint()) co_return MakeRefusal("node ", local_.id(), " is starting");
   if (log_->GetQueuedBytes() > local_.memory().log_queue_bytes) {
     co_return MakeRefusal("the log of node ", local_.id(), " is overloaded");
@@ -53,9 +70,16 @@ Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSeg
     co_return MakeRefusal("node ", local_.id(), " is low on disk space");
   }
   const SegmentId id{request.body.upload_id(), request.body.index()};
+  // The origin must cover the gateway's registration, or an older control log could issue the
+  // upload id again without a halt.
+  const auto is_issued = [&] {
+    return id.upload_id >> kRequestCounterBits <= state_.cluster.last_incarnation();
+  };
+  if (!co_await local_.changed().WaitUntil(is_issued, kRegistrationTimeout)) {
+    co_return MakeRefusal("node ", local_.id(), " does not know the gateway yet");
+  }
   const Bytes& contents = request.payloads.front();
-  BUFTREE_CO_RETURN_NOT_OK(
-      co_await log_->AppendSegment(id, request.body.holds_queries(), contents));
+  BUFTREE_CO_RETURN_NOT_OK(co_await AppendSegment(id, request.body.holds_queries(), contents));
   if (request.body.is_first_holder()) cache_.AddNewSegment(id, contents);
   Message<wire::StoreSegment::Response> response;
   response.body.set_node(local_.id());
@@ -184,7 +208,7 @@ Task<Status> SegmentHolder::CopySegment(SegmentId id) {
       const auto response,
       co_await rpc_.CallAny(state_.GetAddresses(segment->holders()), request, kCopyTimeouts));
   if (response.payloads.size() != 1) co_return MakeCorruption("CopySegment returned no segment");
-  co_return co_await log_->AppendSegment(id, holds_queries, response.payloads.front());
+  co_return co_await AppendSegment(id, holds_queries, response.payloads.front());
 }
 
 Task<> SegmentHolder::ScrubSegments() {

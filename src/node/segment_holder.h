@@ -23,6 +23,9 @@ class SegmentHolder {
   // Reads a segment for a round.
   Task<Result<Bytes>> ReadSegment(SegmentId id);
 
+  // Returns the latest control log entry that an earlier process knew when it stored a segment.
+  wire::LogPosition GetRecoveredPosition() const;
+
   const SegmentLog& log() const { return *log_; }
   size_t missing_count() const { return missing_ids_.size(); }
   // The control log index as of which no segment was missing; 0 while any is.
@@ -31,6 +34,8 @@ class SegmentHolder {
  private:
   Task<Reply<wire::StoreSegment>> ServeStore(Message<wire::StoreSegment> request);
   Task<Reply<wire::CopySegment>> ServeCopy(wire::CopySegment request);
+
+  Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents);
 
   // Returns the segment if it is committed, live and assigned to this node.
   const wire::SegmentRecord* FindAssignedSegment(SegmentId id) const;

@@ -286,6 +286,39 @@ TEST_F(SegmentLogTest, UnreadableFileIsKeptUntilItIsReleased) {
   EXPECT_EQ(disk.ListFiles()->size(), 0);
 }
 
+TEST_F(SegmentLogTest, RefusesOtherContentsForAStoredId) {
+  const SegmentId id = MakeId(1, 100);
+  const std::string other_contents(100, 'x');
+  StartAppend(id);
+  EXPECT_TRUE(Append(id, other_contents).IsInvalid());
+  simulator.RunFor(1s);
+  EXPECT_TRUE(Append(id, other_contents).IsInvalid());
+  Restart();
+  EXPECT_TRUE(Append(id, other_contents).IsInvalid());
+  EXPECT_TRUE(Append(id).ok());
+  EXPECT_TRUE(Verify(id).ok());
+}
+
+TEST_F(SegmentLogTest, RecoversTheOriginOfTheLastAcknowledgedSegment) {
+  for (const uint64_t index : {5, 6}) {
+    log->SetOrigin({.cluster_id = 7, .index = index, .term = 8});
+    ASSERT_TRUE(Append(MakeId(index, 100)).ok());
+  }
+  RestartAfterPowerLoss();
+  EXPECT_THAT(log->GetRecoveredOrigins(),
+              ElementsAre(SegmentOrigin{.cluster_id = 7, .index = 6, .term = 8}));
+  EXPECT_THAT(log->ListSegments(), ElementsAre(MakeId(5, 100), MakeId(6, 100)));
+}
+
+TEST_F(SegmentLogTest, SegmentOfARemovedFileFailsVerification) {
+  const SegmentId id = MakeId(1, 100);
+  ASSERT_TRUE(Append(id).ok());
+  ASSERT_TRUE(disk.RemoveFile(disk.ListFiles()->front()).ok());
+  TaskScope scope(*runtime);
+  EXPECT_FALSE(simulator.RunTask(scope, log->VerifySegment(id)).ok());
+  EXPECT_THAT(log->ListDamagedSegments(), ElementsAre(id));
+}
+
 TEST_F(SegmentLogTest, RefusesAnUnknownFormatVersion) {
   ASSERT_TRUE(disk.CreateFile("log-v2-updates-0123456789abcdef").ok());
   EXPECT_TRUE(SegmentLog::Open(*runtime, disk).status().IsNotImplemented());
