@@ -89,8 +89,9 @@ The wrong assumption was that the answered round never decreases. The outbox sha
 queue's first chunk, although rows of unblocked queries have a lower one. It now lowers the earlier chunks' floors.
 That case was found by reading; no test reproduces it.
 
-Suspension and blocked queries were tested separately, and the fault needs both for the same query. A targeted
-test, with a slow reader and a damaged page at 24 different times, did not reproduce it, so the seed is the regression test.
+Suspension and blocked queries were tested separately, and the fault needs both for the same query. A test of
+a whole cluster, with a slow reader and a damaged page at 24 different times, did not reproduce it.
+`StreamThrottleTest.ResumedRangeThatMeetsDamageHoldsItsRoundUntilItsLastRow` drives one node through these steps.
 
 ## A paused reader and a full holder
 

@@ -165,7 +165,7 @@ void CloseResults(ControlState& state, uint64_t sequence) {
   PublishSubscriptionChange(state, sequence);
 }
 
-void RepeatQueries(ControlState& state, const RangeSet& ranges) {
+void RepeatQueries(ControlState& state, const RangeSet& ranges, std::optional<uint64_t> stream_id) {
   // The new pending set, by all that it depends on.
   std::map<std::tuple<uint64_t, uint32_t, uint32_t, uint64_t, uint64_t, bool>, uint64_t>
       pending_sets;
@@ -179,7 +179,8 @@ void RepeatQueries(ControlState& state, const RangeSet& ranges) {
     const uint64_t listed_set = state.range_pool.AddSet(FromWire(batch.urgency().queried_ranges()));
     bool is_changed = false;
     for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
-      if (subscription.is_complete()) continue;
+      if (subscription.is_complete() || (stream_id && subscription.stream_id() != *stream_id))
+        continue;
       const auto [pending_set, is_new] =
           pending_sets.try_emplace({subscription.pending_set(), batch.table_id(), batch.layout_id(),
                                     avoided_set, listed_set, repeats_all});
@@ -210,6 +211,11 @@ void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command) {
     }
     state.UpdateBatchIndexes(sequence);
   }
+}
+
+void ReportLostQueries(ControlState& state, const wire::ReportLostQueries& command) {
+  RepeatQueries(state, state.directory->FindReplicaRanges(command.node()),
+                command.has_stream_id() ? std::optional(command.stream_id()) : std::nullopt);
 }
 
 void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress) {

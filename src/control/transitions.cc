@@ -147,6 +147,9 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
     case Command::kReportDamage:
       ReportDamage(state, command.report_damage());
       break;
+    case Command::kReportLostQueries:
+      ReportLostQueries(state, command.report_lost_queries());
+      break;
     case Command::kRemoveRetiredReplicas:
       RemoveRetiredReplicas(state, command.remove_retired_replicas());
       break;

@@ -121,7 +121,9 @@ void ForgetCancelledQueries(ControlState& state, const wire::RecordProgress& pro
 wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command, uint64_t revision);
 // Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
 // have been lost.
-void RepeatQueries(ControlState& state, const RangeSet& ranges);
+void RepeatQueries(ControlState& state, const RangeSet& ranges,
+                   std::optional<uint64_t> stream_id = std::nullopt);
+void ReportLostQueries(ControlState& state, const wire::ReportLostQueries& command);
 void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command);
 void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress);
 void ExpireResults(ControlState& state, uint64_t result_retention);

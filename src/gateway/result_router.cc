@@ -146,7 +146,10 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
            (rows.is_urgent && urgent_bytes <= GetStreamCapacity() / 4);
   };
   if (!has_room()) {
-    const Duration timeout = waiting_bytes_ < capacity_bytes_ ? kQueueTimeout : Duration::zero();
+    // The reply waits for every stream of the call, so an empty probe of a paused one must not
+    // wait.
+    const bool may_wait = byte_count > 0 && waiting_bytes_ < capacity_bytes_;
+    const Duration timeout = may_wait ? kQueueTimeout : Duration::zero();
     waiting_bytes_ += byte_count;
     const bool is_admitted = co_await changed_.WaitUntil(has_room, timeout);
     waiting_bytes_ -= byte_count;

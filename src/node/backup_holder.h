@@ -18,6 +18,8 @@ class BackupHolder {
   BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local, FileSystem& file_system,
                BackupFiles files, wire::ProcessInfo process);
 
+  const BackupFiles::Backup& stored_backup() const { return files_.stored(); }
+
  private:
   Task<Reply<wire::StoreBackup>> ServeStore(Message<wire::StoreBackup> request);
   Task<Reply<wire::FetchBackup>> ServeFetch(wire::FetchBackup request);

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <iterator>
-#include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -12,8 +11,8 @@ namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kMarkInterval = std::chrono::seconds(5);
-// Each marked range adds two shards to the directory.
-constexpr int kMaxMarkedRangeCount = 256;
+// Each reported range adds two shards to the directory.
+constexpr int kMaxReportedRangeCount = 256;
 
 }  // namespace
 
@@ -26,22 +25,25 @@ DamageRepairer::DamageRepairer(Runtime& runtime, ControlClient& client, LocalRep
       applier_(applier),
       verifier_(verifier),
       damage_count_(local.has_damaged_tree() ? 1 : 0),
+      has_initial_damage_(!local.tree().GetDamagedRanges().IsEmpty()),
       scope_(runtime) {
   scope_.Spawn(RepairRanges());
 }
 
-RangeSet DamageRepairer::FindUnmarkedRanges(const RangeSet& damaged_ranges) const {
+RangeSet DamageRepairer::GetDamagedRanges() const {
+  RangeSet ranges = local_.tree().GetDamagedRanges();
+  if (std::ranges::distance(ranges) <= kMaxReportedRangeCount) return ranges;
   const Directory& directory = *state_.directory;
-  const bool marks_whole_shards = std::ranges::distance(damaged_ranges) > kMaxMarkedRangeCount;
-  RangeSet ranges;
-  for (const KeyRange& range : damaged_ranges.Intersect(local_.GetCompleteRanges())
-                                   .Subtract(FindDamagedRanges(directory, local_.id()))) {
-    for (const size_t index : directory.FindShards(range)) {
-      const KeyRange shard_range = directory.GetRange(index);
-      ranges.Add(marks_whole_shards ? shard_range : shard_range.Intersect(range));
-    }
+  for (const KeyRange& range : ranges.Intersect(local_.GetCompleteRanges())) {
+    for (const size_t index : directory.FindShards(range)) ranges.Add(directory.GetRange(index));
   }
   return ranges;
+}
+
+RangeSet DamageRepairer::FindUnmarkedRanges() const {
+  return GetDamagedRanges()
+      .Intersect(local_.GetCompleteRanges())
+      .Subtract(FindDamagedRanges(*state_.directory, local_.id()));
 }
 
 Task<> DamageRepairer::RepairRanges() {
@@ -71,8 +73,11 @@ Task<> DamageRepairer::RepairRanges() {
     }
     // A mark may cover more than the damage, or come from a delayed report. A new copy clears it.
     RangeSet ranges = FindDamagedRanges(*state_.directory, local_.id());
-    ranges.Add(local_.tree().GetDamagedRanges());
-    if (ranges.IsEmpty()) continue;
+    ranges.Add(GetDamagedRanges());
+    if (ranges.IsEmpty()) {
+      has_initial_damage_ = false;
+      continue;
+    }
 
     wire::Command command;
     wire::ReportDamage* damage = command.mutable_report_damage();
@@ -84,14 +89,17 @@ Task<> DamageRepairer::RepairRanges() {
     // A read error may pass, so a last copy is kept.
     *damage->mutable_ranges() =
         ToWire(ranges.Subtract(co_await verifier_.FindUnconfirmedRanges(ranges)));
-    *damage->mutable_kept_ranges() = ToWire(FindUnmarkedRanges(local_.tree().GetDamagedRanges()));
+    *damage->mutable_kept_ranges() = ToWire(FindUnmarkedRanges());
     if (damage->ranges().empty()) {
       spdlog::error("stored blocks are damaged, and no other replica of them answers");
     } else {
       spdlog::error("stored blocks are damaged; asking for a new copy from another replica");
     }
     if (!damage->ranges().empty() || !damage->kept_ranges().empty()) {
-      std::ignore = co_await client_.Propose(std::move(command));
+      const auto outcome = co_await client_.Propose(std::move(command));
+      has_initial_damage_ &= !outcome.ok() || outcome->is_deferred();
+    } else {
+      has_initial_damage_ = false;
     }
     co_await Sleep(runtime_, kCheckInterval);
   }

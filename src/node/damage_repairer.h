@@ -19,10 +19,14 @@ class DamageRepairer {
 
   // How often this process has found its tree damaged.
   uint64_t damage_count() const { return damage_count_; }
+  // Whether the tree was opened with damage, which has not been reported yet.
+  bool has_initial_damage() const { return has_initial_damage_; }
 
  private:
+  // Returns the keys of the tree's damaged blocks, or their whole shards if they are scattered.
+  RangeSet GetDamagedRanges() const;
   // Returns what the directory should mark as damaged, and does not yet.
-  RangeSet FindUnmarkedRanges(const RangeSet& damaged_ranges) const;
+  RangeSet FindUnmarkedRanges() const;
   Task<> RepairRanges();
 
   Runtime& runtime_;
@@ -32,6 +36,7 @@ class DamageRepairer {
   const RoundApplier& applier_;
   CopyVerifier& verifier_;
   uint64_t damage_count_;
+  bool has_initial_damage_;
   TaskScope scope_;
 };
 

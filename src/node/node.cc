@@ -12,6 +12,7 @@
 #include "control/control_client.h"
 #include "control/control_replica.h"
 #include "control/process_report.h"
+#include "control/recovery_transitions.h"
 #include "node/backfiller.h"
 #include "node/backup_holder.h"
 #include "node/copy_verifier.h"
@@ -19,6 +20,7 @@
 #include "node/disk_monitor.h"
 #include "node/disk_speed_meter.h"
 #include "node/local_replica.h"
+#include "node/query_repeater.h"
 #include "node/range_server.h"
 #include "node/result_outbox.h"
 #include "node/round_applier.h"
@@ -32,6 +34,7 @@ namespace buftree {
 namespace {
 
 constexpr Duration kRejectionDelay = std::chrono::seconds(2);
+constexpr Duration kUnansweredWarningDelay = std::chrono::seconds(10);
 
 // Omits the purposes without requests, because `status` has every counter of every node.
 void AddIoVolumes(wire::ProcessReport& report, const IoVolumes& volumes,
@@ -54,6 +57,21 @@ void AddPacingCounters(wire::ProcessReport& report, const PacingStatistics& paci
   AddCounter(report, "result_wait_microseconds", pacing.result_wait.count());
 }
 
+// Returns the id of the cluster that the data directory belongs to, or 0 if no file names one.
+Result<uint64_t> IdentifyCluster(const LocalReplica& local, const BackupFiles& backup_files,
+                                 const SegmentLog& log) {
+  uint64_t cluster_id = local.durable().has_version() ? local.durable().cluster_id()
+                                                      : backup_files.stored().cluster_id;
+  for (const SegmentOrigin& origin : log.GetRecoveredOrigins()) {
+    if (cluster_id == 0) cluster_id = origin.cluster_id;
+    if (origin.cluster_id == cluster_id) continue;
+    return Status::Invalid(std::format(
+        "the data directory has files of cluster {:016x} and log-* files of cluster {:016x}",
+        cluster_id, origin.cluster_id));
+  }
+  return cluster_id;
+}
+
 // The parts of a node that exist before its data directory is recovered.
 struct Links {
   Links(Runtime& runtime, Transport& transport, const ProcessOptions& options)
@@ -70,7 +88,7 @@ class NodeProcess final : public Node {
  public:
   NodeProcess(std::unique_ptr<Links> links, FileSystem& file_system, NodeOptions options,
               std::unique_ptr<LocalReplica> local, std::unique_ptr<SegmentLog> log,
-              ResultSpool spool, BackupFiles backup_files)
+              ResultSpool spool, BackupFiles backup_files, uint64_t cluster_id)
       : links_(std::move(links)),
         rpc_(links_->rpc),
         state_(links_->control.state()),
@@ -86,7 +104,8 @@ class NodeProcess final : public Node {
                       {options_.id, local_->memory().holder_pool_bytes,
                        local_->memory().relay_pool_bytes, local_->memory().credit_bytes}),
         spool_(std::move(spool)),
-        throttle_(rpc_.runtime(), *local_, spool_),
+        repeater_(rpc_.runtime(), links_->client, *local_),
+        throttle_(rpc_.runtime(), *local_, spool_, repeater_),
         applier_(rpc_, *local_, throttle_),
         range_server_(rpc_, *local_),
         backfiller_(rpc_, links_->client, *local_, applier_),
@@ -96,7 +115,7 @@ class NodeProcess final : public Node {
                           options.salvages_set_aside_copies),
         disk_monitor_(
             rpc_.runtime(), file_system, [this] { return CountDamage(); }, local_->changed()),
-        outbox_(rpc_, *local_, spool_, throttle_),
+        outbox_(rpc_, *local_, spool_, throttle_, repeater_),
         backup_holder_(rpc_, links_->client, *local_, file_system, std::move(backup_files),
                        DescribeProcess(options_, rpc_.transport())),
         uplink_(rpc_, links_->control, links_->client, *local_,
@@ -107,10 +126,23 @@ class NodeProcess final : public Node {
     if (options.device_id) usage_.set_device_id(*options.device_id);
     scope_.Spawn(WatchRegistration());
     scope_.Spawn(Register());
+    scope_.Spawn(WarnWhileUnanswered(cluster_id));
     scope_.Spawn(applier_.Run());
   }
 
  private:
+  // Coordinators ignore the calls of another cluster's node.
+  Task<> WarnWhileUnanswered(uint64_t cluster_id) {
+    const auto is_answered = [this] { return state_.cluster.index() != 0; };
+    for (Duration delay = kUnansweredWarningDelay;
+         cluster_id != 0 && !co_await local_->changed().WaitUntil(is_answered, delay); delay *= 2) {
+      spdlog::warn(
+          "no coordinator of cluster {:016x}, to which the data directory belongs, has answered; "
+          "to join another cluster, start on an empty directory",
+          cluster_id);
+    }
+  }
+
   Task<> WatchRegistration() {
     while (true) {
       co_await links_->control.changed().Wait();
@@ -154,6 +186,11 @@ class NodeProcess final : public Node {
         registration->set_durable_round(checkpoint.round());
         *command.mutable_seen_position() = checkpoint.position();
       }
+      RaiseSeenPosition(holder_.GetRecoveredPosition(), command);
+      if (const BackupFiles::Backup& backup = backup_holder_.stored_backup();
+          backup.cluster_id == state_.cluster.cluster_id()) {
+        RaiseSeenPosition(backup.position, command);
+      }
       const bool has_data = registration->has_checkpoint() || local_->has_damaged_tree();
       registration->set_forbids_reset(has_data && !std::exchange(has_other_copies, false));
       const auto outcome = co_await links_->client.Propose(std::move(command));
@@ -166,6 +203,14 @@ class NodeProcess final : public Node {
       spdlog::error("registration failed: {}{}", outcome->error_message(),
                     needs_reset ? "; it is kept until another copy of its keys answers" : "");
       co_await Sleep(rpc_.runtime(), kRejectionDelay);
+    }
+  }
+
+  // A control log that lacks a `position` from this disk would issue upload ids and sequence
+  // numbers again, and must halt. A recovery has skipped those numbers.
+  void RaiseSeenPosition(const wire::LogPosition& position, wire::Command& command) const {
+    if (!PrecedesRecovery(state_, position) && position.index() > command.seen_position().index()) {
+      *command.mutable_seen_position() = position;
     }
   }
 
@@ -189,7 +234,8 @@ class NodeProcess final : public Node {
   }
 
   uint64_t CountDamage() const {
-    return holder_.log().GetDamageCount() + damage_repairer_.damage_count();
+    return holder_.log().GetDamageCount() + damage_repairer_.damage_count() +
+           local_->tree().GetManifestDamageCount() + repeater_.loss_count();
   }
 
   void MeasureUsage() {
@@ -231,7 +277,8 @@ class NodeProcess final : public Node {
     report.set_durable_round(local_->GetDurableRound());
     report.set_answered_round(local_->GetAnsweredRound());
     report.set_awaited_backup_index(local_->awaited_backup_index());
-    report.set_has_checkpoint(local_->HasCheckpoint());
+    // The node stays joining until the directory knows of the damage that its start has found.
+    report.set_has_checkpoint(local_->HasCheckpoint() && !damage_repairer_.has_initial_damage());
     report.set_applied_part_count(applied_part_count_);
     report.set_segments_complete_index(holder_.complete_index());
     *report.mutable_usage() = usage_;
@@ -263,6 +310,7 @@ class NodeProcess final : public Node {
     AddCounter(report, "buffered_bytes", tree.buffered_bytes);
     AddCounter(report, "retained_bytes", tree.retained_bytes);
     AddCounter(report, "cached_bytes", tree.cached_bytes);
+    AddCounter(report, "unverified_bytes", tree.unverified_bytes);
     AddCounter(report, "created_generation_count", tree.generation_counts.created_count);
     AddCounter(report, "generation_read_count", tree.generation_counts.read_count);
     AddCounter(report, "restored_generation_count", tree.generation_counts.restored_count);
@@ -314,6 +362,7 @@ class NodeProcess final : public Node {
   SegmentHolder holder_;
   SliceServer slice_server_;
   ResultSpool spool_;
+  QueryRepeater repeater_;
   StreamThrottle throttle_;
   RoundApplier applier_;
   RangeServer range_server_;
@@ -336,13 +385,13 @@ Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, Transport& transport
   ARROW_ASSIGN_OR_RAISE(auto local,
                         LocalReplica::Open(runtime, file_system, links->control, options));
   ARROW_ASSIGN_OR_RAISE(BackupFiles backup_files, BackupFiles::Open(file_system));
-  links->rpc.SetClusterId(local->durable().has_version() ? local->durable().cluster_id()
-                                                         : backup_files.stored().cluster_id);
   ARROW_ASSIGN_OR_RAISE(auto log, SegmentLog::Open(runtime, file_system));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t cluster_id, IdentifyCluster(*local, backup_files, *log));
+  links->rpc.SetClusterId(cluster_id);
   ARROW_ASSIGN_OR_RAISE(ResultSpool spool, ResultSpool::Open(runtime, file_system));
   return std::make_unique<NodeProcess>(std::move(links), file_system, std::move(options),
                                        std::move(local), std::move(log), std::move(spool),
-                                       std::move(backup_files));
+                                       std::move(backup_files), cluster_id);
 }
 
 }  // namespace buftree

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "base/data_scale.h"
 #include "round/entry_transfer.h"
 #include "round/stored_entries.h"
@@ -15,7 +17,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kRetryDelay = milliseconds(25);
-constexpr Duration kMaxRetryDelay = milliseconds(400);
+constexpr Duration kMaxProbeDelay = milliseconds(400);
 // When memory is full, a stream that takes longer than this for its share of a quarter of it is
 // spooled. A faster one sets the sweep's pace instead, because spooling it would take the disk from
 // the sweep.
@@ -34,12 +36,13 @@ constexpr Duration kAnsweredItemLifetime = milliseconds(10'000);
 }  // namespace
 
 ResultOutbox::ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool& spool,
-                           StreamThrottle& throttle)
+                           StreamThrottle& throttle, QueryRepeater& repeater)
     : rpc_(rpc),
       local_(local),
       state_(local.state()),
       spool_(spool),
       throttle_(throttle),
+      repeater_(repeater),
       relay_(rpc, local),
       scope_(rpc.runtime()) {
   scope_.Spawn(CollectResults());
@@ -84,13 +87,14 @@ void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
 }
 
 Task<> ResultOutbox::CollectResults() {
-  for (uint64_t stream_id = 0;;) {
+  while (true) {
     if (memory_bytes_ >= local_.memory().outbox_bytes) {
       const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
       const Time start_time = rpc_.runtime().GetTime();
       if (!co_await SpoolChunk())
         co_await local_.changed().WaitUntil(has_room, kSlowStreamTimeout / 4);
-      if (stream_id != 0) throttle_.RecordWait(stream_id, rpc_.runtime().GetTime() - start_time);
+      if (last_stream_id_ != 0)
+        throttle_.RecordWait(last_stream_id_, rpc_.runtime().GetTime() - start_time);
       continue;
     }
     const uint64_t floor_round = local_.GetAnsweredRound();
@@ -103,8 +107,7 @@ Task<> ResultOutbox::CollectResults() {
       co_await throttle_.KeepQueries(results->stream_id, floor_round, std::move(results->packed));
       continue;
     }
-    stream_id = results->stream_id;
-    throttle_.RecordRows(stream_id, results->packed.size());
+    const uint64_t stream_id = results->stream_id;
     AddRows({stream_id}, floor_round, ConvertToTableKeys(std::move(results->packed)));
     if (const auto round = throttle_.GetFloorRound(stream_id)) LowerFloors(stream_id, *round);
   }
@@ -141,6 +144,8 @@ void ResultOutbox::RecordAnsweredItem(uint64_t item_id) {
 }
 
 void ResultOutbox::AddRows(QueueId id, uint64_t floor_round, std::string rows) {
+  last_stream_id_ = id.stream_id;
+  throttle_.RecordRows(id.stream_id, rows.size());
   const Time now = rpc_.runtime().GetTime();
   const auto [stream, is_new] = streams_.try_emplace(id, Stream{.progress_time = now});
   auto& queue = stream->second.queue;
@@ -216,65 +221,104 @@ Task<bool> ResultOutbox::SpoolChunk() {
 Task<> ResultOutbox::DeliverStream(QueueId id) {
   Stream& stream = streams_.at(id);
   auto& queue = stream.queue;
-  while (!queue.empty()) {
+  size_t failure_count = 0;
+  for (Duration delay = kRetryDelay; !queue.empty();) {
     co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
-    std::vector<Bytes> payloads;
-    for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
-                                byte_count < kDeliveryBytes && !queue[payloads.size()]->is_busy;) {
-      Chunk& chunk = *queue[payloads.size()];
-      SealChunk(chunk);
-      chunk.is_busy = true;
-      Result<Bytes> packed = chunk.packed;
-      if (chunk.handle) packed = co_await spool_.ReadChunk(*chunk.handle);
-      if (!packed.ok()) {
-        // The restart has this node's queries repeated.
-        rpc_.runtime().Crash(packed.status());
-        co_return;
-      }
-      byte_count +=
-          GetPackedBytes(*packed, CompressesEntries(state_, rpc_.transport().GetAddress()));
-      stream.delivered_bytes += (*packed)->size();
-      payloads.push_back(*std::move(packed));
+    if (state_.IsFenced(id.stream_id)) {
+      co_await DiscardChunks(id, queue.size());
+      continue;
     }
-    const size_t chunk_count = payloads.size();
-    co_await DeliverChunks(id, std::move(payloads));
+    Result<std::vector<Bytes>> payloads = co_await LoadPayloads(stream);
+    if (!payloads.ok()) {
+      spdlog::error("spooled results are unreadable: {}", payloads.status().message());
+      // The queue holds the stream's floor meanwhile. Later rows go to another chunk.
+      SealChunk(*queue.back());
+      const size_t replaced_count = queue.size();
+      co_await repeater_.RepeatQueries(id.stream_id);
+      co_await DiscardChunks(id, replaced_count);
+      continue;
+    }
+    const size_t chunk_count = payloads->size();
+    const bool is_accepted = co_await SendPayloads(id, *std::move(payloads), failure_count);
+    ReleaseChunks(stream, chunk_count);
+    if (!is_accepted) {
+      // The rows may be spooled until an empty delivery has been accepted.
+      do {
+        co_await Sleep(rpc_.runtime(), std::exchange(delay, std::min(2 * delay, kMaxProbeDelay)));
+      } while (!state_.IsFenced(id.stream_id) && !co_await SendPayloads(id, {}, failure_count));
+      continue;
+    }
+    failure_count = 0;
+    delay = kRetryDelay;
+    for (size_t index = 0; index < chunk_count; ++index) {
+      const Chunk& chunk = *queue.front();
+      stream.delivered_bytes += chunk.handle ? chunk.handle->size : chunk.packed->size();
+      for (const uint64_t item_id : chunk.answered_item_ids) RecordAnsweredItem(item_id);
+      RemoveFirstChunk(id);
+    }
     if (stream.delivered_bytes >= local_.memory().outbox_bytes / 4 / streams_.size()) {
       stream.progress_time = rpc_.runtime().GetTime();
       stream.delivered_bytes = 0;
     }
-    for (size_t index = 0; index < chunk_count; ++index) {
-      const std::shared_ptr<Chunk> chunk = std::move(queue.front());
-      queue.pop_front();
-      for (const uint64_t item_id : chunk->answered_item_ids) RecordAnsweredItem(item_id);
-      if (chunk->handle) {
-        throttle_.AddSpooledBytes(id.stream_id, -static_cast<int64_t>(chunk->handle->size));
-        scope_.Spawn(spool_.FreeChunk(*chunk->handle));
-      } else {
-        memory_bytes_ -= chunk->packed->size();
-      }
-    }
-    local_.changed().NotifyAll();
   }
   streams_.erase(id);
 }
 
-Task<> ResultOutbox::DeliverChunks(QueueId id, std::vector<Bytes> payloads) {
-  bool is_probe = false;
-  size_t failure_count = 0;
-  for (Duration delay = kRetryDelay; !state_.IsFenced(id.stream_id);) {
-    StreamRows rows{.stream_id = id.stream_id, .is_urgent = id.is_urgent};
-    if (!is_probe) rows.payloads = payloads;
-    const DeliveryOutcome outcome =
-        co_await relay_.DeliverRows(std::move(rows), failure_count, IsFilling());
-    const bool is_accepted = outcome == wire::DeliverResults::OUTCOME_ACCEPTED;
-    if (is_accepted && !is_probe) break;
-    if (outcome == wire::DeliverResults::OUTCOME_UNREACHABLE) ++failure_count;
-    // After a failure, the rows are sent again only once an empty delivery has been accepted.
-    is_probe = !is_accepted;
-    if (is_probe) {
-      co_await Sleep(rpc_.runtime(), std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
+Task<Result<std::vector<Bytes>>> ResultOutbox::LoadPayloads(Stream& stream) {
+  const auto& queue = stream.queue;
+  std::vector<Bytes> payloads;
+  for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
+                              byte_count < kDeliveryBytes && !queue[payloads.size()]->is_busy;) {
+    Chunk& chunk = *queue[payloads.size()];
+    SealChunk(chunk);
+    chunk.is_busy = true;
+    Result<Bytes> packed = chunk.packed;
+    if (chunk.handle) packed = co_await spool_.ReadChunk(*chunk.handle);
+    if (!packed.ok()) {
+      ReleaseChunks(stream, payloads.size() + 1);
+      co_return packed.status();
     }
+    byte_count += GetPackedBytes(*packed, CompressesEntries(state_, rpc_.transport().GetAddress()));
+    payloads.push_back(*std::move(packed));
   }
+  co_return payloads;
+}
+
+void ResultOutbox::ReleaseChunks(Stream& stream, size_t chunk_count) {
+  for (const auto& chunk : stream.queue | std::views::take(chunk_count)) chunk->is_busy = false;
+  local_.changed().NotifyAll();
+}
+
+Task<bool> ResultOutbox::SendPayloads(QueueId id, std::vector<Bytes> payloads,
+                                      size_t& failure_count) {
+  if (state_.IsFenced(id.stream_id)) co_return false;
+  StreamRows rows{.stream_id = id.stream_id, .is_urgent = id.is_urgent};
+  rows.payloads = std::move(payloads);
+  const DeliveryOutcome outcome =
+      co_await relay_.DeliverRows(std::move(rows), failure_count, IsFilling());
+  if (outcome == wire::DeliverResults::OUTCOME_UNREACHABLE) ++failure_count;
+  co_return outcome == wire::DeliverResults::OUTCOME_ACCEPTED;
+}
+
+void ResultOutbox::RemoveFirstChunk(QueueId id) {
+  auto& queue = streams_.at(id).queue;
+  const Chunk& chunk = *queue.front();
+  if (chunk.handle) {
+    throttle_.AddSpooledBytes(id.stream_id, -static_cast<int64_t>(chunk.handle->size));
+    scope_.Spawn(spool_.FreeChunk(*chunk.handle));
+  } else {
+    memory_bytes_ -= chunk.packed != nullptr ? chunk.packed->size() : chunk.open_rows.size();
+  }
+  queue.pop_front();
+}
+
+Task<> ResultOutbox::DiscardChunks(QueueId id, size_t chunk_count) {
+  const auto& queue = streams_.at(id).queue;
+  for (; chunk_count > 0; --chunk_count) {
+    co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
+    RemoveFirstChunk(id);
+  }
+  local_.changed().NotifyAll();
 }
 
 }  // namespace buftree

@@ -14,6 +14,7 @@
 #include "control/calls.pb.h"
 #include "net/rpc.h"
 #include "node/local_replica.h"
+#include "node/query_repeater.h"
 #include "node/result_relay.h"
 #include "node/result_spool.h"
 #include "node/stream_throttle.h"
@@ -25,7 +26,8 @@ namespace buftree {
 // urgent rows have a queue of their own.
 class ResultOutbox {
  public:
-  ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool& spool, StreamThrottle& throttle);
+  ResultOutbox(Rpc& rpc, LocalReplica& local, ResultSpool& spool, StreamThrottle& throttle,
+               QueryRepeater& repeater);
 
   // Accounts for the undelivered rows of the report's answered rounds. A late stream gets a floor,
   // so that it delays no other. The rest lower the answered round, which keeps the report small.
@@ -80,18 +82,30 @@ class ResultOutbox {
   // Returns whether rows should be sent without waiting for more.
   bool IsFilling() const { return memory_bytes_ >= local_.memory().outbox_bytes / 4; }
   Task<> DeliverStream(QueueId id);
-  Task<> DeliverChunks(QueueId id, std::vector<Bytes> payloads);
+  // Returns the payloads of the first chunks, for one delivery. Those chunks become busy, unless
+  // the spool cannot be read.
+  Task<Result<std::vector<Bytes>>> LoadPayloads(Stream& stream);
+  // Makes the first `chunk_count` chunks no longer busy.
+  void ReleaseChunks(Stream& stream, size_t chunk_count);
+  // Returns whether the gateway has accepted `payloads`, which may be empty.
+  Task<bool> SendPayloads(QueueId id, std::vector<Bytes> payloads, size_t& failure_count);
+  // REQUIRES: the first chunk is not busy.
+  void RemoveFirstChunk(QueueId id);
+  Task<> DiscardChunks(QueueId id, size_t chunk_count);
 
   Rpc& rpc_;
   LocalReplica& local_;
   const ControlState& state_;
   ResultSpool& spool_;
   StreamThrottle& throttle_;
+  QueryRepeater& repeater_;
   // A stream is present for as long as its DeliverStream task runs.
   std::map<QueueId, Stream> streams_;
   // The latest ones, in the order of their deliveries.
   std::deque<AnsweredItem> answered_items_;
   size_t memory_bytes_ = 0;
+  // The stream whose rows were added last.
+  uint64_t last_stream_id_ = 0;
   ResultRelay relay_;
   TaskScope scope_;
 };

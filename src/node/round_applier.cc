@@ -151,7 +151,8 @@ Task<> RoundApplier::AdoptDirectory(const Round& round) {
   if (IsCancelled()) co_return;
   started_round_ = round.plan.number();
   directory_ = round.directory;
-  for (const KeyRange& range : dropped_ranges) local_.tree().DropRange(range);
+  // A replay from any earlier checkpoint reads none of these keys, and drops them again.
+  for (const KeyRange& range : dropped_ranges) local_.tree().DropObsoleteRange(range);
 }
 
 Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges) {
@@ -380,7 +381,10 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
                                 .round = round.plan.number(),
                                 .stream_id = item.stream_id(),
                                 .timeout = has_deadline ? std::optional(timeout) : std::nullopt};
-    if (clipper.IsFinished() && local_.tree().AddUrgentQueries(request, queries)) co_return;
+    if (clipper.IsFinished() && local_.tree().AddUrgentQueries(request, queries)) {
+      if (!queries.empty()) throttle_.RecordQueries(item.stream_id(), queries);
+      co_return;
+    }
   }
   for (QueryClipper clipper(ViewBytes(part.packed), *layout); !clipper.IsFinished();) {
     if (!local_.tree().CanAddQueries()) {

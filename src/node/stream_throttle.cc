@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "round/entry_transfer.h"
 
 namespace buftree {
@@ -31,11 +33,13 @@ uint64_t GetShareBytes(const MemoryPlan& memory) {
 
 }  // namespace
 
-StreamThrottle::StreamThrottle(Runtime& runtime, LocalReplica& local, ResultSpool& spool)
+StreamThrottle::StreamThrottle(Runtime& runtime, LocalReplica& local, ResultSpool& spool,
+                               QueryRepeater& repeater)
     : runtime_(runtime),
       local_(local),
       state_(local.state()),
       spool_(spool),
+      repeater_(repeater),
       changed_(runtime),
       scope_(runtime) {
   scope_.Spawn(UpdateRepeatedly());
@@ -73,15 +77,16 @@ void StreamThrottle::RecordRows(uint64_t stream_id, size_t byte_count) {
 void StreamThrottle::RecordWait(uint64_t stream_id, Duration duration) {
   Stream& stream = GetStream(stream_id);
   stream.wait_duration += duration;
+  if (stream.ExceedsCredit()) period_wait_duration_ += duration;
   CheckShare(stream);
 }
 
 void StreamThrottle::CheckShare(Stream& stream) {
+  if (stream.exceeds_share || !stream.ExceedsCredit()) return;
   const uint64_t credit_bytes = stream.credit_bytes + stream.previous_credit_bytes;
-  if (stream.exceeds_share || stream.row_bytes <= credit_bytes) return;
   const uint64_t other_bytes = period_row_bytes_ - stream.row_bytes;
   if (stream.row_bytes - credit_bytes <= other_bytes + GetShareBytes(local_.memory()) &&
-      stream.wait_duration <=
+      std::max(stream.wait_duration, period_wait_duration_) <=
           std::max(kMinWaitShare, (runtime_.GetTime() - period_start_time_) / 2)) {
     return;
   }
@@ -178,6 +183,7 @@ void StreamThrottle::BeginPeriod() {
   period_round_ = local_.applied().round() + 1;
   period_start_time_ = runtime_.GetTime();
   period_row_bytes_ = 0;
+  period_wait_duration_ = {};
   for (Stream& stream : streams_ | std::views::values) {
     stream.previous_credit_bytes = std::exchange(stream.credit_bytes, 0);
     stream.row_bytes = 0;
@@ -198,12 +204,7 @@ void StreamThrottle::UpdateStream(uint64_t stream_id, Stream& stream) {
   // An answered round becomes unanswered again when a pass takes queries that damage had blocked,
   // so `resumed_round` is kept for as long as `floor_round`.
   if (stream.resumed_round && !IsAnswered(*stream.resumed_round)) return;
-  if (state_.IsFenced(stream_id)) {
-    for (const Portion& portion : std::exchange(stream.portions, {})) {
-      memory_bytes_ -= portion.packed.size();
-      if (portion.handle) scope_.Spawn(spool_.FreeChunk(*portion.handle));
-    }
-  }
+  if (state_.IsFenced(stream_id)) DiscardPortions(stream);
   if (stream.portions.empty()) {
     // Resumed queries that wait for damaged keys do not have their own round.
     if (!std::ranges::contains(local_.tree().ListBlockedQueries(), stream_id,
@@ -213,7 +214,14 @@ void StreamThrottle::UpdateStream(uint64_t stream_id, Stream& stream) {
     }
   } else if (!stream.IsSuspended()) {
     ++stream.transfer_count;
-    scope_.Spawn(ResumeQueries(stream));
+    scope_.Spawn(ResumeQueries(stream_id, stream));
+  }
+}
+
+void StreamThrottle::DiscardPortions(Stream& stream) {
+  for (const Portion& portion : std::exchange(stream.portions, {})) {
+    memory_bytes_ -= portion.packed.size();
+    if (portion.handle) scope_.Spawn(spool_.FreeChunk(*portion.handle));
   }
 }
 
@@ -239,21 +247,23 @@ Task<Result<std::string>> StreamThrottle::TakePortion(Stream& stream) {
   stream.portions.pop_front();
   memory_bytes_ -= portion.packed.size();
   if (!portion.handle) co_return std::move(portion.packed);
-  BUFTREE_CO_ASSIGN(const Bytes payload, co_await spool_.ReadChunk(*portion.handle));
+  const Result<Bytes> payload = co_await spool_.ReadChunk(*portion.handle);
   co_await spool_.FreeChunk(*portion.handle);
-  BUFTREE_CO_ASSIGN(const Bytes packed, DecompressPayload(payload, /*is_compressed=*/true));
+  BUFTREE_CO_RETURN_NOT_OK(payload.status());
+  BUFTREE_CO_ASSIGN(const Bytes packed, DecompressPayload(*payload, /*is_compressed=*/true));
   co_return packed->ToString();
 }
 
 // The rest waits for these to be answered, because the next suspension would move it again.
-Task<> StreamThrottle::ResumeQueries(Stream& stream) {
+Task<> StreamThrottle::ResumeQueries(uint64_t stream_id, Stream& stream) {
   for (uint64_t byte_count = 0; byte_count < GetShareBytes(local_.memory()) &&
                                 !stream.portions.empty() && !stream.IsSuspended();) {
     const Result<std::string> packed = co_await TakePortion(stream);
     if (!packed.ok()) {
-      // The restart has this node's queries repeated.
-      runtime_.Crash(packed.status());
-      co_return;
+      spdlog::error("suspended queries are unreadable: {}", packed.status().message());
+      DiscardPortions(stream);
+      co_await repeater_.RepeatQueries(stream_id);
+      break;
     }
     byte_count += packed->size();
     co_await local_.changed().WaitUntil([this] { return local_.tree().CanAddQueries(); });

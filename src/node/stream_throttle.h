@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "control/calls.pb.h"
 #include "node/local_replica.h"
+#include "node/query_repeater.h"
 #include "node/result_spool.h"
 
 namespace buftree {
@@ -21,7 +22,8 @@ namespace buftree {
 // are later resumed from the key that they had reached. See journal/isolation.md.
 class StreamThrottle {
  public:
-  StreamThrottle(Runtime& runtime, LocalReplica& local, ResultSpool& spool);
+  StreamThrottle(Runtime& runtime, LocalReplica& local, ResultSpool& spool,
+                 QueryRepeater& repeater);
 
   // Records that `packed` queries have been added to the tree.
   void RecordQueries(uint64_t stream_id, std::string_view packed);
@@ -70,6 +72,7 @@ class StreamThrottle {
     // The round under which queries were last resumed, until it is answered.
     std::optional<uint64_t> resumed_round;
 
+    bool ExceedsCredit() const { return row_bytes > credit_bytes + previous_credit_bytes; }
     bool IsSuspended() const { return exceeds_share || exceeds_quota; }
   };
 
@@ -81,13 +84,15 @@ class StreamThrottle {
   void BeginPeriod();
   void UpdateStream(uint64_t stream_id, Stream& stream);
   void UpdateFilter();
-  Task<> ResumeQueries(Stream& stream);
+  void DiscardPortions(Stream& stream);
+  Task<> ResumeQueries(uint64_t stream_id, Stream& stream);
   Task<Result<std::string>> TakePortion(Stream& stream);
 
   Runtime& runtime_;
   LocalReplica& local_;
   const ControlState& state_;
   ResultSpool& spool_;
+  QueryRepeater& repeater_;
   // The streams that may have queries in the tree or here, or rows in the spool.
   std::map<uint64_t, Stream> streams_;
   // A period ends when the queries up to this round have left the tree, so it is about one cycle
@@ -95,6 +100,8 @@ class StreamThrottle {
   uint64_t period_round_ = 0;
   Time period_start_time_{};
   uint64_t period_row_bytes_ = 0;
+  // The time for which the sweep has waited for all streams beyond their credit together.
+  Duration period_wait_duration_{0};
   size_t spooling_stream_count_ = 0;
   // Of the portions that are not in the spool.
   size_t memory_bytes_ = 0;

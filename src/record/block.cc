@@ -136,18 +136,30 @@ Result<size_t> GetBlockSize(std::string_view data) {
   return size;
 }
 
-Status VerifyBlock(std::string_view block) {
+void MaskChecksums(std::span<char> blocks, uint64_t checksum_mask) {
+  while (!blocks.empty()) {
+    const size_t size = ReadBlockHeader({blocks.data(), blocks.size()}).block_size;
+    Checksum checksum = 0;
+    std::memcpy(&checksum, &blocks[size - sizeof checksum], sizeof checksum);
+    checksum ^= checksum_mask;
+    std::memcpy(&blocks[size - sizeof checksum], &checksum, sizeof checksum);
+    blocks = blocks.subspan(size);
+  }
+}
+
+Status VerifyBlock(std::string_view block, uint64_t checksum_mask) {
   ARROW_ASSIGN_OR_RAISE(const size_t size, GetBlockSize(block));
   Checksum checksum = 0;
   std::memcpy(&checksum, &block[size - sizeof checksum], sizeof checksum);
-  if (size != block.size() || checksum != XXH3_64bits(block.data(), size - sizeof checksum)) {
+  if (size != block.size() ||
+      (checksum ^ checksum_mask) != XXH3_64bits(block.data(), size - sizeof checksum)) {
     return MakeCorruption("block checksum mismatch");
   }
   return Status::OK();
 }
 
-Status BlockDecoder::DecodeKeys(std::string_view block) {
-  ARROW_RETURN_NOT_OK(VerifyBlock(block));
+Status BlockDecoder::DecodeKeys(std::string_view block, uint64_t checksum_mask) {
+  ARROW_RETURN_NOT_OK(VerifyBlock(block, checksum_mask));
   const BlockHeader header = ReadBlockHeader(block);
   if (header.version == 0 || header.version > kFormatVersion) {
     return MakeCorruption("unsupported block format version ", header.version);

@@ -37,8 +37,12 @@ class BlockEncoder {
 // Returns the size of the block at the start of `data`, or a corruption error if it is truncated.
 Result<size_t> GetBlockSize(std::string_view data);
 
+// Combines the checksum of each block with `checksum_mask` by XOR. The blocks then pass
+// verification only with that mask. REQUIRES: `blocks` is the output of EncodeBlock calls.
+void MaskChecksums(std::span<char> blocks, uint64_t checksum_mask);
+
 // Returns a corruption error unless `block` is exactly one block with a correct checksum.
-Status VerifyBlock(std::string_view block);
+Status VerifyBlock(std::string_view block, uint64_t checksum_mask = 0);
 
 // Decodes blocks, reusing its memory. Any malformed input yields a corruption error, after which
 // only DecodeKeys and Decode may be called. Not thread-safe.
@@ -46,7 +50,7 @@ class BlockDecoder {
  public:
   // Verifies `block` and decodes everything but the contents of its values. `block` must stay
   // valid until the last call of DecodeValues.
-  Status DecodeKeys(std::string_view block);
+  Status DecodeKeys(std::string_view block, uint64_t checksum_mask = 0);
 
   // Decodes the values of the current block, unless that has been done.
   Status DecodeValues() { return has_values_ ? Status::OK() : DecodeValueSection(); }

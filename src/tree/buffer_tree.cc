@@ -51,9 +51,9 @@ class BufferTreeImpl final : public BufferTree {
         scanner_(context_, store_, false),
         repair_scanner_(context_, store_, true),
         dispatcher_(context_, store_, merger_, queries_, sweeper_),
+        scrubber_(context_, store_),
         scope_(runtime) {
     scope_.Spawn(RunTicks());
-    scope_.Spawn(RunScrubber(context_, store_));
     scope_.Spawn(RunGenerationLimiter(context_, store_, merger_));
   }
 
@@ -78,6 +78,12 @@ class BufferTreeImpl final : public BufferTree {
 
   void DropRange(const KeyRange& range) override {
     if (range.IsEmpty()) return;
+    checkpointer_.RequireFlushBeforeCommit();
+    DropObsoleteRange(range);
+  }
+
+  void DropObsoleteRange(const KeyRange& range) override {
+    if (range.IsEmpty()) return;
     merger_.CancelMerges(range);
     store_.DropRange(range);
     checkpointer_.RecordDrop(range);
@@ -88,6 +94,7 @@ class BufferTreeImpl final : public BufferTree {
     if (range.IsEmpty()) return;
     merger_.CancelMerges(range);
     store_.SetRangeAside(range);
+    checkpointer_.RequireFlushBeforeCommit();
     // A running flush keeps its versions of `range`.
     checkpointer_.RecordDrop({range.lower, range.lower});
     CancelReaders(range);
@@ -131,7 +138,10 @@ class BufferTreeImpl final : public BufferTree {
 
   std::optional<UrgentResults> TakeUrgentResults() override { return urgent_passes_.TakeResults(); }
 
-  void SetQueryFilter(QueryFilter filter) override { sweeper_.SetFilter(std::move(filter)); }
+  void SetQueryFilter(QueryFilter filter) override {
+    urgent_passes_.SetFilter(filter);
+    sweeper_.SetFilter(std::move(filter));
+  }
 
   void ResumeQueries(uint64_t round, std::string_view packed, const RangeSet& ranges) override {
     queries_.ResumeQueries(round, packed, ranges);
@@ -157,11 +167,15 @@ class BufferTreeImpl final : public BufferTree {
     return queries_.ListBlockedQueries();
   }
 
+  uint64_t GetQueryLossCount() const override { return sweeper_.query_loss_count(); }
+  void ReleaseLostQueries(uint64_t loss_count) override { sweeper_.ReleaseLostQueries(loss_count); }
+
   std::unique_ptr<TreeScan> OpenScan(ScanRequest request) override {
     return (request.is_repair ? repair_scanner_ : scanner_).OpenScan(std::move(request));
   }
 
   const RangeSet& GetDamagedRanges() const override { return store_.damaged_ranges(); }
+  uint64_t GetManifestDamageCount() const override { return checkpointer_.manifest_damage_count(); }
 
   uint64_t EstimateBytes(const KeyRange& range) const override {
     return store_.EstimateBytes(range);
@@ -177,6 +191,7 @@ class BufferTreeImpl final : public BufferTree {
         .disk_bytes = context_.data_file->GetUsedBytes() + checkpointer_.GetManifestBytes(),
         .retained_bytes = store_.generations().GetBytes(),
         .cached_bytes = context_.cache.GetBytes(),
+        .unverified_bytes = scrubber_.EstimateUnverifiedBytes(),
         .generation_counts = store_.generation_counts(),
         .waiting_query_count = queries_.EstimateQueryCount() + sweeper_.EstimateQueryCount(),
         .answered_urgent_count = urgent_passes_.answered_count(),
@@ -238,6 +253,7 @@ class BufferTreeImpl final : public BufferTree {
   Scanner scanner_;
   Scanner repair_scanner_;
   Dispatcher dispatcher_;
+  Scrubber scrubber_;
   size_t recent_update_bytes_ = 0;
   TaskScope scope_;
 };
@@ -249,6 +265,8 @@ Result<std::unique_ptr<BufferTree>> OpenTree(Runtime& runtime, FileSystem& file_
                                              std::function<void()> on_change) {
   Manifest manifest(file_system);
   ARROW_ASSIGN_OR_RAISE(Manifest::Contents contents, manifest.Recover());
+  // An earlier process may have written blocks that the manifest does not list.
+  contents.data_file->SkipWriteNumbers(static_cast<uint32_t>(runtime.GenerateRandom()));
   return std::make_unique<BufferTreeImpl>(runtime, file_system, options, limits,
                                           std::move(manifest), std::move(contents),
                                           std::move(on_change));

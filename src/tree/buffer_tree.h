@@ -32,7 +32,7 @@ struct TreeOptions {
   // Updates and checkpoint state become durable within about this time without a request. While
   // updates arrive, a tree with much memory and data takes up to 4 times as long.
   Duration flush_interval = std::chrono::seconds(30);
-  // Every stored block is verified about once per interval.
+  // Every stored block and the manifest are verified about once per interval.
   Duration scrub_interval = std::chrono::hours(24);
   // The number of merges and passes of the sweep that may run at once; at least 2 are used.
   size_t thread_count = 1;
@@ -130,6 +130,8 @@ struct TreeStatistics {
   uint64_t buffered_bytes = 0;  // Compressed bytes in on-disk buffers.
   uint64_t retained_bytes = 0;  // Compressed bytes in previous generations.
   uint64_t cached_bytes = 0;    // Copies of extents in spare memory.
+  // Stored bytes that remain to be verified because damage has been found elsewhere.
+  uint64_t unverified_bytes = 0;
   GenerationCounts generation_counts;
   uint64_t waiting_query_count = 0;
   uint64_t answered_urgent_count = 0;  // Urgent requests that did not wait for the sweep.
@@ -148,7 +150,8 @@ struct TreeStatistics {
 class BufferTree {
  public:
   // Recovers the tree from the files whose names start with "tree-", or creates an empty one.
-  // Blocks. Returns a corruption error, and deletes nothing, if the metadata is unreadable.
+  // Blocks. Returns a corruption error, and deletes nothing, if the metadata is unreadable. If the
+  // data file is truncated or outdated, the tree starts with damaged ranges.
   // `on_change` runs on the event loop whenever the result of a getter may have changed.
   static Result<std::unique_ptr<BufferTree>> Open(Runtime& runtime, FileSystem& file_system,
                                                   const TreeOptions& options,
@@ -170,8 +173,12 @@ class BufferTree {
   virtual void AddCopies(std::string_view packed) = 0;
 
   // Removes every version and every waiting query in `range`, as a metadata edit. Versions that
-  // are added later are unaffected. Clears the damage in `range`.
+  // are added later are unaffected. Clears the damage in `range`. The drop, and every later change,
+  // becomes durable only after a flush that no further such drop has overlapped.
   virtual void DropRange(const KeyRange& range) = 0;
+
+  // As DropRange, but may become durable with any earlier checkpoint state, so it delays no commit.
+  virtual void DropObsoleteRange(const KeyRange& range) = 0;
 
   // As DropRange, but the versions on disk keep their pages, also across recovery and later drops,
   // until they are released. Nothing reads them. Versions in memory stay in the tree.
@@ -233,7 +240,7 @@ class BufferTree {
   virtual std::optional<UrgentResults> TakeUrgentResults() = 0;
 
   // Replaces the filter, which applies to each query when the sweep reaches it, and to running
-  // ranges within a chunk of results.
+  // ranges within a chunk of results. The urgent requests that it matches are left to the sweep.
   virtual void SetQueryFilter(QueryFilter filter) = 0;
 
   // Adds suspended queries again, as part of `round` and restricted to `ranges`. They return the
@@ -253,6 +260,11 @@ class BufferTree {
   // Covers the queries that wait for damaged keys, with a few elements per stream.
   virtual std::vector<BlockedStamps> ListBlockedQueries() const = 0;
 
+  // Increases whenever spilled queries are unreadable. They are lost, and their round stays
+  // unanswered until DiscardQueries, or until ReleaseLostQueries is called with the current count.
+  virtual uint64_t GetQueryLossCount() const = 0;
+  virtual void ReleaseLostQueries(uint64_t loss_count) = 0;
+
   // Scans. Any number may be open; they share a part of the memory budget.
 
   // Reads fail once the horizon of a remaining key exceeds `end_stamp`.
@@ -263,6 +275,8 @@ class BufferTree {
   // Returns the keys of blocks that are unreadable or failed verification. Queries that need them
   // stay unanswered and merges avoid them until DropRange covers them; all other work continues.
   virtual const RangeSet& GetDamagedRanges() const = 0;
+  // Counts how often the scrub has found the manifest damaged, which is then written again.
+  virtual uint64_t GetManifestDamageCount() const = 0;
 
   // Estimates the compressed bytes in `range`, on disk and in memory, from metadata.
   virtual uint64_t EstimateBytes(const KeyRange& range) const = 0;

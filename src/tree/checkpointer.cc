@@ -1,9 +1,12 @@
 #include "tree/checkpointer.h"
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
 #include <tuple>
 #include <utility>
+
+#include <spdlog/spdlog.h>
 
 #include "base/check.h"
 #include "tree/extent_output.h"
@@ -14,6 +17,8 @@ namespace {
 
 // The fewest extents for which a flush starts another worker.
 constexpr size_t kMinFlushExtentCount = 4;
+// A full disk may prevent the snapshot that replaces a damaged manifest.
+constexpr Duration kRepeatedVerificationDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -26,6 +31,7 @@ Checkpointer::Checkpointer(TreeContext& context, VersionStore& store, Manifest m
       flushed_state_(state),
       durable_state_(std::move(state)),
       manifest_bytes_(manifest_.GetSize()),
+      verification_time_(context.runtime.GetTime() + context.options.scrub_interval),
       scope_(context.runtime) {
   scope_.Spawn(RunFlushes());
   scope_.Spawn(RunCommits());
@@ -88,10 +94,10 @@ bool Checkpointer::IsFlushDue() const {
   return dirty_time_ && (is_flush_requested_ || IsMemoryFull() || IsOverdue(*dirty_time_));
 }
 
-// A drop must not become durable before the state that describes it. Later edits depend on it.
 bool Checkpointer::IsCommitDue() const {
-  return flushed_drop_count_ == store_.GetDropCount() &&
-         (has_uncommitted_flush_ || !store_.uncommitted().removed_extents.empty());
+  return satisfied_flush_count_ == required_flush_count_ &&
+         (has_uncommitted_flush_ || is_manifest_damaged_ ||
+          !store_.uncommitted().removed_extents.empty());
 }
 
 Task<> Checkpointer::RunFlushes() {
@@ -100,10 +106,10 @@ Task<> Checkpointer::RunFlushes() {
     const Time dirty_time = *std::exchange(dirty_time_, std::nullopt);
     is_running_flush_requested_ = std::exchange(is_flush_requested_, false);
     std::string state = latest_state_;
-    const uint64_t drop_count = store_.GetDropCount();
+    const uint64_t required_count = required_flush_count_;
     co_await FlushMemory(dirty_time);
     flushed_state_ = std::move(state);
-    flushed_drop_count_ = drop_count;
+    satisfied_flush_count_ = required_count;
     has_uncommitted_flush_ = true;
     context_.NotifyChange();
   }
@@ -205,11 +211,30 @@ void Checkpointer::InstallFlushedExtents(ExtentList extents, const RangeSet& dro
 }
 
 Task<> Checkpointer::RunCommits() {
+  const auto is_verification_due = [this] {
+    return context_.runtime.GetTime() >= verification_time_;
+  };
   while (true) {
-    co_await context_.changed.WaitUntil([this] { return IsCommitDue(); });
+    co_await context_.changed.WaitUntil([&] { return IsCommitDue() || is_verification_due(); });
+    if (is_verification_due()) co_await VerifyManifest();
+    if (!IsCommitDue()) continue;
     co_await CommitEdits();
     context_.NotifyChange();
   }
+}
+
+Task<> Checkpointer::VerifyManifest() {
+  const Status status = co_await Offload(context_.runtime, [this] { return manifest_.Verify(); });
+  Duration delay = context_.options.scrub_interval;
+  if (IsCorruption(status)) {
+    spdlog::error("{}; writing the manifest again", status.message());
+    is_manifest_damaged_ = true;
+    ++manifest_damage_count_;
+    delay = std::min(delay, kRepeatedVerificationDelay);
+  } else if (!status.ok()) {
+    context_.runtime.Crash(status);
+  }
+  verification_time_ = context_.runtime.GetTime() + delay;
 }
 
 Task<> Checkpointer::CommitEdits() {
@@ -218,7 +243,8 @@ Task<> Checkpointer::CommitEdits() {
   const Checkpoint checkpoint{flushed_state_, store_.horizon()};
   // The index in memory is somewhat larger than a snapshot of it.
   std::optional<std::tuple<RunMap, Generations, SetAsideRuns>> snapshot;
-  if (manifest_bytes_ > (2 * context_.data_file->index_bytes()) + context_.limits.extent_bytes) {
+  if (std::exchange(is_manifest_damaged_, false) ||
+      manifest_bytes_ > (2 * context_.data_file->index_bytes()) + context_.limits.extent_bytes) {
     snapshot.emplace(store_.runs(), store_.generations(), store_.set_aside_runs());
   }
   if (context_.options.commit_barrier) co_await context_.options.commit_barrier();

@@ -14,7 +14,8 @@
 namespace buftree::tree {
 
 // Makes the tree durable: flushes the memory buffer as a run, commits edits to the manifest, and
-// then returns the space that they released.
+// then returns the space that they released. Verifies the manifest once per scrub interval, and
+// replaces a damaged one with a snapshot.
 //
 // A flush advances through the key space only as fast as memory fills, and includes the updates
 // that arrive meanwhile. As in replacement selection, that makes a run twice as large as memory.
@@ -29,9 +30,12 @@ class Checkpointer {
   // Each follows the corresponding change of the store.
   void RecordUpdates();
   void RecordDrop(const KeyRange& range);
+  // No commit starts until a flush that starts after this call has ended.
+  void RequireFlushBeforeCommit() { ++required_flush_count_; }
 
   bool HasMemoryForUpdates() const;
   uint64_t GetManifestBytes() const { return manifest_bytes_; }
+  uint64_t manifest_damage_count() const { return manifest_damage_count_; }
 
  private:
   size_t GetUpdateBudget() const;
@@ -52,6 +56,7 @@ class Checkpointer {
   void InstallFlushedExtents(ExtentList extents, const RangeSet& dropped_ranges, RunId run_id);
   Task<> RunCommits();
   Task<> CommitEdits();
+  Task<> VerifyManifest();
   Task<> RunReclamation();
 
   TreeContext& context_;
@@ -70,10 +75,14 @@ class Checkpointer {
   bool is_running_flush_requested_ = false;
   // One for each running FlushKeys.
   std::list<RangeSet> dropped_during_flushes_;
-  // The number of drops that `flushed_state_` describes.
-  uint64_t flushed_drop_count_ = 0;
+  // The calls of RequireFlushBeforeCommit, and those that precede `flushed_state_`.
+  uint64_t required_flush_count_ = 0;
+  uint64_t satisfied_flush_count_ = 0;
   bool has_uncommitted_flush_ = false;
   uint64_t manifest_bytes_;
+  Time verification_time_;
+  bool is_manifest_damaged_ = false;
+  uint64_t manifest_damage_count_ = 0;
 
   TaskScope scope_;
 };

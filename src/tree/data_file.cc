@@ -8,7 +8,8 @@
 namespace buftree::tree {
 
 Status ReadStoredBytes(File& file, uint64_t offset, std::span<char> output, IoTag tag) {
-  const Status status = file.Read(offset, output, tag);
+  Status status = file.Read(offset, output, tag);
+  if (!status.ok() && !IsCorruption(status)) status = file.Read(offset, output, tag);
   return status.ok() ? status : MakeCorruption(status.message());
 }
 
@@ -53,9 +54,9 @@ void DataFile::ChangePageReferences(uint64_t begin, uint64_t end, int delta) {
 }
 
 Status DataFile::FinishRecovery() {
-  ARROW_ASSIGN_OR_RAISE(const uint64_t file_size, file_->GetSize());
+  ARROW_ASSIGN_OR_RAISE(recovered_bytes_, file_->GetSize());
   const std::scoped_lock lock(mutex_);
-  end_offset_ = std::max(RoundUpToIoAlignment(file_size), reference_counts_.rbegin()->first);
+  end_offset_ = std::max(RoundUpToIoAlignment(recovered_bytes_), reference_counts_.rbegin()->first);
   released_ranges_.clear();
   for (auto step = reference_counts_.begin(); step != reference_counts_.end(); ++step) {
     const auto next = std::next(step);

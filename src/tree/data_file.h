@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -16,7 +17,8 @@
 namespace buftree::tree {
 
 // Fills `output` from `file`. Stored bytes that cannot be read are as lost as those that fail their
-// checksum, so every failure is a corruption error.
+// checksum, so every failure is a corruption error. An I/O error may be transient, so the read is
+// attempted twice.
 Status ReadStoredBytes(File& file, uint64_t offset, std::span<char> output, IoTag tag);
 
 // The sparse file that holds all blocks, and the allocator of its pages. A page is reference
@@ -35,8 +37,16 @@ class DataFile {
   // REQUIRES: after FinishRecovery, every such page has a reference.
   void ChangeReferences(uint64_t offset, uint64_t size, int delta);
 
+  // Returns a number above those of all earlier calls and of RaiseWriteNumber.
+  uint64_t TakeWriteNumber() { return ++write_number_; }
+  // These two require that no other thread uses the file.
+  void RaiseWriteNumber(uint64_t number) { write_number_ = std::max(write_number_.load(), number); }
+  void SkipWriteNumbers(uint32_t count) { write_number_ += count; }
+
   // Treats every page that has no reference now as released. Blocks.
   Status FinishRecovery();
+  // The size of the file at FinishRecovery.
+  uint64_t recovered_bytes() const { return recovered_bytes_; }
 
   bool HasReleasedPages() const;
 
@@ -60,6 +70,8 @@ class DataFile {
 
   const std::shared_ptr<File> file_;
   std::atomic<size_t> index_bytes_ = 0;
+  std::atomic<uint64_t> write_number_ = 0;
+  uint64_t recovered_bytes_ = 0;
 
   mutable std::mutex mutex_;
   // Each count applies from its offset up to the next one.

@@ -120,7 +120,8 @@ ExtentPtr Extent::Clip(const KeyRange& bounds) const {
       .range = range().Intersect(bounds),
       .summary = ScaleSummary(summary(), index_.GetBeginOffset(end) - begin_offset),
       .granules = {std::from_range, std::span(index_.granules).subspan(first, end - first)},
-      .keys = index_.keys.substr(key_begin, index_.granules[end - 1].key_end - key_begin)};
+      .keys = index_.keys.substr(key_begin, index_.granules[end - 1].key_end - key_begin),
+      .write_number = index_.write_number};
   for (Granule& granule : clipped.granules) {
     granule.end_offset -= begin_offset;
     granule.key_end -= key_begin;

@@ -50,6 +50,9 @@ struct ExtentIndex {
   std::vector<Granule> granules;
   // The concatenated lower keys of the granules after the first.
   std::string keys;
+  // The mask of the blocks' checksums, so that earlier contents of the same pages fail
+  // verification. Later writes have higher numbers. 0 for a resident extent.
+  uint64_t write_number = 0;
 
   std::string_view GetLowerKey(size_t index) const {
     if (index == 0) return range.lower;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "record/block.h"
 
 namespace buftree::tree {
 namespace {
@@ -48,6 +49,8 @@ Status ExtentOutput::WriteExtents(IoPriority priority) {
     AlignedBuffer buffer(extent.contents.size());
     std::fill(std::ranges::copy(extent.contents, buffer.data()).out, buffer.data() + buffer.size(),
               '\0');
+    extent.index.write_number = data_file.TakeWriteNumber();
+    MaskChecksums(buffer.span().first(extent.contents.size()), extent.index.write_number);
     const uint64_t offset = data_file.Allocate(buffer.size());
     const Status status = data_file.file().Write(offset, buffer.span(), {priority, purpose_});
     if (status.ok()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -19,8 +20,8 @@ constexpr const char* kTemporaryName = "tree-manifest.tmp";
 constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
-// Version 2 added generations and runs that are set aside. Its records may follow those of version
-// 1 in one file.
+// Version 2 added generations, write numbers and runs that are set aside. Its records may follow
+// those of version 1 in one file.
 constexpr uint64_t kMinFormatVersion = 1;
 constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kFrameBytes = 256 * kKiB;
@@ -76,6 +77,7 @@ void StoreExtent(const Extent& extent, stored::Extent& output) {
   output.set_granules(std::string_view(reinterpret_cast<const char*>(index.granules.data()),
                                        index.granules.size() * sizeof(Granule)));
   output.set_keys(index.keys);
+  output.set_write_number(index.write_number);
 }
 
 Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFile> data_file) {
@@ -83,13 +85,15 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
                     .summary = {0, input.entry_count(), input.obsolete_count(), input.min_stamp(),
                                 input.max_stamp()},
                     .granules = std::vector<Granule>(input.granules().size() / sizeof(Granule)),
-                    .keys = input.keys()};
+                    .keys = input.keys(),
+                    .write_number = input.write_number()};
   input.granules().copy(reinterpret_cast<char*>(index.granules.data()),
                         index.granules.size() * sizeof(Granule));
   index.summary.bytes = index.GetBeginOffset(index.granules.size());
   if (!index.IsValid() || input.offset() > INT64_MAX) {
     return MakeCorruption(kManifestName, " has an invalid extent at offset ", input.offset());
   }
+  data_file->RaiseWriteNumber(index.write_number);
   return std::make_shared<const Extent>(std::move(index), std::move(data_file), input.offset());
 }
 
@@ -144,6 +148,49 @@ Status ApplyFrame(std::string_view records, Manifest::Contents& contents) {
     ARROW_RETURN_NOT_OK(ApplyRecord(record, contents));
   }
   return Status::OK();
+}
+
+// Passes the verified records of each committed frame to `visit`, and returns the committed size.
+Result<uint64_t> ReadFrames(File& file, const std::function<Status(std::string_view)>& visit) {
+  ARROW_ASSIGN_OR_RAISE(const auto header, ReadHeader<FileHeader>(file, 0));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t file_size, file.GetSize());
+  if (header.magic != kMagic || header.checksum != header.ComputeChecksum() ||
+      header.committed_size > file_size) {
+    return MakeCorruption(kManifestName, " has an invalid header or is truncated");
+  }
+  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
+    return Status::NotImplemented(kManifestName, " has format version ", header.version,
+                                  "; this build reads versions ", kMinFormatVersion, " to ",
+                                  kFormatVersion);
+  }
+  const uint64_t end_offset = header.committed_size;
+  // Frames are small, so they are read through a window that spans many.
+  AlignedBuffer window;
+  uint64_t window_offset = 0;
+  const auto read_bytes = [&](uint64_t offset, uint64_t size) -> Result<std::string_view> {
+    if (size > end_offset - offset) return MakeCorruption(kManifestName, " has a truncated frame");
+    if (offset + size > window_offset + window.size()) {
+      window = AlignedBuffer(
+          std::max(size, std::min<uint64_t>(kMaxIoRequestBytes, end_offset - offset)));
+      window_offset = offset;
+      ARROW_RETURN_NOT_OK(ReadStoredBytes(file, offset, window.span(), IoPriority::kForeground));
+    }
+    return std::string_view(window.data() + (offset - window_offset), size);
+  };
+  for (uint64_t offset = kIoAlignment; offset < end_offset;) {
+    FrameHeader frame;
+    ARROW_ASSIGN_OR_RAISE(std::string_view bytes, read_bytes(offset, sizeof frame));
+    bytes.copy(reinterpret_cast<char*>(&frame), sizeof frame);
+    ARROW_ASSIGN_OR_RAISE(bytes,
+                          read_bytes(offset, sizeof frame + std::min(frame.size, end_offset)));
+    const std::string_view records = bytes.substr(sizeof frame);
+    if (frame.checksum != XXH3_64bits_withSeed(records.data(), records.size(), offset)) {
+      return MakeCorruption(kManifestName, " has a checksum mismatch at offset ", offset);
+    }
+    ARROW_RETURN_NOT_OK(visit(records));
+    offset += RoundUpToIoAlignment(bytes.size());
+  }
+  return end_offset;
 }
 
 // Writes the frames of one commit.
@@ -254,7 +301,10 @@ Result<Manifest::Contents> Manifest::Recover() {
   if (has_manifest) {
     ARROW_ASSIGN_OR_RAISE(file_, file_system_.OpenFile(kManifestName));
     ARROW_RETURN_NOT_OK(file_->Sync());
-    ARROW_RETURN_NOT_OK(ReadRecords(contents));
+    const auto apply_frame = [&](std::string_view records) {
+      return ApplyFrame(records, contents);
+    };
+    ARROW_ASSIGN_OR_RAISE(size_, ReadFrames(*file_, apply_frame));
     if (std::ranges::contains(names, kTemporaryName)) {
       ARROW_RETURN_NOT_OK(file_system_.RemoveFile(kTemporaryName));
     }
@@ -267,45 +317,17 @@ Result<Manifest::Contents> Manifest::Recover() {
   return contents;
 }
 
-Status Manifest::ReadRecords(Contents& contents) {
-  ARROW_ASSIGN_OR_RAISE(const auto header, ReadHeader<FileHeader>(*file_, 0));
-  ARROW_ASSIGN_OR_RAISE(const uint64_t file_size, file_->GetSize());
-  if (header.magic != kMagic || header.checksum != header.ComputeChecksum() ||
-      header.committed_size > file_size) {
-    return MakeCorruption(kManifestName, " has an invalid header or is truncated");
+Status Manifest::Verify() const {
+  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system_.ListFiles());
+  if (!std::ranges::contains(names, kDataName)) return Status::IOError(kDataName, " was removed");
+  if (!std::ranges::contains(names, kManifestName)) {
+    return MakeCorruption(kManifestName, " was removed");
   }
-  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
-    return Status::NotImplemented(kManifestName, " has format version ", header.version,
-                                  "; this build reads versions ", kMinFormatVersion, " to ",
-                                  kFormatVersion);
-  }
-  size_ = header.committed_size;
-  // Frames are small, so they are read through a window that spans many.
-  AlignedBuffer window;
-  uint64_t window_offset = 0;
-  const auto read_bytes = [&](uint64_t offset, uint64_t size) -> Result<std::string_view> {
-    if (size > size_ - offset) return MakeCorruption(kManifestName, " has a truncated frame");
-    if (offset + size > window_offset + window.size()) {
-      window =
-          AlignedBuffer(std::max(size, std::min<uint64_t>(kMaxIoRequestBytes, size_ - offset)));
-      window_offset = offset;
-      ARROW_RETURN_NOT_OK(ReadStoredBytes(*file_, offset, window.span(), IoPriority::kForeground));
-    }
-    return std::string_view(window.data() + (offset - window_offset), size);
-  };
-  for (uint64_t offset = kIoAlignment; offset < size_;) {
-    FrameHeader frame;
-    ARROW_ASSIGN_OR_RAISE(std::string_view bytes, read_bytes(offset, sizeof frame));
-    bytes.copy(reinterpret_cast<char*>(&frame), sizeof frame);
-    ARROW_ASSIGN_OR_RAISE(bytes, read_bytes(offset, sizeof frame + std::min(frame.size, size_)));
-    const std::string_view records = bytes.substr(sizeof frame);
-    if (frame.checksum != XXH3_64bits_withSeed(records.data(), records.size(), offset)) {
-      return MakeCorruption(kManifestName, " has a checksum mismatch at offset ", offset);
-    }
-    ARROW_RETURN_NOT_OK(ApplyFrame(records, contents));
-    offset += RoundUpToIoAlignment(bytes.size());
-  }
-  return Status::OK();
+  ARROW_ASSIGN_OR_RAISE(const std::shared_ptr<File> file, file_system_.OpenFile(kManifestName));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t size,
+                        ReadFrames(*file, [](std::string_view) { return Status::OK(); }));
+  if (size == size_) return Status::OK();
+  return MakeCorruption(kManifestName, " has the committed size ", size, ", not ", size_);
 }
 
 Status Manifest::Append(std::span<const RunEdit> edits, const Checkpoint& checkpoint) {

@@ -50,11 +50,13 @@ class Manifest {
   Status WriteSnapshot(const RunMap& runs, const Generations& generations,
                        const SetAsideRuns& set_aside_runs, const Checkpoint& checkpoint);
 
+  // Reads the file as Recover would. Returns a corruption error if it is damaged, outdated or
+  // missing, which WriteSnapshot repairs, and an I/O error if the data file is missing.
+  Status Verify() const;
+
   uint64_t GetSize() const { return size_; }
 
  private:
-  Status ReadRecords(Contents& contents);
-
   FileSystem& file_system_;
   std::shared_ptr<File> file_;
   uint64_t size_ = 0;

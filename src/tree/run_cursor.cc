@@ -104,7 +104,7 @@ Status RunCursor::DecodeNextBlock() {
   if (IsBorrowing()) ShrinkBuffer();
   const std::string_view bytes = window_.substr(block_offset_ - window_offset_);
   ARROW_ASSIGN_OR_RAISE(const size_t size, GetBlockSize(bytes));
-  ARROW_RETURN_NOT_OK(decoder_.DecodeKeys(bytes.substr(0, size)));
+  ARROW_RETURN_NOT_OK(decoder_.DecodeKeys(bytes.substr(0, size), GetExtent().index().write_number));
   if (decoder_.GetEntryCount() == 0) return MakeCorruption("stored block has no entries");
   block_offset_ += size;
   return Status::OK();

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
+#include <optional>
 #include <ranges>
-#include <vector>
+#include <string>
+#include <tuple>
+#include <utility>
 
 #include "record/block.h"
 
@@ -15,39 +19,71 @@ constexpr RunId kGenerationsRunId = UINT64_MAX;
 constexpr int kStepsPerInterval = 64;
 constexpr Duration kMaxStepInterval = std::chrono::seconds(10);
 
+// The start verifies this many of the extents that were written last.
+constexpr size_t kCheckedExtentCount = 4;
+
 struct Damage {
-  KeyRange range;
+  RangeSet ranges;
   Status reason;
 };
 
-Status VerifyGranule(std::string_view bytes) {
+Status VerifyGranule(std::string_view bytes, uint64_t write_number) {
   while (!bytes.empty()) {
     ARROW_ASSIGN_OR_RAISE(const size_t size, GetBlockSize(bytes));
-    ARROW_RETURN_NOT_OK(VerifyBlock(bytes.substr(0, size)));
+    ARROW_RETURN_NOT_OK(VerifyBlock(bytes.substr(0, size), write_number));
     bytes.remove_prefix(size);
   }
   return Status::OK();
 }
 
-std::vector<Damage> FindDamage(const Extent& extent) {
+Damage FindDamage(const Extent& extent, IoPriority priority) {
   const ExtentIndex& index = extent.index();
+  const IoTag tag(priority, IoPurpose::kScrub);
   AlignedBuffer buffer;
-  const Result<std::string_view> bytes = extent.ReadFromDisk(
-      0, index.summary.bytes, {IoPriority::kBackground, IoPurpose::kScrub}, buffer);
-  std::vector<Damage> damage;
+  const Result<std::string_view> bytes = extent.ReadFromDisk(0, index.summary.bytes, tag, buffer);
+  Damage damage;
   for (size_t granule = 0; granule < index.granules.size(); ++granule) {
     const uint32_t begin = index.GetBeginOffset(granule);
     const uint32_t end = index.granules[granule].end_offset;
     // After a failed read of the extent, single reads tell which granules are affected.
     const Result<std::string_view> granule_bytes =
-        bytes.ok()
-            ? bytes->substr(begin, end - begin)
-            : extent.ReadFromDisk(begin, end, {IoPriority::kBackground, IoPurpose::kScrub}, buffer);
-    const Status status =
-        granule_bytes.ok() ? VerifyGranule(*granule_bytes) : granule_bytes.status();
-    if (!status.ok()) damage.push_back({index.GetGranuleRange(granule), status});
+        bytes.ok() ? bytes->substr(begin, end - begin)
+                   : extent.ReadFromDisk(begin, end, tag, buffer);
+    const Status status = granule_bytes.ok() ? VerifyGranule(*granule_bytes, index.write_number)
+                                             : granule_bytes.status();
+    if (status.ok()) continue;
+    damage.ranges.Add(index.GetGranuleRange(granule));
+    damage.reason = status;
   }
   return damage;
+}
+
+// Returns the keys of the granules that do not end within the first `file_bytes` of the data file.
+Damage FindTruncation(const Extent& extent, uint64_t file_bytes) {
+  const ExtentIndex& index = extent.index();
+  const auto first = std::ranges::partition_point(index.granules, [&](const Granule& granule) {
+    return RoundUpToIoAlignment(extent.offset() + granule.end_offset) <= file_bytes;
+  });
+  if (first == index.granules.end()) return {};
+  return {
+      RangeSet({std::string(index.GetLowerKey(first - index.granules.begin())), index.range.upper}),
+      MakeCorruption("the data file is truncated to ", file_bytes, " bytes")};
+}
+
+void RecordDamage(VersionStore& store, const Damage& damage, uint64_t drop_count) {
+  for (const KeyRange& range : damage.ranges) store.AddDamage(range, damage.reason, drop_count);
+}
+
+// Returns the parts within `range` of the extents of all runs and generations.
+ExtentList CollectExtents(const VersionStore& store, const KeyRange& range) {
+  ExtentList extents;
+  const auto add_runs = [&](const RunMap& runs) {
+    for (const Run& run : runs | std::views::values)
+      extents.append_range(run.Clip(range).extents());
+  };
+  add_runs(store.runs());
+  for (const Generation* generation : store.generations().Select(range)) add_runs(generation->runs);
+  return extents;
 }
 
 ExtentPtr FindExtent(const VersionStore& store, RunId run_id, size_t index) {
@@ -64,36 +100,110 @@ RunId FindNextRunId(const VersionStore& store, RunId run_id) {
 
 }  // namespace
 
-Task<> RunScrubber(TreeContext& context, VersionStore& store) {
-  const Duration interval = context.options.scrub_interval;
+Scrubber::Scrubber(TreeContext& context, VersionStore& store)
+    : context_(context), store_(store), scope_(context.runtime) {
+  CheckDataFile();
+  scope_.Spawn(VerifyPeriodically());
+  scope_.Spawn(VerifyAfterDamage());
+}
+
+void Scrubber::CheckDataFile() {
+  const uint64_t file_bytes = context_.data_file->recovered_bytes();
+  ExtentList extents = CollectExtents(store_, {});
+  for (const ExtentPtr& extent : extents) {
+    RecordDamage(store_, FindTruncation(*extent, file_bytes), store_.GetDropCount());
+  }
+  // A data file that is older than the manifest lacks at least the newest extent.
+  std::ranges::stable_sort(extents, std::greater(),
+                           [](const ExtentPtr& extent) { return extent->index().write_number; });
+  for (const ExtentPtr& extent : extents | std::views::take(kCheckedExtentCount)) {
+    RecordDamage(store_, FindDamage(*extent, IoPriority::kForeground), store_.GetDropCount());
+  }
+}
+
+uint64_t Scrubber::EstimateUnverifiedBytes() const {
+  uint64_t byte_count = 0;
+  for (const KeyRange& range : unverified_ranges_) byte_count += store_.EstimateBytes(range);
+  return byte_count;
+}
+
+Task<> Scrubber::VerifyPeriodically() {
+  const Duration interval = context_.options.scrub_interval;
   const Duration step_interval = std::min(interval / kStepsPerInterval, kMaxStepInterval);
   RunId run_id = kLeafRunId;
   // A random start covers the leaves even if the process restarts more often than the interval.
   size_t extent_index =
-      context.runtime.GenerateRandom() % (GetRun(store.runs(), run_id).extents().size() + 1);
+      context_.runtime.GenerateRandom() % (GetRun(store_.runs(), run_id).extents().size() + 1);
   double credit_bytes = 0;
   while (true) {
-    co_await Sleep(context.runtime, step_interval);
-    if (context.has_open_repairs) continue;
-    uint64_t stored_bytes = store.generations().GetBytes();
-    for (const Run& run : store.runs() | std::views::values) stored_bytes += run.GetBytes();
+    co_await Sleep(context_.runtime, step_interval);
+    if (context_.has_open_repairs) continue;
+    uint64_t stored_bytes = store_.generations().GetBytes();
+    for (const Run& run : store_.runs() | std::views::values) stored_bytes += run.GetBytes();
     credit_bytes += static_cast<double>(stored_bytes) * step_interval.count() / interval.count();
-    while (!store.runs().empty() || store.generations().GetBytes() != 0) {
-      const ExtentPtr extent = FindExtent(store, run_id, extent_index);
+    while (!store_.runs().empty() || store_.generations().GetBytes() != 0) {
+      const ExtentPtr extent = FindExtent(store_, run_id, extent_index);
       if (extent == nullptr) {
-        run_id = FindNextRunId(store, run_id);
+        run_id = FindNextRunId(store_, run_id);
         extent_index = 0;
         continue;
       }
-      if (credit_bytes < extent->summary().bytes || context.has_open_repairs) break;
+      if (credit_bytes < extent->summary().bytes || context_.has_open_repairs) break;
       credit_bytes -= extent->summary().bytes;
       ++extent_index;
-      const uint64_t drop_count = store.GetDropCount();
-      const std::vector<Damage> damage =
-          co_await Offload(context.runtime, [&] { return FindDamage(*extent); });
-      for (const auto& [range, reason] : damage) store.AddDamage(range, reason, drop_count);
+      const uint64_t drop_count = store_.GetDropCount();
+      const auto verify = [&] { return FindDamage(*extent, IoPriority::kBackground); };
+      RecordDamage(store_, co_await Offload(context_.runtime, verify), drop_count);
     }
   }
+}
+
+Task<> Scrubber::VerifyAfterDamage() {
+  std::string position;
+  for (bool is_near_damage = false;;) {
+    std::optional<std::string> damaged_key;
+    co_await context_.changed.WaitUntil([&] {
+      if (!damaged_key) damaged_key = store_.TakeDamagedKey();
+      return damaged_key || !unverified_ranges_.IsEmpty();
+    });
+    if (damaged_key) {
+      unverified_ranges_.Add(unverified_ranges_.IsEmpty()
+                                 ? KeyRange()
+                                 : store_.nodes().FindLeafParent(*damaged_key).range);
+      position = *std::move(damaged_key);
+      is_near_damage = true;
+    }
+    const RangeSet later_ranges = unverified_ranges_.Intersect(RangeSet({position}));
+    KeyRange range = *(later_ranges.IsEmpty() ? unverified_ranges_ : later_ranges).begin();
+    range = range.Intersect(store_.nodes().FindLeafParent(range.lower).range);
+    // Queries wait for the repair of the keys that follow damaged ones.
+    is_near_damage = co_await VerifyRange(
+        range, is_near_damage ? IoPriority::kForeground : IoPriority::kBackground);
+    unverified_ranges_.Remove(range);
+    position = range.upper;
+  }
+}
+
+Task<bool> Scrubber::VerifyRange(KeyRange range, IoPriority priority) {
+  const uint64_t drop_count = store_.GetDropCount();
+  ExtentList extents = CollectExtents(store_, range);
+  // The pages of each extent are released once it is verified, and the lowest keys are first.
+  std::ranges::stable_sort(extents, std::greater(), [](const ExtentPtr& extent) {
+    return std::string_view(extent->range().lower);
+  });
+  bool is_damaged = false;
+  for (; !extents.empty(); extents.pop_back()) {
+    const Extent& extent = *extents.back();
+    if (RangeSet(extent.range()).Subtract(store_.damaged_ranges()).IsEmpty()) continue;
+    const Damage damage =
+        co_await Offload(context_.runtime, [&] { return FindDamage(extent, priority); });
+    if (damage.ranges.IsEmpty()) continue;
+    is_damaged = true;
+    RecordDamage(store_, damage, drop_count);
+    // This damage does not restart the verification.
+    std::ignore = store_.TakeDamagedKey();
+  }
+  co_return is_damaged;
 }
 
 }  // namespace buftree::tree

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 namespace buftree::tree {
 namespace {
 
@@ -73,10 +75,24 @@ void Sweeper::DiscardQueries() {
   for (Pass& pass : passes_) pass.is_discarded = true;
   results_.clear();
   result_bytes_ = 0;
+  lost_round_.reset();
+}
+
+void Sweeper::RecordQueryLoss(const Pass& pass, const Status& reason) {
+  if (pass.is_discarded) return;
+  spdlog::error("spilled queries are unreadable: {}", reason.message());
+  ++query_loss_count_;
+  lost_round_ = std::min(lost_round_.value_or(UINT64_MAX), pass.round);
+}
+
+void Sweeper::ReleaseLostQueries(uint64_t loss_count) {
+  if (loss_count != query_loss_count_) return;
+  lost_round_.reset();
+  context_.NotifyChange();
 }
 
 std::optional<uint64_t> Sweeper::GetOldestRound() const {
-  std::optional<uint64_t> round;
+  std::optional<uint64_t> round = lost_round_;
   for (const Pass& pass : passes_) {
     if (!pass.is_discarded) round = std::min(round.value_or(UINT64_MAX), pass.round);
   }
@@ -158,13 +174,10 @@ Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_
   Result<ReadPlan> plan =
       co_await Offload(context_.runtime, [&] { return PlanReads(batch, data, context_.limits); });
   data = {};
-  if (!plan.ok()) {
-    // Queries are not durable, so a restart is what brings them back.
-    context_.runtime.Crash(plan.status());
-    co_await std::suspend_always();
-  }
   std::optional<std::string> overflow_key;
-  if (plan->has_queries) {
+  if (!plan.ok()) {
+    RecordQueryLoss(pass, plan.status());
+  } else if (plan->has_queries) {
     if (pass.is_damaged) plan->dense_ranges = {};
     if (!takes_only_returned) {
       for (const KeyRange& dense : plan->dense_ranges)
@@ -215,10 +228,6 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
       join->SetFilter(filter);
       return is_damaged ? !join->FinishQueries(false) : RunStep(*versions, *join, active_output);
     });
-    if (!join->status().ok()) {
-      context_.runtime.Crash(join->status());
-      co_await std::suspend_always();
-    }
     PublishOutput(pass, join->TakeOutput());
     if (output) {
       merge->is_cancelled |= !versions->status().ok();
@@ -238,6 +247,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
   if (versions && !versions->status().ok()) {
     store_.AddDamage(versions->context().damaged_range, versions->status(), drop_count);
   }
+  if (join && !join->status().ok()) RecordQueryLoss(pass, join->status());
   co_return join ? join->overflow_key() : std::nullopt;
 }
 

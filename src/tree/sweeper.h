@@ -42,6 +42,10 @@ class Sweeper {
   std::optional<uint64_t> GetOldestRound() const;
   uint64_t EstimateQueryCount() const;
 
+  // See BufferTree.
+  uint64_t query_loss_count() const { return query_loss_count_; }
+  void ReleaseLostQueries(uint64_t loss_count);
+
   void SetFilter(QueryFilter filter);
   std::optional<ResultChunk> TakeResults();
 
@@ -68,6 +72,7 @@ class Sweeper {
   // Ends `merge`, which may be null.
   Task<std::optional<std::string>> JoinQueries(const Pass& pass, QueryBatch batch, ReadPlan plan,
                                                Merge* merge);
+  void RecordQueryLoss(const Pass& pass, const Status& reason);
   void PublishOutput(const Pass& pass, QueryJoin::Output output);
   bool HasOutputSpace() const;
   Task<bool> WaitForOutputSpace(Duration timeout);
@@ -85,6 +90,9 @@ class Sweeper {
   std::list<Pass> passes_;
   std::deque<PendingResult> results_;
   size_t result_bytes_ = 0;
+  uint64_t query_loss_count_ = 0;
+  // The lowest round of the lost queries that have not been released.
+  std::optional<uint64_t> lost_round_;
   BusyTimer output_wait_timer_;
   TaskScope scope_;
 };

@@ -60,8 +60,12 @@ PassOutput JoinQueries(std::string_view packed, QueryBatch batch, RangeSnapshot 
   versions.context().needed_ranges = PlanReads(batch, Run(), limits).ValueOrDie().needed_ranges;
   versions.context().priority = IoPriority::kLog;
   QueryJoin join(std::move(batch), 0, horizon, limits);
+  // A deferred query starts again at its key's newest version, so the first key has no limit.
+  const auto is_within_limit = [&](size_t count) {
+    return count < kMaxPassEntryCount || versions.entry().key == versions.context().range.lower;
+  };
   for (size_t count = 0;
-       versions.IsValid() && count < kMaxPassEntryCount && join.MatchVersion(versions); ++count) {
+       versions.IsValid() && is_within_limit(count) && join.MatchVersion(versions); ++count) {
     join.SkipVersions(versions);
   }
   const bool has_seen_all_versions = !versions.IsValid() && versions.status().ok();
@@ -190,6 +194,11 @@ std::optional<UrgentResults> UrgentPasses::TakeResults() {
   return results;
 }
 
+void UrgentPasses::SetFilter(QueryFilter filter) {
+  filter_ = std::move(filter);
+  changed_.NotifyAll();
+}
+
 void UrgentPasses::DropRange(const KeyRange& range) {
   for (const auto& job : jobs_) job->dropped_ranges.Add(range);
 }
@@ -210,10 +219,21 @@ std::optional<uint64_t> UrgentPasses::GetOldestRound() const {
 
 Task<> UrgentPasses::RunJobs() {
   while (true) {
+    LeaveFilteredJobsToSweep();
     if (std::shared_ptr<Job> job = ChooseJob()) {
       co_await RunPass(std::move(job));
     } else {
       co_await changed_.Wait(jobs_.empty() ? Notifier::kNoTimeout : kPacingInterval);
+    }
+  }
+}
+
+void UrgentPasses::LeaveFilteredJobsToSweep() {
+  for (const std::shared_ptr<Job>& job : std::vector(jobs_)) {
+    // The queries of a job belong to one batch.
+    const Stamp stamp = ParseQuery(job->queries.back()).stamp;
+    if (filter_.ChooseAction(job->request.stream_id, stamp) != QueryFilter::Action::kAnswer) {
+      LeaveToSweep(job);
     }
   }
 }

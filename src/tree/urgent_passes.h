@@ -29,6 +29,8 @@ class UrgentPasses {
   // These follow the contracts in BufferTree.
   bool AddQueries(const UrgentRequest& request, std::string_view packed);
   std::optional<UrgentResults> TakeResults();
+  // The jobs that `filter` cancels or suspends are left to the sweep, which applies it.
+  void SetFilter(QueryFilter filter);
   void DropRange(const KeyRange& range);
   void DiscardQueries();
   std::optional<uint64_t> GetOldestRound() const;
@@ -67,6 +69,8 @@ class UrgentPasses {
   Seconds GetUnspentCost(bool is_paced) const;
 
   Task<> RunJobs();
+  // REQUIRES: no pass is running.
+  void LeaveFilteredJobsToSweep();
   std::shared_ptr<Job> ChooseJob() const;
   // Removes the queries of the next pass from `job`, and returns them with the keys to read.
   // Returns no queries if the first one starts in damaged keys.
@@ -79,6 +83,7 @@ class UrgentPasses {
   VersionStore& store_;
   QueryBuffer& sweep_queries_;
   std::vector<std::shared_ptr<Job>> jobs_;
+  QueryFilter filter_;
   // The bucket's contents at `token_time_`.
   Seconds tokens_;
   Time token_time_{};

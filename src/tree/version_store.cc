@@ -16,6 +16,7 @@ namespace {
 // With a merge in every cycle of the sweep, the horizon passes one generation at about the time of
 // the next merge, so a limit of 1 would often skip it. Each generation costs a copy of the leaves.
 constexpr size_t kMaxGenerationDepth = 2;
+constexpr size_t kMaxRecentDropCount = 256;
 
 }  // namespace
 
@@ -119,6 +120,8 @@ void VersionStore::SetRangeAside(const KeyRange& range) {
 
 void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
   ++drop_count_;
+  if (recent_drops_.size() == kMaxRecentDropCount) recent_drops_.pop_front();
+  recent_drops_.push_back(range);
   damaged_ranges_ = damaged_ranges_.Subtract(RangeSet(range));
   incomplete_ranges_.Add(range);
   InstallEdit({.range = range,
@@ -142,9 +145,16 @@ void VersionStore::RestoreSetAsideVersions(const KeyRange& range) {
 
 void VersionStore::AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count) {
   // The block may have been dropped meanwhile. If not, the next reader finds it again.
-  if (drop_count != drop_count_) return;
+  if (drop_count_ - drop_count > recent_drops_.size()) return;
+  RangeSet ranges = RangeSet(range).Subtract(damaged_ranges_);
+  for (const KeyRange& dropped :
+       recent_drops_ | std::views::reverse | std::views::take(drop_count_ - drop_count)) {
+    ranges.Remove(dropped);
+  }
+  if (ranges.IsEmpty()) return;
   spdlog::error("a block of the tree is unreadable: {}", reason.message());
-  damaged_ranges_.Add(range);
+  damaged_ranges_.Add(ranges);
+  damaged_key_ = range.lower;
   nodes_.Refresh(range);
   RecordChange();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <set>
 #include <string>
@@ -81,6 +82,8 @@ class VersionStore {
 
   // Records a failed read of `range`, which started when GetDropCount() was `drop_count`.
   void AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count);
+  // Returns the first key of the latest damage that was not known before, once.
+  std::optional<std::string> TakeDamagedKey() { return std::exchange(damaged_key_, std::nullopt); }
   uint64_t GetDropCount() const { return drop_count_; }
 
   // Records that the latest sweep of `range` read most of `dense_ranges`, and little else.
@@ -136,6 +139,9 @@ class VersionStore {
   UncommittedEdits uncommitted_;
   uint64_t change_count_ = 0;
   uint64_t drop_count_ = 0;
+  // The ranges of the latest drops, oldest first.
+  std::deque<KeyRange> recent_drops_;
+  std::optional<std::string> damaged_key_;
 };
 
 }  // namespace buftree::tree

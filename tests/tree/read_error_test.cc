@@ -84,6 +84,37 @@ TEST_P(TreeReadErrorTest, UnreadableManifestIsCorruptionAndDeletesNothing) {
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
 }
 
+TEST(QuerySpillTest, UnreadableQueriesHoldTheirRoundUntilTheyAreReleased) {
+  TreeHarness harness(1, MakeOptions(256 * kKiB));
+  BufferTree& tree = harness.tree();
+  // Rows that are not taken stop the sweep, so the queries are spilled.
+  harness.WriteRecords(0, 100, kValueBytes);
+  harness.takes_results = false;
+  for (uint64_t round = 1; tree.CanAddQueries(); ++round) {
+    std::string packed;
+    for (int count = 0; count < 100; ++count) {
+      const std::string key = MakeKey(harness.DrawBelow(100));
+      AppendEntry({key, {}, harness.next_stamp++, EntryKind::kLookup}, packed);
+    }
+    tree.AddQueries(round, /*stream_id=*/1, packed);
+    harness.simulator.RunFor(std::chrono::milliseconds(100));
+  }
+  harness.file_system.FailReads("tree-data");
+  harness.simulator.RunUntil(
+      [&] {
+        while (tree.TakeResults()) {
+        }
+        return false;
+      },
+      std::chrono::seconds(30));
+  ASSERT_EQ(harness.crash_count, 0);
+  ASSERT_GT(tree.GetQueryLossCount(), 0);
+  tree.ReleaseLostQueries(tree.GetQueryLossCount() - 1);
+  EXPECT_NE(tree.GetOldestUnansweredRound(), std::nullopt);
+  tree.ReleaseLostQueries(tree.GetQueryLossCount());
+  EXPECT_EQ(tree.GetOldestUnansweredRound(), std::nullopt);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TreeReadErrorTest, testing::Range<uint64_t>(0, 4));
 
 }  // namespace

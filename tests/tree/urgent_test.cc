@@ -51,6 +51,31 @@ class TreeUrgentTest : public testing::Test {
   TreeHarness harness_{1, MakeCappedOptions()};
 };
 
+TEST_F(TreeUrgentTest, SuspendedStreamIsLeftToTheSweep) {
+  harness_.takes_results = false;
+  std::string packed;
+  const std::string value = EncodeRangeValue({kEndKey, kNoLimit});
+  AppendEntry({MakeKey(0), value, harness_.next_stamp, EntryKind::kRange}, packed);
+  BufferTree& tree = harness_.tree();
+  ASSERT_TRUE(tree.AddUrgentQueries({1, 1, /*stream_id=*/7, std::chrono::minutes(10)}, packed));
+  harness_.simulator.RunFor(std::chrono::seconds(5));
+  tree.SetQueryFilter({.suspended_streams = {7}});
+  harness_.simulator.RunFor(std::chrono::seconds(5));
+  const std::optional<ResultChunk> chunk = tree.TakeResults();
+  ASSERT_TRUE(chunk.has_value());
+  EXPECT_TRUE(chunk->holds_queries);
+}
+
+TEST(TreeUrgentHotKeyTest, LookupPassesAnyNumberOfLaterVersions) {
+  TreeHarness harness(1, MakeCappedOptions());
+  harness.Write(MakeKey(1), "first");
+  harness.Lookup(MakeKey(1));
+  for (int count = 0; count < 40'000; ++count) harness.Write(MakeKey(1), "later");
+  ASSERT_TRUE(harness.SendUrgentRound());
+  harness.AwaitResults();
+  EXPECT_THAT(harness.answered_rounds, ElementsAre(1));
+}
+
 TEST_F(TreeUrgentTest, IsAnsweredBeforeAnEarlierSweepEnds) {
   harness_.ReadRange({});
   harness_.SendRound();

@@ -1,0 +1,42 @@
+#include "node/query_repeater.h"
+
+#include <chrono>
+
+namespace buftree {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+// The passes that follow a loss often read the same pages, and should share one repetition.
+constexpr Duration kSpillLossDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+QueryRepeater::QueryRepeater(Runtime& runtime, ControlClient& client, LocalReplica& local)
+    : runtime_(runtime), client_(client), local_(local), scope_(runtime) {
+  scope_.Spawn(RepeatSpilledQueries());
+}
+
+Task<> QueryRepeater::RepeatQueries(std::optional<uint64_t> stream_id) {
+  ++loss_count_;
+  wire::Command command;
+  wire::ReportLostQueries& report = *command.mutable_report_lost_queries();
+  report.set_node(local_.id());
+  if (stream_id) report.set_stream_id(*stream_id);
+  for (;; co_await Sleep(runtime_, kRetryDelay)) {
+    const auto outcome = co_await client_.Propose(command);
+    if (outcome.ok() && !outcome->is_deferred() && outcome->error_code() == 0) co_return;
+  }
+}
+
+Task<> QueryRepeater::RepeatSpilledQueries() {
+  BufferTree& tree = local_.tree();
+  for (uint64_t repeated_count = 0;;) {
+    co_await local_.changed().WaitUntil([&] { return tree.GetQueryLossCount() != repeated_count; });
+    co_await Sleep(runtime_, kSpillLossDelay);
+    repeated_count = tree.GetQueryLossCount();
+    co_await RepeatQueries(std::nullopt);
+    tree.ReleaseLostQueries(repeated_count);
+  }
+}
+
+}  // namespace buftree

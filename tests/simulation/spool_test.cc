@@ -1,0 +1,74 @@
+// Rows that wait on a node's disk delay no other stream, and are computed again if they
+// cannot be read.
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+
+#include "simulation/cluster_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+
+class SpoolTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ClusterShape shape = MakeShape();
+    shape.node_count = shape.host_count = 2;
+    StartCluster(shape);
+    SubmitUntilSaved(MakeInserts(0, kKeyCount));
+    WaitForRepair();
+  }
+
+  static Batch MakeRanges(size_t range_count) {
+    return Batch(range_count, {.type = Operation::Type::kRange, .key = "0", .end_key = "a"});
+  }
+
+  static uint64_t SumCounters(const Json& status, const std::string& name) {
+    return GetNodeCounter(status, 0, name) + GetNodeCounter(status, 1, name);
+  }
+};
+
+TEST_F(SpoolTest, UnreadableRowsAreComputedAgain) {
+  SubmitUntilSaved(MakeRanges(4));
+  cluster_->Spawn(client_->FetchResults(seconds(2)));
+  WaitForStatus([](const Json& status) { return SumCounters(status, "spooled_bytes") > 0; });
+  for (const uint32_t id : {0, 1}) GetNode(id).disk.FailReads("result-spool", {.failure_count = 3});
+  ASSERT_TRUE(
+      cluster_->simulator().RunUntil([&] { return !client_->HasOutstandingResults(); }, kTimeout));
+  EXPECT_GT(SumCounters(GetStatus(), "damage_count"), 0);
+  EXPECT_EQ(GetNode(0).start_count, 1);
+  EXPECT_EQ(GetNode(1).start_count, 1);
+  WaitForStatus([](const Json& status) { return SumCounters(status, "spooled_bytes") == 0; });
+}
+
+TEST_F(SpoolTest, PausedReadersDelayNoOtherStream) {
+  for (int count = 0; count < 12; ++count) {
+    SubmitUntilSaved(MakeRanges(10));
+    const uint64_t sequence = client_->last_sequence();
+    const auto subscribe = [sequence](Gateway& gateway) -> Task<Result<bool>> {
+      BUFTREE_CO_ASSIGN(const uint64_t stream_id,
+                        co_await gateway.OpenResultStream(/*table_id=*/1, /*owner=*/0));
+      co_return co_await AdaptStatus(gateway.SubscribeToResults(stream_id, {sequence}));
+    };
+    ASSERT_TRUE(cluster_
+                    ->RunTask(cluster_->CallGateway<bool>(cluster_->GetProcess(Role::kGateway, 0),
+                                                          subscribe, kTimeout))
+                    .ok());
+  }
+  RunFor(seconds(5));
+  SimulatedClient other_client(*cluster_, history_, "other", "other");
+  cluster_->RunTask(other_client.CreateTable());
+  Batch batch = MakeInserts(0, 100);
+  batch.append_range(MakeBatch(Operation::Type::kLookup, 0, kKeyCount));
+  ASSERT_EQ(cluster_->RunTask(other_client.SubmitBatches({batch})), 1);
+  const Time start_time = cluster_->simulator().GetTime();
+  cluster_->RunTask(other_client.FetchResults());
+  EXPECT_FALSE(other_client.HasOutstandingResults());
+  EXPECT_LT(cluster_->simulator().GetTime() - start_time, seconds(10));
+}
+
+}  // namespace
+}  // namespace buftree
