@@ -167,6 +167,12 @@ class PipelinedSession final : public Session {
     const bool should_retry = !outcome.IsPermanentError() && head.retry_policy.WaitForRetry(error);
     const Result<Attempt> attempt = StartAttempt(client_.gateways(), options_.name);
     lock.lock();
+    if (attempt.ok() && attempt->next_counter < head.counter) {
+      // The head would wait forever for its predecessors.
+      return MakeUnknownOutcome(
+          "session '", options_.name, "' no longer has its ", head.counter,
+          " acknowledged batches: it was closed, or the control log was recovered");
+    }
     if (attempt.ok()) {
       saved_batch_count_ = attempt->next_counter;
       head.may_be_saved &= head.counter < saved_batch_count_;

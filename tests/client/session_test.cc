@@ -66,6 +66,9 @@ class FakeGateway final : public flight::FlightServerBase {
     choose_fault_ = std::move(choose_fault);
   }
 
+  // For a fault's callback, which runs under the lock.
+  void ForgetSession() { saved_values_.clear(); }
+
   std::vector<int64_t> GetSavedValues() {
     const std::scoped_lock lock(mutex_);
     return saved_values_;
@@ -184,6 +187,16 @@ TEST_F(SessionTest, AGatewayThatIsCutOffIsAvoided) {
   const Status error = Status::IOError("refused: the gateway cannot use the control log: timeout");
   EXPECT_TRUE(IsRefusal(gateway->TranslateError(error)));
   for (int count = 0; count < 2; ++count) EXPECT_NE(select_gateway(), gateway);
+}
+
+TEST_F(SessionTest, AForgottenSessionIsAnUnknownOutcome) {
+  EXPECT_THAT(SubmitValues({1}), ElementsAre(0));
+  gateway_.SetFaults([this, has_failed = false](int64_t value) mutable {
+    if (value != 2 || std::exchange(has_failed, true)) return Fault::kNone;
+    gateway_.ForgetSession();
+    return Fault::kRefuse;
+  });
+  EXPECT_THAT(SubmitValues({1, 2}), ElementsAre(0, 4));
 }
 
 TEST_F(SessionTest, ExitCode3MeansNotApplied) {

@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -33,6 +34,17 @@ int fsync(int descriptor) {
   if (faccessat(descriptor, "_manifest.json", F_OK, 0) != 0) return syscall(SYS_fsync, descriptor);
   errno = EIO;
   return -1;
+}
+"""
+# Stops the process before it renames its manifest.
+_PAUSE_SOURCE = """
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+int rename(const char* path, const char* new_path) {
+  if (strstr(new_path, "/_manifest.json")) raise(SIGSTOP);
+  return renameat(AT_FDCWD, path, AT_FDCWD, new_path);
 }
 """
 
@@ -90,15 +102,22 @@ def _lock_path(path: Path, operation: int) -> Iterator[None]:
         os.close(descriptor)
 
 
+def _is_blocked(process: subprocess.Popen[str]) -> bool:
+    """Returns whether `process` waits for a file lock."""
+    lines = Path("/proc/locks").read_text().splitlines()
+    return any({"->", str(process.pid)} <= set(line.split()) for line in lines)
+
+
 def _wait_until_blocked(process: subprocess.Popen[str]) -> None:
-    """Waits until `process` waits for a file lock."""
+    wait_until(lambda: process.poll() is not None or _is_blocked(process), process.poll)
+    assert process.poll() is None
 
-    def is_blocked() -> bool:
-        assert process.poll() is None
-        lines = Path("/proc/locks").read_text().splitlines()
-        return any({"->", str(process.pid)} <= set(line.split()) for line in lines)
 
-    wait_until(is_blocked, Path("/proc/locks").read_text)
+def _compile_library(source: str, directory: Path) -> str:
+    path = directory / "fault.so"
+    command = ["cc", "-shared", "-fPIC", "-o", path, "-xc", "-"]
+    subprocess.run(command, input=source, text=True, check=True)
+    return str(path)
 
 
 @with_each_writer
@@ -178,18 +197,14 @@ def test_writers_of_an_empty_table_agree_on_its_part(
     cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
 ) -> None:
     client.create_table(table, _ROWS.schema, ["id"])
-    cluster.run("export", table, "--output", tmp_path, "--plan-only")
-    with contextlib.ExitStack() as stack:
-        # All writers find the ranges complete at the same time.
-        with _lock_path(tmp_path / "_range-0000000.jsonl", fcntl.LOCK_EX):
-            processes = [
-                stack.enter_context(_start_writer(writer, cluster, table, tmp_path))
-                for writer in ["cli", "python"] * 3
-            ]
-            for process in processes:
-                _wait_until_blocked(process)
-        assert list(map(_wait_for_error, processes)) == [""] * len(processes)
-    cluster.run("submit", table, tmp_path)
+    library_path, directory = _compile_library(_PAUSE_SOURCE, tmp_path), tmp_path / "export"
+    with _start_writer("cli", cluster, table, directory, LD_PRELOAD=library_path) as first:
+        os.waitid(os.P_PID, first.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        with _start_writer("python", cluster, table, directory) as second:
+            wait_until(lambda: second.poll() is not None or _is_blocked(second), second.poll)
+            first.send_signal(signal.SIGCONT)
+            assert (_wait_for_error(first), _wait_for_error(second)) == ("", "")
+    cluster.run("submit", table, directory)
 
 
 @with_each_writer
@@ -197,10 +212,8 @@ def test_failed_sync_of_the_manifest_is_a_failure(
     cluster: LocalCluster, table: str, tmp_path: Path, writer: str
 ) -> None:
     _load_table(cluster, table)
-    library_path, directory = tmp_path / "sync_fault.so", tmp_path / "export"
-    command = ["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"]
-    subprocess.run(command, input=_SYNC_FAULT_SOURCE, text=True, check=True)
-    error = _run_writer(writer, cluster, table, directory, LD_PRELOAD=str(library_path))
+    library_path, directory = _compile_library(_SYNC_FAULT_SOURCE, tmp_path), tmp_path / "export"
+    error = _run_writer(writer, cluster, table, directory, LD_PRELOAD=library_path)
     assert "Input/output error" in error
     assert not (directory / "_manifest.json").exists()
     assert not _run_writer(writer, cluster, table, directory)
