@@ -262,6 +262,8 @@ class CoordinatorProcess final : public Coordinator {
 
   Task<Reply<wire::GetStatus>> ServeStatus(Message<wire::GetStatus> request) {
     BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
+    // Only an append proves that this coordinator has not been deposed, and its state is current.
+    BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(wire::Command())).status());
     Message<wire::GetStatus::Response> response;
     response.payloads.push_back(co_await status_builder_.GetNextDocument(state_.nodes.size()));
     if (!sequencer_.is_active()) co_return co_await RejectAsStandby<wire::GetStatus>();

@@ -57,6 +57,26 @@ TEST_F(AvailabilityTest, DeposedCoordinatorServesNoStaleExport) {
   ReadTable();
 }
 
+TEST_F(AvailabilityTest, DeposedCoordinatorServesNoStaleStatus) {
+  for (Duration delay{}; delay < milliseconds(500); delay += milliseconds(50)) {
+    StartCluster();
+    Process& deposed = GetActiveCoordinator();
+    const uint64_t deposed_term = GetStatus()["term"];
+    Process& stale_gateway = cluster_->GetProcess(Role::kGateway, 0);
+    RunFor(delay);
+    deposed.runtime->Pause();
+    std::vector<std::string> others = ListOtherAddresses(deposed);
+    std::erase(others, stale_gateway.address);
+    cluster_->network().Partition({deposed.address, stale_gateway.address}, others);
+    WaitForStatus([&](const Json& status) { return status["term"] > deposed_term; });
+
+    cluster_->simulator().Schedule(milliseconds(100), [&] { deposed.runtime->Resume(); });
+    const Result<std::string> document = cluster_->RunTask(
+        cluster_->CallGateway<std::string>(stale_gateway, &Gateway::GetStatus, kTimeout));
+    EXPECT_TRUE(!document.ok() || Json::parse(*document)["term"] > deposed_term) << delay;
+  }
+}
+
 TEST_F(AvailabilityTest, GatewayCutOffWithADeposedCoordinatorDeniesNoAcknowledgedBatch) {
   for (Duration delay{}; delay < milliseconds(500); delay += milliseconds(50)) {
     StartCluster();
