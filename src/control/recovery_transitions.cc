@@ -52,6 +52,8 @@ void PlanAllBatches(ControlState& state, uint64_t round_bytes) {
 
 void SkipReservedNumbers(ControlState& state) {
   wire::ClusterRecord& cluster = state.cluster;
+  // DeriveFirstSequences would otherwise take the skipped table ids for dropped tables.
+  if (!cluster.has_last_drop_sequence()) cluster.set_last_drop_sequence(0);
   cluster.set_last_sequence(cluster.last_sequence() + kReservedNumberCount);
   cluster.set_planned_sequence(cluster.last_sequence());
   state.history.back().set_sequence(cluster.last_sequence());

@@ -206,6 +206,21 @@ TEST_F(ControlRecoveryTest, OlderSessionsAndResultsAreUnknown) {
   ReadTable();
 }
 
+TEST_F(ControlRecoveryTest, TakeoverAfterARecoveryKeepsTheSequencesOfANewTableExportable) {
+  StartCluster();
+  RunFor(seconds(2));
+  LoseStore();
+  Recover();
+  History other_history;
+  SimulatedClient other_client(*cluster_, other_history, "other", "other");
+  cluster_->RunTask(other_client.CreateTable());
+  ASSERT_EQ(cluster_->RunTask(other_client.SubmitBatches({Batch()})), 1);
+  RestartCoordinators();
+  WaitForRepair();
+  EXPECT_EQ(cluster_->RunTask(other_client.ExportTable(other_client.last_sequence())),
+            Status::OK());
+}
+
 TEST_F(ControlRecoveryTest, RecoveryWaitsForHostsThatMayHoldANewerBackup) {
   StartCluster();
   ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
