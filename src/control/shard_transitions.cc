@@ -33,6 +33,13 @@ void EraseReplica(wire::Shard& shard, NodeId node) {
   replicas.erase(std::ranges::find(replicas, node, &wire::Replica::node));
 }
 
+// A suspended replica may stand for the copy in a former data directory, which can replay only the
+// updates of shards that still list its node.
+bool MayHaveCopy(const ControlState& state, const wire::Replica& replica) {
+  return IsComplete(replica) || (state.entry_version >= 3 && IsSuspended(replica) &&
+                                 !state.nodes.at(replica.node()).former_directories().empty());
+}
+
 bool IsInEmptyTable(const ControlState& state, const KeyRange& range) {
   return std::ranges::any_of(state.tables, [&](const auto& entry) {
     return entry.second.committed_bytes() == 0 &&
@@ -121,7 +128,7 @@ void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
       if (is_empty) MarkComplete(replica);
     }
     for (const wire::Replica& replica : shard.replicas()) {
-      if (!is_empty && IsComplete(replica) &&
+      if (!is_empty && MayHaveCopy(state, replica) &&
           !std::ranges::contains(command.nodes(), replica.node())) {
         (*replicas.Add() = replica).set_is_retiring(true);
       }

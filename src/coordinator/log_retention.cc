@@ -1,7 +1,5 @@
 #include "coordinator/log_retention.h"
 
-#include <ranges>
-
 namespace buftree {
 namespace {
 
@@ -13,18 +11,24 @@ constexpr size_t kMaxRetainedRecords = 4096;
 bool IsRetentionCheap(const ControlState& state) {
   const size_t record_count =
       state.batches.size() + state.rounds.size() * (1 + state.directory->size() / kShardsPerRecord);
-  return record_count <= kMaxRetainedRecords &&
-         state.HasDiskSpace(state.cluster.committed_bytes() - state.cluster.durable_bytes());
+  const uint64_t byte_count = state.cluster.committed_bytes() - state.cluster.durable_bytes();
+  return record_count <= kMaxRetainedRecords && (byte_count == 0 || state.HasDiskSpace(byte_count));
+}
+
+// The second condition covers suspended backfills.
+bool IsRefillUnfinished(const ControlState& state, NodeId node) {
+  return state.directory->GetBackfillStart().round != kSuspendedBackfill ||
+         state.directory->HasIncompleteReplicas(node);
 }
 
 }  // namespace
 
 bool KeepsLogForFormerDirectory(const ControlState& state, uint64_t durable_round) {
-  for (const wire::NodeRecord& record : std::views::values(state.nodes)) {
+  for (const auto& [node, record] : state.nodes) {
     for (const wire::FormerDirectory& former : record.former_directories()) {
       if (former.last_round() < state.cluster.durable_round()) continue;
-      const bool has_backfill = state.directory->GetBackfillStart().round != kSuspendedBackfill;
-      if (durable_round <= former.last_round() || (has_backfill && IsRetentionCheap(state))) {
+      if (durable_round <= former.last_round() ||
+          (IsRefillUnfinished(state, node) && IsRetentionCheap(state))) {
         return true;
       }
     }

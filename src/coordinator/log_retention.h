@@ -11,7 +11,7 @@ namespace buftree {
 //
 // It is kept at least until every node has checkpointed a round that was planned after the
 // directory was replaced, which proves that the other copies still existed then. While backfills
-// run, it is kept for as long as that takes little memory and disk space.
+// run or are suspended, it is kept for as long as that takes little memory and disk space.
 bool KeepsLogForFormerDirectory(const ControlState& state, uint64_t durable_round);
 
 }  // namespace buftree

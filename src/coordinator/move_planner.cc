@@ -109,7 +109,9 @@ std::vector<Move> RepairPlanner::FindRepairs(const wire::Shard& shard) const {
 std::optional<NodeId> RepairPlanner::ChooseTarget(const wire::Shard& shard, Move move) const {
   // A retiring replica needs no copy.
   std::set<TargetRank> replicas;
-  for (const wire::Replica& replica : shard.replicas()) replicas.insert(GetRank(replica.node()));
+  for (const wire::Replica& replica : shard.replicas()) {
+    if (!IsSuspended(replica)) replicas.insert(GetRank(replica.node()));
+  }
   const auto group = targets_by_group_.find(GetGroupId(state_, move.source));
   for (const auto* targets :
        {&std::as_const(replicas), group != targets_by_group_.end() ? &group->second : &targets_,

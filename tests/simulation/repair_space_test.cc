@@ -55,6 +55,29 @@ class RepairSpaceTest : public ClusterFixture {
   }
 };
 
+TEST_F(RepairSpaceTest, DirectoryReturnsAfterItsRefillWasSuspendedAndMovedAway) {
+  ASSERT_NO_FATAL_FAILURE(FillCluster(3));
+  Process& node = GetNode(0);
+  cluster_->KillProcess(node);
+  const SimulatedFileSystem::Snapshot directory = node.disk.TakeSnapshot();
+  node.disk.Wipe();
+  node.disk.SetCapacity(4 * kMiB);
+  // Node 2 is the only target for the shards of the nodes 0 and 1, and can copy none of them.
+  cluster_->network().Partition({GetNode(1).address}, {GetNode(2).address});
+  cluster_->StartProcess(node);
+  RunFor(seconds(60));
+  ASSERT_EQ(GetNodeCounter(GetStatus(), 0, "is_backfill_suspended"), 1);
+
+  KillNodes(1);
+  cluster_->KillProcess(node);
+  node.disk.SetCapacity(kGiB);
+  node.disk.RestoreSnapshot(directory);
+  cluster_->StartProcess(node);
+  RunFor(seconds(20));
+  ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+}
+
 TEST_F(RepairSpaceTest, DeletesCommitAndMakeRoomForTheRepair) {
   ASSERT_NO_FATAL_FAILURE(StallRepair());
   EXPECT_FALSE(Submit(MakeInserts(0, 10)));
