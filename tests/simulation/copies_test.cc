@@ -137,15 +137,15 @@ TEST_F(CopiesTest, CancelledDrainAndAnotherDrainLeaveSegmentsOnTwoHosts) {
 // The same state as that of a segment whose holders an earlier release has chosen on one host.
 TEST_F(CopiesTest, SegmentsAreRepairedAfterAHolderMovesToTheHostOfTheOther) {
   StartCluster();
-  // The table is on the nodes 1 and 2, so node 3 has only segments.
+  // The table is on the nodes 1 and 2, so node 3 has only segments. It shares those with node 2.
   for (uint64_t index = 0; index < 60; ++index) {
     ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, index, index + 1)));
   }
   cluster_->KillProcess(GetNode(3));
-  GetNode(3).host = 0;
+  GetNode(3).host = 2;
   cluster_->StartProcess(GetNode(3));
-  ASSERT_EQ(WaitForRepair()["processes"][3]["host"], "host0");
-  ExpectResultsWithoutHost(0);
+  ASSERT_EQ(WaitForRepair()["processes"][3]["host"], "host2");
+  ExpectResultsWithoutHost(2);
 }
 
 }  // namespace
