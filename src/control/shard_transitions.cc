@@ -33,11 +33,11 @@ void EraseReplica(wire::Shard& shard, NodeId node) {
   replicas.erase(std::ranges::find(replicas, node, &wire::Replica::node));
 }
 
-// A suspended replica may stand for the copy in a former data directory, which can replay only the
-// updates of shards that still list its node.
+// An incomplete replica may stand for the copy in a former data directory, which can be used again
+// only for the shards that still list its node.
 bool MayHaveCopy(const ControlState& state, const wire::Replica& replica) {
-  return IsComplete(replica) || (state.entry_version >= 3 && IsSuspended(replica) &&
-                                 !state.nodes.at(replica.node()).former_directories().empty());
+  return IsComplete(replica) ||
+         (state.entry_version >= 3 && !state.nodes.at(replica.node()).former_directories().empty());
 }
 
 bool IsInEmptyTable(const ControlState& state, const KeyRange& range) {

@@ -192,6 +192,14 @@ Task<> LocalReplica::WaitForBackup() {
 void LocalReplica::FinishRound(const wire::RoundPlan& plan) {
   applied_.set_round(plan.number());
   applied_.set_end_stamp(plan.end_stamp());
+  const auto round = state().FindRound(plan.number());
+  const auto previous = state().FindRound(plan.number() - 1);
+  if (round != nullptr && (previous == nullptr || previous->directory != round->directory)) {
+    RangeSet ranges = FromWire(applied_.salvageable_ranges())
+                          .Intersect(round->directory->GetRanges(Directory::Duty::kReplica, {id_}));
+    ranges.Add(round->directory->GetRanges(Directory::Duty::kCompleteReplica, {id_}));
+    *applied_.mutable_salvageable_ranges() = ToWire(ranges);
+  }
   SaveAppliedState();
   changed_.NotifyAll();
 }

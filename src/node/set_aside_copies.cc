@@ -66,6 +66,7 @@ Task<> SetAsideCopies::SalvageCopies(bool is_requested) {
 
 Salvages SetAsideCopies::FindSalvages() const {
   Salvages salvages;
+  const RangeSet salvageable_ranges = FromWire(local_.applied().salvageable_ranges());
   const Directory& directory = *state_.directory;
   for (const size_t index : directory.FindReplicaShards(local_.id())) {
     const wire::Shard& shard = directory.GetShard(index);
@@ -74,9 +75,13 @@ Salvages SetAsideCopies::FindSalvages() const {
         local_.tree().EstimateSetAsideBytes(directory.GetRange(index)) == 0) {
       continue;
     }
-    wire::Salvage& salvage = *salvages.Add();
-    *salvage.mutable_range() = ToWire(directory.GetRange(index));
-    salvage.set_backfill_round(replica.backfill_round());
+    // The shard may include keys that came to the node after the checkpoint of an outdated copy.
+    for (const KeyRange& range :
+         salvageable_ranges.Intersect(RangeSet(directory.GetRange(index)))) {
+      wire::Salvage& salvage = *salvages.Add();
+      *salvage.mutable_range() = ToWire(range);
+      salvage.set_backfill_round(replica.backfill_round());
+    }
   }
   return salvages;
 }
