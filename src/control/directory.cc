@@ -6,9 +6,11 @@ namespace buftree {
 namespace {
 
 bool CanJoin(const wire::Shard& left, const wire::Shard& right) {
+  const auto get_fields = [](const wire::Replica& replica) {
+    return std::pair(replica.node(), replica.is_damaged());
+  };
   return IsStable(left) && IsStable(right) &&
-         std::ranges::equal(left.replicas(), right.replicas(), {}, &wire::Replica::node,
-                            &wire::Replica::node);
+         std::ranges::equal(left.replicas(), right.replicas(), {}, get_fields, get_fields);
 }
 
 // Leaves the set as it is for all others that share it.

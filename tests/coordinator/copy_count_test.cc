@@ -135,5 +135,16 @@ TEST_F(CopyCountTest, DamagedReplicaIsNoCopyAndReplacesNoRetiringOne) {
   EXPECT_FALSE(CanRemoveReplica(state_, GetShard(), 0, 0));
 }
 
+TEST_F(CopyCountTest, DamageMarkCoversExactlyTheReportedKeys) {
+  const std::string prefix = GetTableRange(table_id_).lower;
+  const KeyRange range = {prefix + "a", prefix + "b"};
+  wire::ReportDamage damage;
+  damage.set_incarnation(state_.nodes.at(0).incarnation());
+  *damage.add_kept_ranges() = ToWire(range);
+  ReportDamage(state_, damage);
+  EXPECT_EQ(FindDamagedRanges(*state_.directory, 0), RangeSet(range));
+  EXPECT_EQ(BuildStatus()["damaged_shard_count"], 1);
+}
+
 }  // namespace
 }  // namespace buftree
