@@ -1,0 +1,55 @@
+"""Open bugs that show while more hosts are down than the replication factor tolerates."""
+
+import concurrent.futures
+import contextlib
+
+import pyarrow as pa
+import pytest
+from local_cluster import LocalCluster
+
+import buftree
+
+_ROWS = pa.table({"id": [1]})
+_LOOKUP = pa.table({"op": ["lookup"], "id": [1]})
+_RESULT_TIMEOUT_SECONDS = 20
+
+
+def _submit_lookups(client: buftree.Client, tables: list[str]) -> dict[str, int]:
+    """Returns the sequence numbers of the lookups that are acknowledged."""
+    sequences = {}
+    for table in tables:
+        with contextlib.suppress(buftree.BuftreeError):
+            sequences[table] = client.submit(table, _LOOKUP).sequence
+    return sequences
+
+
+@pytest.mark.xfail(
+    reason="while every holder of a segment with updates is down, later batches of other tables "
+    "are acknowledged and get no results",
+    raises=AssertionError,
+)
+def test_results_do_not_wait_for_an_unreachable_segment_of_another_table(
+    private_cluster: LocalCluster,
+) -> None:
+    cluster = private_cluster
+    cluster.start(4, "--hosts=4")
+    pids = [node["pid"] for node in cluster.get_processes("node")]
+    tables = [f"table{index}" for index in range(4)]
+    with buftree.connect(cluster.directory) as client:
+        for table in [*tables, "written"]:
+            client.create_table(table, _ROWS.schema, ["id"])
+        with cluster.pause_process(pids[2]), cluster.pause_process(pids[3]):
+            with contextlib.suppress(buftree.BuftreeError):
+                client.submit("written", _ROWS)
+            cluster.kill_processes(pids[:2])
+    cluster.wait_for_status(lambda status: status["available_host_count"] == 2)
+    with (
+        buftree.connect(cluster.directory, retry_timeout=1) as client,
+        contextlib.ExitStack() as stack,
+    ):
+        futures = [
+            stack.enter_context(client.open_result_stream(table)).subscribe(sequence)
+            for table, sequence in _submit_lookups(client, tables).items()
+        ]
+        unanswered = concurrent.futures.wait(futures, _RESULT_TIMEOUT_SECONDS).not_done
+    assert not unanswered
