@@ -165,17 +165,20 @@ Status WriteCompactFile(FileSystem& file_system, const std::string& name,
 
 Seeds MakeLogFiles() {
   SimulatedFileSystem file_system;
-  const auto file = *LogFile::Create(file_system, /*holds_queries=*/false, /*salt=*/1);
+  const auto file =
+      *LogFile::Create(file_system, /*holds_queries=*/false, /*cluster_id=*/1, /*salt=*/1);
   const std::vector<LogFile::Segment> group = {{{1, 0}, MakeBytes("first")},
                                                {{1, 1}, MakeBytes("second")}};
-  BUFTREE_CHECK(file->AppendGroup(group).ok() && file->AppendGroup(group).ok());
+  BUFTREE_CHECK(file->AppendGroup(group, {.cluster_id = 1}).ok() &&
+                file->AppendGroup(group, {.cluster_id = 1}).ok());
   return {ReadCompactFile(file_system, file->name(), file->GetSyncedBytes())};
 }
 
 Status ParseLogFile(std::string_view input) {
   SimulatedFileSystem file_system;
   const std::string name =
-      (*LogFile::Create(file_system, /*holds_queries=*/false, /*salt=*/1))->name();
+      (*LogFile::Create(file_system, /*holds_queries=*/false, /*cluster_id=*/1, /*salt=*/1))
+          ->name();
   ARROW_RETURN_NOT_OK(WriteCompactFile(file_system, name, input));
   ARROW_ASSIGN_OR_RAISE(const auto file, LogFile::Open(file_system, name));
   ReadWindow window(IoPriority::kLog);
