@@ -163,6 +163,7 @@ class Client:
                 batches,
                 BatchQueue(max_in_flight, result_deadline),
                 max_pending_results,
+                is_resumable=False,
             ) as items,
             Confirmer(self._gateways) as confirmer,
         ):
@@ -199,6 +200,7 @@ class Client:
                 batches,
                 BatchQueue(max_in_flight, result_deadline),
                 max_pending_results,
+                is_resumable=True,
             ) as items,
             Confirmer(self._gateways) as confirmer,
         ):
@@ -218,6 +220,7 @@ class Client:
         batches: Iterable[Batch],
         batch_queue: BatchQueue,
         max_pending_results: int,
+        is_resumable: bool,
     ) -> Iterator[Iterator[tuple[Acknowledgement, Future[pa.Table]]]]:
         empty_result: Future[pa.Table] = Future()
         empty_result.set_result(_results.create_empty_result(table_info))
@@ -240,6 +243,7 @@ class Client:
                 request_result,
                 batch_queue,
                 max_pending_results,
+                is_resumable,
             )
             with contextlib.closing(items):
                 yield items

@@ -112,8 +112,8 @@ class Gateway:
         except pa.ArrowException as error:
             raise InvalidInputError(f"gateway address {address!r} is not HOST:PORT") from error
         _fork_detector.open_gateways.add(self)
-        # Guards the attributes below.
-        self._lock = threading.Lock()
+        # Guards the attributes below. Reentrant, because the garbage collector may end a pipeline.
+        self._lock = threading.RLock()
         self._user_count = 0
         self._is_closed = False
 

@@ -50,8 +50,12 @@ def run_pipeline(
     request_result: Callable[[Acknowledgement], Future[pa.Table]],
     batch_queue: BatchQueue,
     max_pending_results: int,
+    is_resumable: bool,
 ) -> Generator[tuple[Acknowledgement, Future[pa.Table]], None, None]:
-    """Yields each batch's acknowledgement and requested result, in order."""
+    """Yields each batch's acknowledgement and requested result, in order.
+
+    Unless `is_resumable`, closing it cancels the queries of saved batches not yet yielded.
+    """
     if max_pending_results < 1:
         raise InvalidInputError(
             f"max_pending_results must be at least 1, not {max_pending_results}"
@@ -84,3 +88,11 @@ def run_pipeline(
     finally:
         batch_queue.close()
         free_slots.release()
+        remaining_items = [items.get() for _ in range(items.qsize())]
+        sequences = [
+            item[0].sequence
+            for item in remaining_items
+            if isinstance(item, tuple) and item[0].has_queries
+        ]
+        if sequences and not is_resumable:
+            committer.gateways.release_resource("cancel", sequences=sequences)

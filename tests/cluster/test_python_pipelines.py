@@ -133,3 +133,21 @@ def test_ended_execute_many_commits_no_later_batch(client: buftree.Client, count
         threading.enumerate,
     )
     assert client.execute(counters, _create_batch(2))["count"].to_pylist() == [0]
+
+
+def test_ended_execute_many_discards_the_results_that_it_has_not_yielded(
+    client: buftree.Client, counters: str
+) -> None:
+    is_exhausted = threading.Event()
+
+    def generate_batches() -> Iterator[pa.Table]:
+        yield from map(_create_batch, range(3))
+        # This one is acknowledged only after the others have been handed over.
+        yield pa.table({"id": [2]})
+        is_exhausted.set()
+
+    results = client.execute_many(counters, generate_batches(), max_in_flight=1)
+    next(results)
+    assert is_exhausted.wait(TIMEOUT_SECONDS)
+    results.close()
+    assert [pin for pin in client.list_pins() if pin["table"] == counters] == []
