@@ -10,7 +10,9 @@ later `Pizza 12" large` made the 8,900 rows between them one value. The batch wa
 closing quote. If the second stray quote ends its field, the file is valid RFC 4180. It is then refused
 if every line of the value has the header's field count, from 4 lines on (2 with tabs). A lower bound
 for commas would refuse multi-line addresses in narrow files, so two stray quotes in one column within
-3 lines are still read as RFC 4180 defines them.
+3 lines are still read as RFC 4180 defines them. Random valid files showed that the bound for tabs also
+refused stack traces, so lines that start with the delimiter do not count, and a row with further quotes
+needs 4 lines.
 
 **Cost.** One more pass over the quotes of a chunk; not measured. Files with such quotes are refused.
 

@@ -37,14 +37,17 @@ bool StartsWithFieldEnd(std::string_view text, char delimiter) {
   return true;
 }
 
-// Whether every line of `lines` is a whole row if quotes are ordinary characters.
+// Whether every non-empty line of `lines` is a whole row if quotes are ordinary characters.
 bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_count) {
   // A few lines of an address can have that many commas by chance.
-  const size_t min_line_count = delimiter == '\t' ? 2 : 4;
+  const size_t min_line_count = delimiter == '\t' && std::ranges::count(lines, '"') == 2 ? 2 : 4;
   size_t line_count = 0;
   for (const auto line : std::views::split(lines, '\n')) {
+    if (TrimSpace(std::string_view(line)).empty() && !std::ranges::contains(line, delimiter))
+      continue;
     if (std::cmp_not_equal(std::ranges::count(line, delimiter) + 1, field_count)) return false;
-    ++line_count;
+    // A stack trace has lines that start with a tab.
+    line_count += std::string_view(line).starts_with(delimiter) ? 0 : 1;
   }
   return field_count > 1 && line_count >= min_line_count;
 }

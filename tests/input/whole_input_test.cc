@@ -59,12 +59,13 @@ TEST_F(WholeInputTest, RefusesQuotesThatMayBePartOfUnquotedValues) {
     EXPECT_THAT(ReadTable(std::string("id,name,cents\n0,\"a\n\"\"\",1\n") + rows),
                 IsInvalidWith("row 1 has text after the closing quote"));
   }
-  EXPECT_THAT(ReadTable("id,name,cents\n1,\"Cafe,3\n2,a,4\n3,b,5\n4,Pizza 12\",6\n"),
+  EXPECT_THAT(ReadTable("id,name,cents\n1,\"Cafe,3\n2,a,4\n\n3,b,5\n4,Pizza 12\",6\n"),
               IsInvalidWith("row 0 has a quoted value whose lines"));
   EXPECT_THAT(ReadTable("id\tname\n1\ta\n2\t\"\n3\t\"\n"), IsInvalidWith("row 1 has a quoted"));
 }
 
 TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
+  EXPECT_EQ(CountRows("id\tname\n1\t\"Error\n\tat a\n\tat b\n\tat c\"\n\"2\"\t\"a\nb\tc\"\n"), 2);
   EXPECT_EQ(CountRows("id,name\n1,12\" pizza\n2,a \"b\" c\n3,\"a\" \r\n4,\"\"\"\"\n5,\"\""), 5);
   EXPECT_EQ(CountRows("id,name\n1,\"Ann\n5, Main St\nBerlin, DE\"\n2,\"a,b\nc,d\ne,f\ng,h\"\n"), 2);
 }
