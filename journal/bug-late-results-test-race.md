@@ -7,3 +7,7 @@
   while its substitute still answered, it rightly demoted it, and that outranks late results.
 - **Fix:** the test pauses the only node of its cluster. Its assertions are unchanged.
 - **Cost:** none.
+
+Found by reading, and not seen to fail: `kill_processes` returned once a process had lost its command
+line, which can be before its ports and its directory's lock are free. Tests that start the process
+again by hand could then fail to bind. It now waits for the last thread.

@@ -80,6 +80,15 @@ def is_running(pid: int) -> bool:
     return bool(_read_command_line(pid))
 
 
+def _has_closed_files(pid: int) -> bool:
+    """A killed process loses its command line before its last thread frees its ports and locks."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 def _read_command_line(pid: int) -> bytes:
     try:
         return Path(f"/proc/{pid}/cmdline").read_bytes()
@@ -174,7 +183,7 @@ class LocalCluster:
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_running, pids)), lambda: pids)
+        wait_until(lambda: all(map(_has_closed_files, pids)), lambda: pids)
 
     @contextlib.contextmanager
     def pause_process(self, pid: int) -> Iterator[None]:

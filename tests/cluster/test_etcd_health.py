@@ -9,11 +9,6 @@ import pytest
 from local_cluster import LocalCluster, is_running, reserve_address, wait_until
 
 
-def _get_coordinator(cluster: LocalCluster, is_active: bool) -> dict:
-    coordinators = cluster.get_processes("coordinator")
-    return next(item for item in coordinators if (item["state"] == "active") == is_active)
-
-
 def test_paused_member_is_no_voter(private_cluster: LocalCluster) -> None:
     private_cluster.start(2)
     private_cluster.run("status", "--wait")
@@ -31,8 +26,11 @@ def test_standby_that_cannot_read_an_external_etcd(
 ) -> None:
     """The members of the other two coordinators serve as its external etcd."""
     private_cluster.start(2)
-    active, standby = (_get_coordinator(private_cluster, is_active) for is_active in (True, False))
+    coordinators = private_cluster.get_processes("coordinator")
+    standby, _, active = sorted(coordinators, key=lambda item: item["state"] == "active")
     command = Path(f"/proc/{standby['pid']}/cmdline").read_text().split("\0")[:-1]
+    # After a takeover on a busy machine, it would create a cluster under the wrong prefix.
+    command.append("--takeover-timeout=1m")
     host, port = active["address"].split(":")
     endpoints_option = f"--etcd-endpoints={host}:{int(port) + 1}"
     problem = f"cannot read the control log from etcd: coordinator{standby['id']}"
