@@ -14,7 +14,9 @@ above it counted as rows only if they were as wide.
 **Fix.** A tie goes to the delimiter that yields more fields, and to a wider later line. A line above the
 header that has rows below it is another header, and the file is refused, if it has two column names, or
 one and no empty line before the header. Refusing every line with one column name was rejected: bank
-statements start with `Currency;EUR`.
+statements start with `Currency;EUR`. A test of the fix found tables that an empty line still hid. A line is
+now also a header if a number stands below its column name, if it has several names and as many expected
+ones as the header, or if it has one name and several rows.
 
 **Cost.** Such a title block without an empty line after it is now refused.
 

@@ -12,7 +12,8 @@ if every line of the value has the header's field count, from 4 lines on (2 with
 for commas would refuse multi-line addresses in narrow files, so two stray quotes in one column within
 3 lines are still read as RFC 4180 defines them. Random valid files showed that the bound for tabs also
 refused stack traces, so lines that start with the delimiter do not count, and a row with further quotes
-needs 4 lines.
+needs 4 lines. A test of the fix found that it missed CR line ends, trailing delimiters and files of one
+column. The check now accepts the lines that the parser does; one column needs 10 lines.
 
 **Cost.** One more pass over the quotes of a chunk; not measured. Files with such quotes are refused.
 

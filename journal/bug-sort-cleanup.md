@@ -9,7 +9,7 @@ Found by independent tests of `sort` and of the backup tools.
 | A failed sync after the manifest's rename | Exit code 1, and a complete-looking output | The cleanup took any manifest for success |
 | `sort - --overwrite < DIR/part`, and any later error | The input was gone from `DIR` | The check for inputs in the output directory skipped `-` |
 
-**Fix.** Temporary parts are created, and the manifest is written, under the lock of `CleanupGuard`, which
+**Fix.** The earlier output is set aside, temporary parts are created, and the manifest is written, under the lock of `CleanupGuard`, which
 the signal thread never releases. The cleanup removes the manifest and the temporary files first, after
 which no rename can add a part. A flag says whether the output is complete. Inputs are refused at any
 depth below the output directory, standard input included.

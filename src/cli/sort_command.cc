@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <format>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <string>
 #include <vector>
@@ -147,13 +148,14 @@ Status RunSort(const SortCommandOptions& options) {
                         OpenSortInput(files, options.key_names, limits.GetSplitBytes()));
   ARROW_RETURN_NOT_OK(CheckFitsFormat(input, options.output.extension));
   for (const std::string& warning : input.warnings) progress.PrintNotice("warning: " + warning);
-  ARROW_ASSIGN_OR_RAISE(const Descriptor lock, ClaimOutputDirectory(directory, options.overwrites));
 
+  // Set once the directory is this command's.
+  std::optional<Descriptor> lock;
   bool is_complete = false;
   CleanupGuard guard;
   ARROW_RETURN_NOT_OK(guard.Acquire(
-      [] { return Status::OK(); },
-      [&] { return is_complete ? Status::OK() : RemoveIncompleteOutput(directory); }));
+      [&] { return ClaimOutputDirectory(directory, options.overwrites).Value(&lock); },
+      [&] { return !lock || is_complete ? Status::OK() : RemoveIncompleteOutput(directory); }));
   SortOptions output = options.output;
   output.guard = &guard;
   output.report_progress = std::bind_front(DrawProgress, std::ref(progress), std::cref(input));

@@ -9,6 +9,7 @@
 
 #include "input/column_names.h"
 #include "input/csv_syntax.h"
+#include "input/text_scanning.h"
 
 namespace buftree {
 namespace {
@@ -27,7 +28,9 @@ void AddName(std::string_view field, bool is_quoted, const std::vector<std::stri
   if (name.empty()) return;
   line.required_field_count = line.names.size();
   ++line.nonempty_name_count;
-  line.expected_name_count += FindColumnName(name, expected_names) ? 1 : 0;
+  if (!FindColumnName(name, expected_names)) return;
+  ++line.expected_name_count;
+  line.last_expected_index = line.names.size() - 1;
 }
 
 Result<Lines> SplitFirstLines(std::string_view text, char delimiter,
@@ -48,6 +51,9 @@ Result<Lines> SplitFirstLines(std::string_view text, char delimiter,
           AddName(ViewField(data, size), is_quoted, expected_names, line);
           return Status::OK();
         }));
+    if (!lines.empty()) {
+      lines.back().precedes_row = line.names.size() >= lines.back().required_field_count;
+    }
     lines.push_back(std::move(line));
   }
   return lines;
@@ -63,12 +69,13 @@ bool IsBetterHeader(const HeaderCandidate& line, const HeaderCandidate& best) {
            std::tuple(best.nonempty_name_count, best.names.size());
   }
   // A title may have a column's name.
-  return line.required_field_count > best.required_field_count &&
+  return line.precedes_row && line.required_field_count > best.required_field_count &&
          (line.delimiter == best.delimiter || best.names.size() == 1);
 }
 
 // Whether `lines.front()` is the header of another table, with rows among the other `lines`.
-// Titles such as "Currency;EUR" also have a column's name, but an empty line follows them.
+// Titles such as "Currency;EUR" also have a column's name, but labels below it, and then an empty
+// line.
 bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
   const HeaderCandidate& first = lines.front();
   const auto rows = lines.subspan(1);
@@ -80,6 +87,17 @@ bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCand
     return !name.empty() && FindColumnName(name, header.names);
   });
   if (first.expected_name_count > 1 || shared_name_count > 1) return true;
+  const bool has_every_name = first.expected_name_count == header.expected_name_count;
+  const bool is_table =
+      first.nonempty_name_count > 1
+          ? has_every_name
+          : std::ranges::count_if(rows, &HeaderCandidate::nonempty_name_count) > 1;
+  const auto has_number_below_name = [index =
+                                          first.last_expected_index](const HeaderCandidate& row) {
+    return index < row.names.size() && !row.names[index].empty() &&
+           IsDigit(row.names[index].front());
+  };
+  if (is_table || std::ranges::any_of(rows, has_number_below_name)) return true;
   return !header.follows_empty_line && std::ranges::none_of(rows, [](const HeaderCandidate& row) {
     return row.follows_empty_line || row.nonempty_name_count == 0;
   });
@@ -126,7 +144,8 @@ Result<HeaderCandidate> FindHeader(std::string_view text,
                            "; the file starts with ", QuoteLineStart(text));
   }
   const auto line = text.substr(header.begin_offset, header.end_offset - header.begin_offset);
-  if (const auto error = FindQuotingError(line, header.delimiter, header.names.size())) {
+  if (const auto error = FindQuotingError(line, header.delimiter, header.names.size(),
+                                          header.required_field_count)) {
     return Status::Invalid("the header ", QuoteLineStart(line), " ", error->problem);
   }
   for (size_t index = 0; index < header.names.size(); ++index) {

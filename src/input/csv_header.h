@@ -17,7 +17,10 @@ struct HeaderCandidate {
   size_t begin_offset = 0;
   size_t end_offset = 0;
   bool follows_empty_line = false;
+  // Whether the next line has enough fields to be a row.
+  bool precedes_row = false;
   size_t expected_name_count = 0;
+  size_t last_expected_index = 0;
   size_t nonempty_name_count = 0;
   // The names after the first one that start with an unquoted space.
   size_t padded_name_count = 0;

@@ -1,10 +1,11 @@
 #include "input/csv_syntax.h"
 
 #include <algorithm>
-#include <ranges>
+#include <functional>
 #include <utility>
 
 #include "input/column_names.h"
+#include "input/text_scanning.h"
 #include "record/conversion.h"
 
 namespace buftree {
@@ -38,18 +39,25 @@ bool StartsWithFieldEnd(std::string_view text, char delimiter) {
 }
 
 // Whether every non-empty line of `lines` is a whole row if quotes are ordinary characters.
-bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_count) {
+bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_count,
+                           size_t required_field_count) {
   // A few lines of an address can have that many commas by chance.
-  const size_t min_line_count = delimiter == '\t' && std::ranges::count(lines, '"') == 2 ? 2 : 4;
+  size_t min_line_count = delimiter == '\t' && std::ranges::count(lines, '"') == 2 ? 2 : 4;
+  if (required_field_count == 1) min_line_count = 10;
   size_t line_count = 0;
-  for (const auto line : std::views::split(lines, '\n')) {
-    if (TrimSpace(std::string_view(line)).empty() && !std::ranges::contains(line, delimiter))
-      continue;
-    if (std::cmp_not_equal(std::ranges::count(line, delimiter) + 1, field_count)) return false;
+  while (!lines.empty()) {
+    const std::string_view line = TakeWhile(lines, std::not_fn(IsLineEnd));
+    TakeWhile(lines, IsLineEnd);
+    const std::string_view values = line.substr(0, line.find_last_not_of(delimiter) + 1);
+    if (TrimSpace(values).empty()) continue;
+    if (std::cmp_less(std::ranges::count(line, delimiter) + 1, required_field_count) ||
+        std::cmp_greater(std::ranges::count(values, delimiter) + 1, field_count)) {
+      return false;
+    }
     // A stack trace has lines that start with a tab.
-    line_count += std::string_view(line).starts_with(delimiter) ? 0 : 1;
+    line_count += line.starts_with(delimiter) ? 0 : 1;
   }
-  return field_count > 1 && line_count >= min_line_count;
+  return line_count >= min_line_count;
 }
 
 }  // namespace
@@ -67,7 +75,7 @@ std::string QuoteLineStart(std::string_view text) {
 }
 
 std::optional<QuotingError> FindQuotingError(std::string_view text, char delimiter,
-                                             size_t field_count) {
+                                             size_t field_count, size_t required_field_count) {
   size_t row_offset = 0;
   size_t offset = 0;
   bool row_has_line_break = false;
@@ -87,10 +95,11 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
                           "has text after the closing quote of a value; enclose a value that "
                           "starts with a quote in quotes, and write each quote within it twice"};
     }
-    if (row_has_line_break || !text.substr(opening, closing - opening).contains('\n')) continue;
+    if (row_has_line_break || FindLineStart(text, opening, closing) == opening) continue;
     row_has_line_break = true;
-    const std::string_view lines = text.substr(row_offset, text.find('\n', closing) - row_offset);
-    if (ResemblesUnquotedRows(lines, delimiter, field_count)) {
+    const std::string_view lines =
+        text.substr(row_offset, text.find_first_of("\r\n", closing) - row_offset);
+    if (ResemblesUnquotedRows(lines, delimiter, field_count, required_field_count)) {
       return QuotingError{row_offset,
                           "has a quoted value whose lines each have the fields of a whole row; "
                           "quote the values that contain a quote, or use Parquet or JSON Lines "

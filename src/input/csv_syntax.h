@@ -26,8 +26,9 @@ struct QuotingError {
 };
 
 // Returns the first row of `text` whose quotes Arrow's parser accepts although they may be part of
-// unquoted values. A quote that is never closed is left to the parser.
+// unquoted values. A quote that is never closed is left to the parser. The counts are those of
+// HeaderCandidate.
 std::optional<QuotingError> FindQuotingError(std::string_view text, char delimiter,
-                                             size_t field_count);
+                                             size_t field_count, size_t required_field_count);
 
 }  // namespace buftree

@@ -71,6 +71,10 @@ std::string TagJsonMembers(std::string_view objects) {
       if (PeekAfterSpace(objects, next) != ':') continue;
       copy_until(offset);
       output += static_cast<char>(GetKind(PeekAfterSpace(objects, ++next)));
+      if (!objects.substr(next).starts_with("null")) continue;
+      copy_until(next);
+      output += "true";
+      copied_size += std::string_view("null").size();
     } else if (c == '[' || (c == '{' && is_within_object)) {
       copy_until(offset);
       offset = FindClosingBracket(objects, offset);

@@ -60,15 +60,17 @@ using MemberValues = std::map<JsonKind, std::shared_ptr<arrow::Array>>;
 Result<FileColumn> MergeKinds(const std::string& name, MemberValues kinds,
                               int64_t first_row_index) {
   ARROW_RETURN_NOT_OK(CheckNameEncoding(name));
-  if (kinds.size() > 1) kinds.erase(JsonKind::kNull);
+  const int64_t row_count = kinds.begin()->second->length();
+  for (int64_t row = 0; kinds.size() > 1 && row < row_count; ++row) {
+    const auto has_value = [&](const auto& kind) { return kind.second->IsValid(row); };
+    if (std::ranges::count_if(kinds, has_value) <= 1) continue;
+    return Status::Invalid("row ", first_row_index + row, " has the field '", name, "' twice");
+  }
+  kinds.erase(JsonKind::kNull);
+  if (kinds.empty()) kinds[JsonKind::kNull] = std::make_shared<arrow::NullArray>(row_count);
   std::vector<FileColumn> columns;
   for (const auto& [kind, values] : kinds) {
     ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), MakeColumn(name, kind, values));
-  }
-  for (int64_t row = 0; columns.size() > 1 && row < columns.front().values->length(); ++row) {
-    const auto has_value = [&](const FileColumn& column) { return column.values->IsValid(row); };
-    if (std::ranges::count_if(columns, has_value) <= 1) continue;
-    return Status::Invalid("row ", first_row_index + row, " has the field '", name, "' twice");
   }
   FileColumn column = columns.front();
   column.other_kinds.assign(columns.begin() + 1, columns.end());

@@ -74,6 +74,14 @@ bool IsIpAddress(std::string_view text) {
          });
 }
 
+bool HasSeparatorOutsideAddresses(const arrow::StringArray& values) {
+  for (const std::optional<std::string_view> value : values) {
+    const std::string_view text = TrimSpace(value.value_or(""));
+    if (text.find_first_of(".,") != std::string_view::npos && !IsIpAddress(text)) return true;
+  }
+  return false;
+}
+
 // Also recognizes what NumberRewriter does not: 15%, "1 234", "USD 1.50" and "1.50 CR".
 bool ResemblesNumber(std::string_view text) {
   if (IsIpAddress(text)) return false;
@@ -130,6 +138,9 @@ void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_in
       return spelling != Spelling::kUnrecognized;
     };
     if (column.source == ColumnSource::kJsonString) may_be_bool_ = may_be_number_ = false;
+    if (may_be_number_ && !has_separator_ && IsIpAddress(text)) {
+      has_separator_ = HasSeparatorOutsideAddresses(values);
+    }
     may_be_bool_ = may_be_bool_ && IsBoolWord(text);
     may_be_number_ =
         may_be_number_ &&
@@ -229,6 +240,11 @@ Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText
   fits_int64_ = fits_int64_ && ParseNumber<int64_t>(number);
   fits_uint64_ = fits_uint64_ && ParseNumber<uint64_t>(number);
   fits_float64_ = fits_float64_ && FitsFloat64(number);
+  if (fits_float64_ && !has_rounded_integer_ &&
+      integer_digits > std::numeric_limits<double>::digits10) {
+    has_rounded_integer_ = std::format("{:.0f}", ParseNumber<double>(mantissa).value_or(0)) !=
+                           mantissa.substr(0, integer_digits);
+  }
   min_integer_digits_ = std::min(min_integer_digits_, integer_digits);
   max_integer_digits_ = std::max(max_integer_digits_, integer_digits);
   if (has_point) {
@@ -300,7 +316,7 @@ Result<std::shared_ptr<arrow::DataType>> TextTypeInference::WidenNumberType(
         digit_count <= std::numeric_limits<float>::digits10) {
       return arrow::float32();
     }
-    const bool fits = fits_float64_ && max_integer_digits_ <= std::numeric_limits<double>::digits10;
+    const bool fits = fits_float64_ && !has_rounded_integer_;
     return fits ? arrow::float64() : GetNumberType(/*is_key=*/false);
   }
   if (arrow::is_integer(stated_type->id())) {

@@ -98,6 +98,8 @@ class TextTypeInference {
   bool fits_int64_ = true;
   bool fits_uint64_ = true;
   bool fits_float64_ = true;
+  // Whether the nearest float64 of a number has another integer part.
+  bool has_rounded_integer_ = false;
   size_t min_integer_digits_ = SIZE_MAX;
   size_t max_integer_digits_ = 0;
   size_t max_fraction_digits_ = 0;

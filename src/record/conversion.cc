@@ -1,6 +1,7 @@
 #include "record/conversion.h"
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <limits>
 #include <string>
@@ -9,7 +10,6 @@
 #include <arrow/compute/api_vector.h>
 #include <arrow/compute/cast.h>
 
-#include "base/parse_number.h"
 #include "record/schema.h"
 #include "record/text_parsing.h"
 
@@ -112,8 +112,9 @@ Status ValidateDecimals(const arrow::Array& column) {
   return column.ValidateFull();
 }
 
-// Prints a float with `scale` fractional digits, unless its type's guaranteed digits suffice. So
-// 0.1 stands for 0.100000000000000000, but the float32 123456792 not for 123456790.
+// Prints a float in its shortest form, or with `scale` fractional digits if its integer part
+// exceeds the type's guaranteed digits. So 0.1 stands for 0.100000000000000000, but the float32
+// 123456792 not for 123456790.
 template <typename FloatArray>
 Result<ArrayPointer> PrintFloats(const arrow::Array& column, int scale) {
   using Float = FloatArray::value_type;
@@ -125,10 +126,10 @@ Result<ArrayPointer> PrintFloats(const arrow::Array& column, int scale) {
       ARROW_RETURN_NOT_OK(builder.AppendNull());
       continue;
     }
-    std::string text = std::format("{:.{}g}", *value, kDigitCount);
-    if (text.contains('+') || ParseNumber<Float>(text) != value) {
-      text = std::format("{:.{}f}", *value, std::clamp(scale, 0, kMaxPrintedScale));
-    }
+    const std::string text =
+        std::abs(*value) < std::pow(10, kDigitCount)
+            ? std::format("{}", *value)
+            : std::format("{:.{}f}", *value, std::clamp(scale, 0, kMaxPrintedScale));
     ARROW_RETURN_NOT_OK(builder.Append(text));
   }
   return builder.Finish();

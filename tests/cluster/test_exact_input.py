@@ -51,6 +51,11 @@ def test_header_is_found_by_its_width(tmp_path, text):
 
 def test_rows_above_a_wider_header_are_refused(tmp_path):
     assert "rows above" in _get_error(tmp_path, ["a,x\n1,2\na,b,y\n3,4,5\n"], key="a,b")
+    assert "rows above" in _get_error(tmp_path, ["k,x\na,b\n\nk,y,z\nc,d,e\n"])
+
+
+def test_value_of_a_single_column_is_not_the_header(tmp_path):
+    assert _sort_inputs(tmp_path, ["k\na\nk|b\nz\n"])["k"].to_pylist() == ["a", "k|b", "z"]
 
 
 def _make_csv(values):
@@ -98,14 +103,15 @@ def test_ip_addresses_stay_text(tmp_path, options):
     addresses = ["192.168.178.100", "192.168.178.101"]
     for values in (addresses, ["10.0.0.1", *addresses]):
         assert _sort_inputs(tmp_path, [_make_csv(values)], *options)["v"].to_pylist() == values
-    numbers = _sort_inputs(tmp_path, [_make_csv(["2.500.000", "1.200.100.150"])], *options)
-    assert numbers["v"].to_pylist() == [2_500_000, 1_200_100_150]
+    numbers = _sort_inputs(tmp_path, [_make_csv(["1.200.100.150", "2.500.000"])], *options)
+    assert numbers["v"].to_pylist() == [1_200_100_150, 2_500_000]
 
 
 @pytest.mark.parametrize(
     ("rows", "text", "expected", "expected_type"),
     [
         (_make_table(1.0), "4000123456789012345", 4000123456789012345, pa.uint64()),
+        (_make_table(0.5), "10000000000000000", 1e16, pa.float64()),
         (_make_table(1.0), "0.1", 0.1, pa.float64()),
         (_make_table(1.0, pa.float32()), "1234567.89", 1234567.89, pa.float64()),
         (_make_table(1.0, pa.float32()), "2.5", 2.5, pa.float32()),
@@ -273,6 +279,7 @@ def test_nested_json_is_ignored_at_any_depth_or_refused(tmp_path):
         ('{"k":1,"v":{"a":1}}\n', "not supported"),
         ('{"k":1,"x":[1\n{"k":2}\n3]}\n', "row 0 is not one JSON object"),
         ('{"k":1,"v":1,"v":"a"}\n', "field 'v' twice"),
+        ('{"k":1,"v":1,"v":null}\n', "field 'v' twice"),
         ('{"k":1,"v":1,"v":2}\n', "v) was specified twice"),
     ],
 )

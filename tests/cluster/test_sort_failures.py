@@ -47,6 +47,16 @@ def test_signal_leaves_no_manifest_without_parts(tmp_path, input_path, shim_path
     assert sorted(os.listdir(directory)) == ["_manifest.json", *(part["file"] for part in parts)]
 
 
+def test_signal_does_not_split_an_overwritten_output(tmp_path, input_path, shim_path):
+    directory = tmp_path / "sorted"
+    assert _run_sort(input_path, directory) == 0
+    names = sorted(os.listdir(directory))
+    environment = {"LD_PRELOAD": shim_path, "SIGNAL_AT_FILE": "_replacing"}
+    assert _run_sort(input_path, directory, "--overwrite", **environment) == 143
+    assert os.listdir(directory) == ["_replaced"]
+    assert sorted(os.listdir(directory / "_replaced")) == names
+
+
 def test_failed_sync_of_the_manifest_leaves_no_output(tmp_path, input_path, shim_path):
     directory = tmp_path / "sorted"
     environment = {"LD_PRELOAD": shim_path, "FAIL_SYNC_AFTER_FILE": directory / "_manifest.json"}

@@ -64,6 +64,17 @@ TEST_F(WholeInputTest, RefusesQuotesThatMayBePartOfUnquotedValues) {
   EXPECT_THAT(ReadTable("id\tname\n1\ta\n2\t\"\n3\t\"\n"), IsInvalidWith("row 1 has a quoted"));
 }
 
+TEST_F(WholeInputTest, RefusesStrayQuotesInEveryLayoutOfLines) {
+  for (const auto& [key, line_end] :
+       {std::pair("1,", "\r"), {"1,", ",\n"}, {"1,", "\n,\n"}, {"", "\n"}}) {
+    std::string text = std::format("{}name\n", *key == '\0' ? "" : "id,");
+    for (int row = 0; row < 12; ++row) {
+      text += std::format("{}{}a{}{}", key, row == 0 ? "\"" : "", row == 11 ? "\"" : "", line_end);
+    }
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("has a quoted value whose lines")) << text;
+  }
+}
+
 TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
   EXPECT_EQ(CountRows("id\tname\n1\t\"Error\n\tat a\n\tat b\n\tat c\"\n\"2\"\t\"a\nb\tc\"\n"), 2);
   EXPECT_EQ(CountRows("id,name\n1,12\" pizza\n2,a \"b\" c\n3,\"a\" \r\n4,\"\"\"\"\n5,\"\""), 5);
@@ -71,8 +82,9 @@ TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
 }
 
 TEST_F(WholeInputTest, RefusesATableAboveAWiderHeader) {
-  for (const char* first_table : {"op,id\ndelete,1\n", "op,id\ndelete,1\n\n", "op;id\ndelete;1\n",
-                                  "id\n1\n2\n", "id,other\n1,2\n"}) {
+  for (const char* first_table :
+       {"op,id\ndelete,1\n", "op,id\ndelete,1\n\n", "op;id\ndelete;1\n", "id\n1\n2\n",
+        "id,other\n1,2\n", "id\n1\n\n", "id\na\nb\n\n", "id,other\n1,2\n\n"}) {
     EXPECT_THAT(ReadTable(std::string(first_table) + "op,id,cents\ninsert,7,5\n"),
                 IsInvalidWith("rows above the header"))
         << first_table;

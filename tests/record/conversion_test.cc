@@ -85,6 +85,8 @@ TEST(ConversionTest, ADecimalBecomesOnlyAFloatWithItsDigits) {
                    "[123456792, 12345.67, null]");
   ExpectConversion(arrow::decimal128(20, 17), R"(["0.30000000000000004"])", "float64",
                    "[0.30000000000000004]");
+  ExpectConversion(arrow::decimal128(38, 18), R"(["1234567.123456789000000000"])", "float64",
+                   "[1234567.123456789]");
   ExpectLosses(arrow::decimal128(11, 2), R"(["123456790.00", "1234567.90"])", "float32");
   ExpectLosses(arrow::decimal128(30, 0), R"(["100000000000000000000000"])", "float64");
 }
