@@ -136,7 +136,7 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest tic
   KeyRange range;
   BUFTREE_CO_ASSIGN(range.lower, ParseBound(ticket, "lower"));
   BUFTREE_CO_ASSIGN(range.upper, ParseBound(ticket, "upper"));
-  BUFTREE_CO_ASSIGN(const TableInfo table,
+  BUFTREE_CO_ASSIGN(TableInfo table,
                     co_await context.CallGateway(&Gateway::GetExportTable, export_id));
   if (!range.IsEmpty() && range.Intersect(GetTableRange(table.id)).IsEmpty()) {
     co_return Status::Invalid("the ticket belongs to another table than export ", export_id,
@@ -144,8 +144,9 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest tic
   }
   TicketScope scope{.export_id = export_id};
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
-  BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(table.schema));
-  BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(schema, scope.column_names));
+  BUFTREE_CO_ASSIGN(const auto output,
+                    context.schemas.GetOutputSchema(std::move(table.schema), scope.column_names));
+  const ColumnSelection& selection = output->columns;
   ticket.Clear();
   ticket_memory = {};
   BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));

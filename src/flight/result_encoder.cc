@@ -31,14 +31,6 @@ Result<std::shared_ptr<arrow::Array>> MakeLimitColumn(std::vector<uint64_t> limi
 
 }  // namespace
 
-ResultEncoder::ResultEncoder(ColumnSelection columns) : columns_(std::move(columns)) {
-  arrow::FieldVector fields = {arrow::field(kSequenceColumn, arrow::uint64(), /*nullable=*/false),
-                               arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false),
-                               arrow::field(kLimitColumn, arrow::uint64())};
-  fields.append_range(columns_.output().GetArrowSchema()->fields());
-  schema_ = arrow::schema(std::move(fields));
-}
-
 void ResultEncoder::OpenBatch(const BatchStamps& batch) {
   const auto position =
       std::ranges::lower_bound(batches_, batch.sequence, {}, &BatchStamps::sequence);
@@ -67,7 +59,8 @@ const BatchStamps* ResultEncoder::FindBatch(Stamp stamp) const {
 
 Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
     std::span<std::string_view>& chunks) const {
-  MessageSizeLimiter limiter(*schema_);
+  const std::shared_ptr<arrow::Schema>& schema = GetEmptyResult().schema();
+  MessageSizeLimiter limiter(*schema);
   EncodedRecords records;
   std::vector<uint64_t> sequences;
   std::vector<uint64_t> op_indices;
@@ -107,9 +100,9 @@ Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
                                 MakeIntegerColumn(std::move(op_indices))};
   ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), MakeLimitColumn(std::move(limits)));
   ARROW_ASSIGN_OR_RAISE(const arrow::ArrayVector table_columns,
-                        columns_.DecodeColumns(std::move(records)));
+                        output_->columns.DecodeColumns(std::move(records)));
   columns.append_range(table_columns);
-  return arrow::RecordBatch::Make(schema_, row_count, std::move(columns));
+  return arrow::RecordBatch::Make(schema, row_count, std::move(columns));
 }
 
 }  // namespace buftree

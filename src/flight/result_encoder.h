@@ -5,23 +5,23 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <arrow/type_fwd.h>
 
 #include "base/status.h"
+#include "flight/schema_cache.h"
 #include "gateway/gateway.h"
-#include "record/column_selection.h"
 
 namespace buftree {
 
 // Converts the result entries of a stream's open batches to record batches.
 class ResultEncoder {
  public:
-  explicit ResultEncoder(ColumnSelection columns);
+  explicit ResultEncoder(std::shared_ptr<const OutputSchema> output) : output_(std::move(output)) {}
 
-  // `sequence`, `op_index`, `limit`, then the selected columns.
-  const std::shared_ptr<arrow::Schema>& GetSchema() const { return schema_; }
+  const arrow::RecordBatch& GetEmptyResult() const { return *output_->empty_result; }
 
   // Does nothing if the batch is open.
   void OpenBatch(const BatchStamps& batch);
@@ -35,8 +35,7 @@ class ResultEncoder {
  private:
   const BatchStamps* FindBatch(Stamp stamp) const;
 
-  ColumnSelection columns_;
-  std::shared_ptr<arrow::Schema> schema_;
+  std::shared_ptr<const OutputSchema> output_;
   std::vector<BatchStamps> batches_;  // Ascending.
 };
 

@@ -27,8 +27,9 @@ bool EndsBatches(const ResultEvents& events) {
 
 class ResultStream {
  public:
-  ResultStream(ServerContext& context, GrpcCall& call, uint64_t stream_id, ColumnSelection columns)
-      : context_(context), call_(call), stream_id_(stream_id), encoder_(std::move(columns)) {}
+  ResultStream(ServerContext& context, GrpcCall& call, uint64_t stream_id,
+               std::shared_ptr<const OutputSchema> output)
+      : context_(context), call_(call), stream_id_(stream_id), encoder_(std::move(output)) {}
 
   Task<Status> Serve(std::vector<uint64_t> sequences, bool is_following,
                      Budget::Reservation ticket_memory) {
@@ -37,7 +38,7 @@ class ResultStream {
                                                              stream_id_, std::move(sequences)));
     }
     ticket_memory = {};
-    BUFTREE_CO_ASSIGN(auto schema_message, SerializeSchema(*encoder_.GetSchema()));
+    BUFTREE_CO_ASSIGN(auto schema_message, SerializeSchema(*encoder_.GetEmptyResult().schema()));
     BUFTREE_CO_RETURN_NOT_OK(co_await call_.WriteMessage(std::move(schema_message)));
     Json first_metadata = {{"stream", std::to_string(stream_id_)}};
     BUFTREE_CO_RETURN_NOT_OK(co_await SendEmptyMessage(first_metadata));
@@ -100,9 +101,8 @@ class ResultStream {
   }
 
   Task<Status> SendEmptyMessage(const Json& metadata) {
-    BUFTREE_CO_ASSIGN(const auto rows, arrow::RecordBatch::MakeEmpty(encoder_.GetSchema()));
-    BUFTREE_CO_ASSIGN(auto message,
-                      SerializeRows(*rows, metadata.is_null() ? "" : FormatJson(metadata)));
+    BUFTREE_CO_ASSIGN(auto message, SerializeRows(encoder_.GetEmptyResult(),
+                                                  metadata.is_null() ? "" : FormatJson(metadata)));
     co_return co_await call_.WriteMessage(std::move(message));
   }
 
@@ -133,17 +133,17 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
     BUFTREE_CO_ASSIGN(sequences, ticket.GetIntegers("sequences"));
   }
   if (!is_following && sequences.empty()) co_return Status::Invalid("\"sequences\" is empty");
-  BUFTREE_CO_ASSIGN(const TableInfo table, co_await FindTable(context, ticket, sequences));
+  BUFTREE_CO_ASSIGN(TableInfo table, co_await FindTable(context, ticket, sequences));
   BUFTREE_CO_ASSIGN(const std::string table_id, ticket.GetString("table_id", ""));
   BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(table, table_id));
-  BUFTREE_CO_ASSIGN(const ColumnNames names, ticket.GetStrings("columns"));
+  BUFTREE_CO_ASSIGN(ColumnNames names, ticket.GetStrings("columns"));
   ticket.Clear();
-  BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(table.schema));
-  BUFTREE_CO_ASSIGN(ColumnSelection columns, ColumnSelection::Make(std::move(schema), names));
+  BUFTREE_CO_ASSIGN(auto output, context.schemas.GetOutputSchema(std::move(table.schema), names));
+  names.reset();
   BUFTREE_CO_ASSIGN(const uint64_t stream_id,
                     co_await context.CallGateway(&Gateway::OpenResultStream, table.id, owner));
   context.stream_owners[stream_id] = owner;
-  ResultStream stream(context, call, stream_id, std::move(columns));
+  ResultStream stream(context, call, stream_id, std::move(output));
   const Status status =
       co_await stream.Serve(std::move(sequences), is_following, std::move(memory));
   context.stream_owners.erase(stream_id);

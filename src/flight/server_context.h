@@ -11,6 +11,7 @@
 #include "base/runtime.h"
 #include "base/task.h"
 #include "flight/budget.h"
+#include "flight/schema_cache.h"
 #include "gateway/gateway.h"
 
 namespace buftree {
@@ -62,6 +63,8 @@ class ServerContext {
   Budget paused_rows;    // Bytes of the incomplete segments of other uploads. Never waited for.
   Budget stores;         // Bytes of segments that are not yet durable.
   Budget outgoing;       // Bytes of results and exports.
+
+  SchemaCache schemas;
 
   // GetOwnerId of the caller of each open result stream, by the stream's id.
   std::map<uint64_t, uint64_t> stream_owners;

@@ -71,7 +71,7 @@ class Upload {
                                  kHeartbeatInterval, kHeartbeatDuration));
     }
     co_await context_.CallGateway(&Gateway::WaitForUploadTurn, batch_id_);
-    const auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_);
+    auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_);
     if (upload.status().IsInvalid()) co_return co_await Abort(/*upload_id=*/0, upload.status());
     BUFTREE_CO_RETURN_NOT_OK(upload.status());
 
@@ -221,10 +221,11 @@ class Upload {
   }
 
   // Starts to store every row, and succeeds if the stream ends with the commit marker.
-  Task<Status> ReceiveBatch(const UploadInfo& upload, std::optional<Message> message) {
+  // Takes `upload.table.schema`.
+  Task<Status> ReceiveBatch(UploadInfo& upload, std::optional<Message> message) {
     BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(upload.table, expected_table_id_));
-    BUFTREE_CO_ASSIGN(TableSchema schema, TableSchema::Parse(upload.table.schema));
-    const auto table = std::make_shared<const TableSchema>(std::move(schema));
+    BUFTREE_CO_ASSIGN(const auto table,
+                      context_.schemas.GetTableSchema(std::move(upload.table.schema)));
     pipeline_.emplace(context_, upload, table, caller_);
     IpcParser parser;
     while (message) {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include <arrow/type_fwd.h>
+
+#include "base/runtime.h"
+#include "base/status.h"
+#include "flight/budget.h"
+#include "record/column_selection.h"
+
+namespace buftree {
+
+// The columns that a result stream or an export returns.
+struct OutputSchema {
+  ColumnSelection columns;
+  // Its schema has `sequence`, `op_index`, `limit`, then the selected columns.
+  std::shared_ptr<arrow::RecordBatch> empty_result;
+  Budget::Reservation memory;
+};
+
+// Shares parsed schemas among the open calls, because that of a wide table takes several times a
+// call's memory. An entry lasts while a call holds it. The schema quota bounds the entries of whole
+// tables, and `selection_bytes` those of named columns.
+class SchemaCache {
+ public:
+  SchemaCache(Runtime& runtime, size_t selection_bytes) : selections_(runtime, selection_bytes) {}
+
+  // `serialized` is TableInfo::schema.
+  Result<std::shared_ptr<const TableSchema>> GetTableSchema(std::string serialized);
+  // Returns a refusal if `names` are many, and other selections have taken the memory.
+  Result<std::shared_ptr<const OutputSchema>> GetOutputSchema(std::string serialized,
+                                                              const ColumnNames& names);
+
+ private:
+  using TablePointer = std::shared_ptr<const TableSchema>;
+
+  Result<Budget::Reservation> ReserveSelectionMemory(const ColumnNames& names);
+
+  Budget selections_;
+  std::map<std::string, std::weak_ptr<const TableSchema>> tables_;
+  std::map<std::pair<TablePointer, ColumnNames>, std::weak_ptr<const OutputSchema>> outputs_;
+};
+
+}  // namespace buftree
