@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -41,6 +42,8 @@ struct Load {
 };
 
 // Admits loads to the memory of a cache: oldest round first, and only those that have a waiter.
+// Scheduled and unscheduled loads are two classes. One that has nothing in the cache makes progress
+// whatever the other holds, so a node that replays old rounds does not stall the open ones.
 class LoadQueue {
  public:
   LoadQueue(Runtime& runtime, SliceCache& cache) : runtime_(runtime), cache_(cache) {}
@@ -63,19 +66,31 @@ class LoadQueue {
     Notifier* decided = nullptr;
   };
 
-  bool HasRoom(const Request& request) const;
+  struct LoadClass {
+    size_t reserved_bytes = 0;
+    // The part of `reserved_bytes` that queued loads hold.
+    size_t queued_bytes = 0;
+    // May exceed the capacity until it has no partial slice.
+    const Load* finishing_load = nullptr;
+  };
+
+  LoadClass& GetClass(const Load& load) { return classes_[load.is_scheduled ? 1 : 0]; }
+  size_t GetReservedBytes() const {
+    return classes_[0].reserved_bytes + classes_[1].reserved_bytes;
+  }
+  // Returns the bytes that the class of `load` has in the cache.
+  size_t GetCachedBytes(const Load& load) const;
+  bool HasRoom(const Request& request);
+  // Returns whether `load` is now its class's `finishing_load`.
+  bool TryFinishSlice(const Load& load);
   void ReleaseCacheMemory(size_t byte_count);
-  void AddReservedBytes(Load& load, int64_t byte_count);
 
   Runtime& runtime_;
   SliceCache& cache_;
   size_t capacity_bytes_ = 0;
   // By round and number.
   std::map<std::pair<uint64_t, uint64_t>, Request> requests_;
-  size_t reserved_bytes_ = 0;
-  size_t unscheduled_reserved_bytes_ = 0;
-  // The part of `reserved_bytes_` that queued loads hold.
-  size_t queued_reserved_bytes_ = 0;
+  std::array<LoadClass, 2> classes_;
   // A scan of the cache has failed, and the next one is scheduled.
   bool is_scan_scheduled_ = false;
 };

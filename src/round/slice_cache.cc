@@ -168,8 +168,7 @@ bool SliceCache::IsAbandoned(const Key& key, const Item& item) {
   if (!item.is_scheduled) return now - item.use_time >= min_timeout;
   bool is_abandoned = true;
   for (const Destination destination : item.readers) {
-    // No round waits for a node that is joining or down.
-    if (destination.node_count == 1 && !state_.IsUp(destination.node)) continue;
+    if (!HasUpNode(state_, destination)) continue;
     Reader& reader = readers_[destination];
     if (!reader.blocking_time) reader.blocking_time = now;
     is_abandoned &=

@@ -4,6 +4,15 @@
 
 namespace buftree {
 
+bool HasUpNode(const ControlState& state, Destination destination) {
+  const NodeSpan span{destination.node, destination.node_count};
+  for (auto node = state.nodes.lower_bound(span.first);
+       node != state.nodes.end() && span.Contains(node->first); ++node) {
+    if (state.IsUp(node->first)) return true;
+  }
+  return false;
+}
+
 const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire::RoundItem& item) {
   const wire::BatchRecord* batch = state.FindBatch(item.sequence());
   if (batch == nullptr) return nullptr;

@@ -25,6 +25,9 @@ inline Destination GetGroupDestination(const ControlState& state, NodeId member)
   return {group.first, group.count};
 }
 
+// Returns whether a node of `destination` is up. No round waits for one that is joining or down.
+bool HasUpNode(const ControlState& state, Destination destination);
+
 inline bool HoldsQueries(const wire::RoundItem& item) { return item.stream_id() != 0; }
 
 // Returns the segment of `item`, or null if it is no longer live.

@@ -46,7 +46,8 @@ std::vector<Destination> SliceStore::ListReaders(const Round& round, Destination
 }
 
 bool SliceStore::IsCurrent(const Round& round, Destination scope) const {
-  const std::vector<Destination> readers = ListReaders(round, scope, false);
+  std::vector<Destination> readers = ListReaders(round, scope, false);
+  std::erase_if(readers, [&](Destination reader) { return !HasUpNode(state_, reader); });
   const auto passed_count = std::ranges::count_if(
       readers, [&](Destination reader) { return cache_.HasPassed(reader, round.plan.number()); });
   return 2 * passed_count <= std::ssize(readers);

@@ -39,7 +39,7 @@ class SliceStore {
   std::optional<SliceSource> FindSource(uint64_t round, uint32_t item_index,
                                         Destination reader) const;
 
-  // Returns whether a load for `scope` would serve at least half of its regular readers.
+  // Returns whether a load for `scope` would serve at least half of its readers that are up.
   bool IsCurrent(const Round& round, Destination scope) const;
   bool HasScheduledItem(uint64_t round, uint32_t item_index) const {
     return scheduled_items_.contains({round, item_index});

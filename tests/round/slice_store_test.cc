@@ -156,8 +156,43 @@ TEST_F(SliceStoreTest, OneLoadForALaggingReaderMayExceedTheCapacity) {
   EXPECT_TRUE(HasSlice(5, 1));
 }
 
+TEST_F(SliceStoreTest, LoadsForALaggingReaderDelayNoScheduledLoad) {
+  for (const uint64_t round : {1, 2, 3, 4}) StartLoad(round, false);
+  StartLoad(9);
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2, 9));
+}
+
 TEST_F(SliceStoreTest, RoundThatMostReadersHavePassedIsNotCurrent) {
   for (NodeId node = 0; node < kNodeCount - 1; ++node) store_.cache().RecordRequest({node}, 5);
+  EXPECT_FALSE(store_.IsCurrent(*state_.FindRound(4), SliceCache::kAllNodes));
+  EXPECT_TRUE(store_.IsCurrent(*state_.FindRound(5), SliceCache::kAllNodes));
+}
+
+// The second of two routing groups has only joining nodes.
+class JoiningGroupTest : public SliceStoreTest {
+ protected:
+  static constexpr Destination kUpGroup = {0, kNodeCount / 2};
+
+  JoiningGroupTest() {
+    state_.cluster.set_group_size(kUpGroup.node_count);
+    for (NodeId node = kUpGroup.node_count; node < kNodeCount; ++node) {
+      state_.nodes[node].set_state(wire::NODE_STATE_JOINING);
+    }
+  }
+};
+
+TEST_F(JoiningGroupTest, DelaysNoLoad) {
+  for (uint64_t round = 1; round <= 5; ++round) {
+    StartLoad(round);
+    simulator_.RunFor(100ms);
+    store_.cache().RecordRead(round, 0, kUpGroup, true);
+  }
+  EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(JoiningGroupTest, MakesNoOldRoundCurrent) {
+  store_.cache().RecordRequest(kUpGroup, 5);
   EXPECT_FALSE(store_.IsCurrent(*state_.FindRound(4), SliceCache::kAllNodes));
   EXPECT_TRUE(store_.IsCurrent(*state_.FindRound(5), SliceCache::kAllNodes));
 }
