@@ -22,6 +22,8 @@ namespace {
 constexpr size_t kReadBytes = 64 * kKiB;
 constexpr size_t kWriteBytes = 128 * kKiB;
 constexpr size_t kRecordOverheadBytes = 32;
+// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key, and OpenSSL does not enforce that.
+constexpr size_t kRecordsPerKey = size_t{1} << 18;
 
 // Returns a BIO that appends to `output`, so that encrypting never blocks.
 BIO* CreateAppender(std::string& output) {
@@ -93,10 +95,15 @@ class TlsStream final : public ByteStream {
     const size_t size = std::min(asio::buffer_size(buffers), kWriteBytes);
     queued_records_.reserve(size + (buffers.size() + size / SSL3_RT_MAX_PLAIN_LENGTH) *
                                        kRecordOverheadBytes);
+    if (record_count_ >= kRecordsPerKey && SSL_version(session_.get()) == TLS1_3_VERSION &&
+        SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      record_count_ = 0;
+    }
     size_t remaining_bytes = size;
     for (const asio::const_buffer& buffer : buffers) {
       const int part_size = static_cast<int>(std::min(buffer.size(), remaining_bytes));
       remaining_bytes -= part_size;
+      record_count_ += (part_size + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
       // The write below then fails.
       if (part_size > 0 && SSL_write(session_.get(), buffer.data(), part_size) != part_size)
         Close();
@@ -186,6 +193,8 @@ class TlsStream final : public ByteStream {
   std::string sent_records_;
   const OpenSslPointer<SSL, SSL_free> session_;
   bool has_valid_host_name_ = true;
+  // Sent with the current key.
+  size_t record_count_ = 0;
 };
 
 }  // namespace
