@@ -72,7 +72,7 @@ Status RunStart(const Deployment& deployment, const DeployOptions& options) {
 
 Status RunStop(const Deployment& deployment, const DeployOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Machine* machine, deployment.FindMachine(options.machine));
-  return StopMachine(*machine);
+  return StopMachine(deployment, *machine);
 }
 
 Status RunSystemd(const Deployment& deployment, const DeployOptions& options) {

@@ -411,7 +411,9 @@ Result<const Machine*> Deployment::FindMachine(const std::string& name) const {
 
 Result<Deployment> ReadDeployment(const std::filesystem::path& path) {
   ARROW_ASSIGN_OR_RAISE(TomlTable root, TomlTable::ReadFile(path));
-  return DeploymentReader(std::move(root)).Read();
+  ARROW_ASSIGN_OR_RAISE(Deployment deployment, DeploymentReader(std::move(root)).Read());
+  deployment.path = std::filesystem::absolute(path).lexically_normal();
+  return deployment;
 }
 
 std::string SubstituteMachine(const std::string& text, const std::string& machine_name) {

@@ -34,6 +34,8 @@ struct Deployment {
   // Returns the machine called `name`. An empty name selects the one with this host's name.
   Result<const Machine*> FindMachine(const std::string& name) const;
 
+  // The cluster file.
+  std::filesystem::path path;
   std::filesystem::path executable;
   // The account of the systemd units.
   std::string user;

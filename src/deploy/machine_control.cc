@@ -1,10 +1,13 @@
 #include "deploy/machine_control.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <format>
 #include <regex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "os/files.h"
 #include "os/machine.h"
@@ -52,6 +55,17 @@ Result<ProcessHandles> FindMachineProcesses(const Machine& machine) {
   return handles;
 }
 
+// Returns the environment entry with which StartMachine marks its processes. No edit changes it.
+std::string FormatOriginVariable(const Deployment& deployment, const Machine& machine) {
+  return std::format("BUFTREE_DEPLOYED_FROM={} {}", machine.name, deployment.path.string());
+}
+
+bool HasVariable(const ProcessHandle& process, const std::string& variable) {
+  const std::string entries =
+      ReadWholeFile(std::format("/proc/{}/environ", process.pid())).ValueOr("");
+  return ('\0' + entries).contains('\0' + variable + '\0');
+}
+
 }  // namespace
 
 Status CheckDataDirectories(const Machine& machine) {
@@ -85,12 +99,15 @@ Result<std::vector<std::string>> StartMachine(const Deployment& deployment,
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock,
                         LockFile(machine.directory / "deploy.lock", /*is_blocking=*/true));
   ARROW_ASSIGN_OR_RAISE(const ProcessHandles running, FindMachineProcesses(machine));
+  std::vector<std::string> environment = {FormatOriginVariable(deployment, machine)};
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    environment.emplace_back(*variable);
   std::vector<std::pair<DeployedProcess, ProcessHandle>> started;
   for (const DeployedProcess& process : machine.ListActiveProcesses()) {
     if (running.contains(process.GetName())) continue;
-    ARROW_ASSIGN_OR_RAISE(
-        ProcessHandle handle,
-        SpawnProcess(machine.directory, process, {.executable = deployment.executable}));
+    ARROW_ASSIGN_OR_RAISE(ProcessHandle handle, SpawnProcess(machine.directory, process,
+                                                             {.executable = deployment.executable,
+                                                              .environment = environment}));
     started.emplace_back(process, std::move(handle));
   }
   if (!started.empty()) std::this_thread::sleep_for(kStartupTime);
@@ -105,8 +122,16 @@ Result<std::vector<std::string>> StartMachine(const Deployment& deployment,
   return names;
 }
 
-Status StopMachine(const Machine& machine) {
-  ARROW_ASSIGN_OR_RAISE(const ProcessHandles running, FindMachineProcesses(machine));
+Status StopMachine(const Deployment& deployment, const Machine& machine) {
+  ARROW_ASSIGN_OR_RAISE(ProcessHandles running, FindMachineProcesses(machine));
+  ARROW_RETURN_NOT_OK(StopProcesses(std::exchange(running, {})));
+  const auto has_arguments = [](const auto& arguments) { return !arguments.empty(); };
+  ARROW_ASSIGN_OR_RAISE(std::vector<RunningProcess> others, FindProcesses(has_arguments));
+  for (RunningProcess& other : others) {
+    if (HasVariable(other.handle, FormatOriginVariable(deployment, machine))) {
+      running.emplace(other.arguments.front(), std::move(other.handle));
+    }
+  }
   return StopProcesses(running);
 }
 

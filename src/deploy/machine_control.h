@@ -17,7 +17,8 @@ Status CheckDataDirectories(const Machine& machine);
 // Starts the processes that are not running, and returns their names. Fails if one exits at once.
 Result<std::vector<std::string>> StartMachine(const Deployment& deployment, const Machine& machine);
 
-// Returns once no process of `machine` is running, removed ones included.
-Status StopMachine(const Machine& machine);
+// Returns once no process of `machine` is running, removed ones included, nor any that
+// StartMachine has started for it from an earlier version of the file.
+Status StopMachine(const Deployment& deployment, const Machine& machine);
 
 }  // namespace buftree

@@ -170,6 +170,8 @@ def test_recovery_after_the_loss_of_every_etcd_directory(deployment: Deployment)
         ("version = 1", 'version = 1\nlisten = "127.0.0.1"'),
         ("disk[0-1]", "volume[0-1]"),
         ('/{machine}"', '/{machine}/moved"'),
+        ('/{machine}"', '/{machine}/moved"\nlisten = "127.0.0.1"'),
+        ('.[1-2]"', '.2"'),
     ],
 )
 def test_stop_finds_processes_after_an_edit(deployment: Deployment, old: str, new: str) -> None:
