@@ -14,6 +14,7 @@
   It is never changed. A swapped directory without an id is recognized by its Raft id.
 - **Not chosen:** a random `--initial-cluster-token`. It would not protect clusters that already exist.
 - **Limit:** two directories that both predate the id cannot be told apart.
+  `tests/cluster/test_known_issues_coordinators.py` shows that.
 - **Cost:** one key in etcd and one empty file. A copy of a directory from before the upgrade is refused
   instead of updated. The added time of a start was not measured.
 - **Tests:** `tests/etcd/cluster_identity_test.cc`, `tests/cluster/test_coordinator_directories.py`.

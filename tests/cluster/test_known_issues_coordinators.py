@@ -1,0 +1,34 @@
+"""Open bugs of the coordinators."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster
+
+
+@pytest.mark.xfail(
+    reason="directories of two clusters are not told apart if both are of version 0.2.0 or older",
+    raises=AssertionError,
+)
+def test_directory_of_an_earlier_cluster_is_refused_without_identities(tmp_path: Path) -> None:
+    cluster = LocalCluster(tmp_path / "cluster")
+    directory = cluster.directory / "coordinator2"
+    try:
+        cluster.start(2)
+        cluster.stop()
+        earlier_directory = directory.rename(tmp_path / "earlier")
+        cluster.remove_data_directories()
+        cluster.start(2)
+        cluster.stop()
+        shutil.rmtree(directory)
+        earlier_directory.rename(directory)
+        for path in cluster.directory.glob("coordinator*/IDENTITY-*"):
+            path.unlink()
+        command = [BINARY, "cluster", "start", "--dir", cluster.directory, "--timeout=10s"]
+        process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        assert "coordinator2 belongs to another cluster" in process.stderr
+    finally:
+        cluster.kill_processes(cluster.find_pids())
+        cluster.remove_data_directories()
