@@ -8,6 +8,19 @@ import pytest
 from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster
 
 
+def _create_cluster_without_identity(cluster: LocalCluster) -> None:
+    """Leaves coordinator directories like those of a stopped cluster of version 0.2.0."""
+    cluster.start(2)
+    for coordinator in cluster.get_processes("coordinator"):
+        host, port = coordinator["address"].split(":")
+        options = [f"--endpoints={host}:{int(port) + 1}", f"--command-timeout={TIMEOUT_SECONDS}s"]
+        process = subprocess.run(["etcdctl", *options, "del", "/buftree-supervisor/identity"])
+        assert process.returncode == 0
+    cluster.stop()
+    for path in cluster.directory.glob("coordinator*/IDENTITY-*"):
+        path.unlink()
+
+
 @pytest.mark.xfail(
     reason="directories of two clusters are not told apart if both are of version 0.2.0 or older",
     raises=AssertionError,
@@ -16,16 +29,12 @@ def test_directory_of_an_earlier_cluster_is_refused_without_identities(tmp_path:
     cluster = LocalCluster(tmp_path / "cluster")
     directory = cluster.directory / "coordinator2"
     try:
-        cluster.start(2)
-        cluster.stop()
+        _create_cluster_without_identity(cluster)
         earlier_directory = directory.rename(tmp_path / "earlier")
         cluster.remove_data_directories()
-        cluster.start(2)
-        cluster.stop()
+        _create_cluster_without_identity(cluster)
         shutil.rmtree(directory)
         earlier_directory.rename(directory)
-        for path in cluster.directory.glob("coordinator*/IDENTITY-*"):
-            path.unlink()
         command = [BINARY, "cluster", "start", "--dir", cluster.directory, "--timeout=10s"]
         process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
         assert "coordinator2 belongs to another cluster" in process.stderr
