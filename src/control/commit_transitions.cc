@@ -50,6 +50,11 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   if (command.has_inserts() && !state.HasDiskSpace(CountUpdateBytes(command.segments()))) {
     return MakeRefusal(kLowDiskSpaceMessage);
   }
+  if (command.exceeds_one_disk()) {
+    return MakeRefusal(
+        "a node is low on disk space for its part of the batch, whose keys are not "
+        "spread evenly; submit it as several batches, or add disk space");
+  }
   if (command.has_queries() && state.open_sequences.size() >= GetMaxOpenResults(state)) {
     return MakeRefusal(GetMaxOpenResults(state),
                        " batches have unconfirmed results; confirm some first");

@@ -109,6 +109,13 @@ struct ControlState {
   bool HasDiskSpace(uint64_t update_bytes) const {
     return cluster.committed_bytes() + update_bytes < cluster.insert_limit_bytes();
   }
+  // Returns whether one node might lack space if it got all updates that are not durable, and
+  // `update_bytes` more.
+  bool MayFillOneDisk(uint64_t update_bytes) const {
+    const uint64_t pending_bytes =
+        cluster.committed_bytes() - cluster.durable_bytes() + update_bytes;
+    return cluster.durable_bytes() + pending_bytes * nodes.size() >= cluster.insert_limit_bytes();
+  }
   // Returns the update bytes in the rounds up to `number`, or up to the durable round if later.
   uint64_t GetPlannedBytes(uint64_t number) const;
   // Returns whether the table is small enough to take new splitters from one batch.

@@ -76,6 +76,11 @@ void RemoveStripings(ControlState& state, uint32_t table_id);
 inline constexpr std::string_view kLowDiskSpaceMessage =
     "a node is low on disk space; only batches without inserts are accepted";
 
+// Why a node refuses a segment of deletes or queries.
+inline constexpr std::string_view kReserveUsedMessage =
+    "has no disk space for this batch until earlier deletes have freed some; retry later, send "
+    "smaller batches, confirm results, end exports, or drop a table";
+
 using Holders = google::protobuf::RepeatedPtrField<wire::CommitBatch::Holder>;
 using Segments = google::protobuf::RepeatedPtrField<wire::SegmentRecord>;
 

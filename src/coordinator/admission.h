@@ -66,8 +66,10 @@ class Admission {
   // The time since the oldest round that is not answered was planned.
   Duration result_delay() const { return result_delay_; }
 
-  // Returns "backlog", "control_state" or "repair" if a commit has recently waited for that
-  // reason, and else "none".
+  // Records that a commit waits for `reason`, and returns false.
+  bool Defer(std::string_view reason);
+  // Returns "backlog", "control_state", "repair" or "disk_space" if a commit has recently waited
+  // for that reason, and else "none".
   std::string_view GetWaitReason() const;
 
  private:
@@ -75,7 +77,6 @@ class Admission {
                      const AdmissionLimits& limits);
   void UpdateResultDelay(const ControlState& state);
   bool WaitsForRepair(uint64_t update_bytes) const;
-  bool Defer(std::string_view reason);
 
   Time now_{};
   std::optional<Time> backlog_wait_time_;

@@ -105,11 +105,6 @@ void Balancer::PaceCommits() {
     const wire::NodeUsage& usage = report->usage();
     counts.unrepaired_bytes = usage.unrepaired_bytes();
     counts.backfilled_bytes = usage.backfilled_bytes();
-    // The hosts of a local cluster are one machine, so the address identifies it.
-    const std::string& address = record.process().address();
-    counts.file_system_id = usage.has_device_id() ? address.substr(0, address.rfind(':') + 1) +
-                                                        std::to_string(usage.device_id())
-                                                  : address;
   }
   sequencer_.admission().SetRepairLimits(
       repair_pacer_.ComputeLimits(state_.cluster, progress, rpc_.runtime().GetTime()));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <ranges>
 
+#include "coordinator/disk_admission.h"
 #include "coordinator/log_retention.h"
 #include "coordinator/round_size.h"
 
@@ -206,17 +207,6 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   return progress;
 }
 
-uint64_t ProcessMonitor::ComputeInsertLimit() const {
-  uint64_t limit_bytes = std::numeric_limits<uint64_t>::max();
-  for (const auto& [node, record] : state_.nodes) {
-    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
-    if (report != nullptr && !state_.IsDown(node) && state_.directory->HasReplicas(node)) {
-      limit_bytes = std::min(limit_bytes, report->insert_limit_bytes());
-    }
-  }
-  return limit_bytes;
-}
-
 bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {
   if (state_.cluster.planned_round() >= closed_round + options_.round_window) return false;
   const uint64_t lag_limit = GetLagLimit();
@@ -363,7 +353,7 @@ AdmissionLimits ProcessMonitor::GetAdmissionLimits() const {
           .view_bytes = view_limit_bytes_,
           .slowest_round = slowest_round,
           .result_deadline = result_deadline_,
-          .insert_limit_bytes = ComputeInsertLimit()};
+          .insert_limit_bytes = ComputeInsertLimit(state_, *this)};
 }
 
 std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {

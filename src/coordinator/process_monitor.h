@@ -39,7 +39,6 @@ class ProcessMonitor {
 
   // Omits the fields that change too often to warrant an entry: the time and the insert limit.
   wire::RecordProgress ComputeProgress() const;
-  uint64_t ComputeInsertLimit() const;
 
   // Returns whether the window and every node's lag admit another round.
   bool CanPlanRound(uint64_t closed_round, Time now) const;

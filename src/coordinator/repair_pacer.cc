@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <string_view>
 #include <utility>
 
 namespace buftree {
@@ -18,10 +17,7 @@ std::optional<RepairLimits> RepairPacer::ComputeLimits(
     Time now) {
   uint64_t remaining_bytes = 0;
   uint64_t copied_bytes = 0;
-  std::map<std::string_view, uint64_t> node_counts;
-  uint64_t max_node_count = 1;
   for (const auto& [node, counts] : progress) {
-    max_node_count = std::max(max_node_count, ++node_counts[counts.file_system_id]);
     remaining_bytes += counts.unrepaired_bytes;
     const uint64_t total_bytes = counts.backfilled_bytes;
     uint64_t& previous_bytes = backfilled_bytes_.try_emplace(node, total_bytes).first->second;
@@ -43,10 +39,8 @@ std::optional<RepairLimits> RepairPacer::ComputeLimits(
   max_remaining_bytes_ = std::max(max_remaining_bytes_, remaining_bytes);
   const uint64_t reserved_bytes =
       (remaining_bytes + max_remaining_bytes_) / (2 * uint64_t{cluster.replication_factor()});
-  // In the insert limit, each of the nodes that share a file system counts all its space.
-  const uint64_t space_bytes = (cluster.insert_limit_bytes() -
-                                std::min(cluster.insert_limit_bytes(), cluster.committed_bytes())) /
-                               max_node_count;
+  const uint64_t space_bytes = cluster.insert_limit_bytes() -
+                               std::min(cluster.insert_limit_bytes(), cluster.committed_bytes());
   const uint64_t free_bytes = space_bytes - std::min(space_bytes, reserved_bytes);
   // `copied_bytes` and commits are uncompressed, and `remaining_bytes` and the free space are not,
   // so the compression ratio cancels.

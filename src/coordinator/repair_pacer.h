@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <string>
 
 #include "base/runtime.h"
 #include "control/control_state.h"
@@ -16,8 +15,6 @@ struct RepairProgress {
   uint64_t unrepaired_bytes = 0;
   // Packed bytes that the node's backfills have received since it started.
   uint64_t backfilled_bytes = 0;
-  // Equal for the nodes that share a file system.
-  std::string file_system_id;
 };
 
 // Bounds on the cluster's committed_bytes, for batches with inserts.

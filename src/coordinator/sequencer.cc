@@ -184,6 +184,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
     }
   }
   admission_.Update(state_, closed_round, admission_limits, now);
+  disk_admission_.ForgetFlushedShares();
   DeferExpiredProposals(now);
   placer_.AddCommands(entry, now);
   included = TakeProposals();
@@ -239,7 +240,8 @@ Sequencer::Proposals Sequencer::TakeProposals() {
       const wire::CommitBatch* commit = FindCommit(request);
       if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
           (are_commits_paused_ || traffic_.has_severe_overload() ||
-           placer_.DelaysCommits(commit->table_id()) || !AdmitCommit(*commit, next_counters))) {
+           placer_.DelaysCommits(commit->table_id()) ||
+           !AdmitProposal(**proposal, next_counters))) {
         continue;
       }
       if (commit != nullptr && commit->has_urgency() && !admission_.AdmitQueriedRanges(*commit)) {
@@ -252,6 +254,24 @@ Sequencer::Proposals Sequencer::TakeProposals() {
     }
   }
   return taken;
+}
+
+bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters) {
+  using Verdict = DiskAdmission::Verdict;
+  wire::CommitBatch& commit =
+      *proposal.request.mutable_command()->mutable_client_request()->mutable_commit_batch();
+  // A batch that does not fit even if spread evenly is refused, or waits for a repair.
+  const Verdict verdict = state_.HasDiskSpace(CountUpdateBytes(commit.segments()))
+                              ? disk_admission_.CheckShares(proposal.shares)
+                              : Verdict::kFits;
+  if (verdict == Verdict::kMustWait) return admission_.Defer("disk_space");
+  if (!AdmitCommit(commit, next_counters)) return false;
+  if (verdict == Verdict::kTooLarge) {
+    commit.set_exceeds_one_disk(true);
+  } else {
+    disk_admission_.AddShares(proposal.shares);
+  }
+  return true;
 }
 
 bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
@@ -290,10 +310,14 @@ Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller cal
     co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
+  DiskAdmission::Shares shares;
   if (const wire::CommitBatch* commit = FindCommit(request)) {
     placer_.AddBatch(request, runtime_.GetTime());
     // The directory does not show yet where a delayed batch will go.
-    if (!placer_.DelaysCommits(commit->table_id())) traffic_.AddBatch(request, runtime_.GetTime());
+    if (!placer_.DelaysCommits(commit->table_id())) {
+      traffic_.AddBatch(request, runtime_.GetTime());
+      shares = disk_admission_.EstimateShares(request);
+    }
     if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
     // The batches that wait may have far more samples than the coordinator has memory.
     request.mutable_key_samples()->DeleteSubrange(0, request.key_samples_size());
@@ -302,6 +326,7 @@ Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller cal
   const auto proposal =
       std::make_shared<Proposal>(std::move(request), std::move(caller),
                                  runtime_.GetTime() + kAdmissionTimeout, Notifier(runtime_));
+  proposal->shares = std::move(shares);
   waiting_proposals_.push_back(proposal);
   NotifyInput();
   co_await proposal->finished.WaitUntil([&] { return proposal->result.has_value(); });

@@ -16,6 +16,7 @@
 #include "coordinator/backup_writer.h"
 #include "coordinator/control_store.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/disk_admission.h"
 #include "coordinator/process_monitor.h"
 #include "coordinator/table_placer.h"
 #include "coordinator/traffic_monitor.h"
@@ -63,6 +64,8 @@ class Sequencer {
     // Its position in the entry that is being appended.
     std::optional<int> command_index;
     std::optional<Result<wire::Outcome>> result;
+    // Empty for a batch that waits for its table's placement, which spreads it.
+    DiskAdmission::Shares shares;
 
     void Finish(Result<wire::Outcome> outcome);
   };
@@ -74,6 +77,7 @@ class Sequencer {
   std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
   void DeferExpiredProposals(Time now);
   Proposals TakeProposals();
+  bool AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters);
   bool AdmitCommit(const wire::CommitBatch& commit, std::map<std::string, uint64_t>& next_counters);
   void NotifyInput();
   Task<> WriteCheckpoint();
@@ -87,6 +91,7 @@ class Sequencer {
 
   bool is_active_ = false;
   Admission admission_;
+  DiskAdmission disk_admission_{state_, monitor_};
   TrafficMonitor traffic_;
   TablePlacer placer_;
   UrgentTracker urgent_tracker_;

@@ -130,8 +130,9 @@ Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
     if (!outcome.ok()) co_return MakeUnknownOutcome(outcome.status().message());
     BUFTREE_CO_RETURN_NOT_OK(buftree::GetStatus(*outcome));
     if (!outcome->is_deferred()) co_return outcome;
-    // The coordinator has counted the traffic.
-    if (!proposal.has_dense_samples()) {
+    // The coordinator has counted the traffic, but may need the samples to admit the batch.
+    const auto& segments = proposal.command().client_request().commit_batch().segments();
+    if (!proposal.has_dense_samples() && !state().MayFillOneDisk(CountUpdateBytes(segments))) {
       proposal.clear_key_samples();
       proposal.clear_query_samples();
     }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/data_scale.h"
+#include "control/transitions.h"
 
 namespace buftree {
 namespace {
@@ -18,6 +19,9 @@ constexpr Duration kMinHedgeTimeout = milliseconds(250);
 constexpr Duration kMaxHedgeTimeout = milliseconds(1000);
 constexpr Duration kStoreTimeout = milliseconds(5000);
 constexpr Duration kRetryDelay = milliseconds(25);
+// Earlier deletes free their space once the history has expired, after at least 30 s.
+constexpr Duration kReserveTimeout = std::chrono::seconds(60);
+constexpr Duration kReserveRetryDelay = milliseconds(500);
 // An abandoned copy occupies memory until its call ends, so a stalled node gets no more than this.
 constexpr uint64_t kMaxStalledBytes = 256 * kKiB;
 // A node whose copies are slow repeatedly is avoided for up to 2 to the power of this, in seconds.
@@ -26,6 +30,8 @@ constexpr int kMaxSlowness = 6;
 // cluster.
 constexpr size_t kPreferredNodeCount = 32;
 
+bool IsReserveUsed(const Status& status) { return status.message().ends_with(kReserveUsedMessage); }
+
 }  // namespace
 
 Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegment request,
@@ -33,9 +39,14 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
   Runtime& runtime = rpc_.runtime();
   const auto write =
       std::make_shared<Write>(std::move(request), std::move(contents), Notifier(runtime));
-  const Time deadline = runtime.GetTime() + ClusterLink::kUnavailableTimeout;
+  const Time start_time = runtime.GetTime();
   Status last_error = Status::IOError("too few hosts have a node that is up and not draining");
-  while (runtime.GetTime() < deadline) {
+  const auto get_timeout = [&] {
+    return IsReserveUsed(last_error) && !write->request.holds_queries()
+               ? kReserveTimeout
+               : ClusterLink::kUnavailableTimeout;
+  };
+  while (runtime.GetTime() - start_time < get_timeout()) {
     std::erase_if(write->copies, [&](const auto& copy) {
       const bool has_failed = copy->result && !copy->result->ok();
       if (has_failed) last_error = copy->result->status();
@@ -101,6 +112,7 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
                           offset >= preferred_count, is_misaligned(node), load.pending_bytes,
                           load.written_bytes);
     if ((best_node && cost >= best_cost) || !state.IsLasting(node) || !CanTakeCopy(load) ||
+        (write.retry_times.contains(node) && now < write.retry_times.at(node)) ||
         state.SharesHost(node, holders) || std::ranges::contains(write.copies, node, &Copy::node)) {
       continue;
     }
@@ -185,6 +197,7 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
     copy->result = response.ok() ? Status::IOError("node ", copy->node, " has changed its address")
                                  : response.status();
     load.retry_time = now + kRetryDelay;
+    if (IsReserveUsed(response.status())) write->retry_times[copy->node] = now + kReserveRetryDelay;
   }
   write->changed.NotifyAll();
 }

@@ -38,6 +38,8 @@ class SegmentWriter {
     Bytes contents;
     Notifier changed;
     std::vector<std::shared_ptr<Copy>> copies;
+    // When to ask again the nodes that had no disk space.
+    std::map<NodeId, Time> retry_times;
   };
 
   struct NodeLoad {

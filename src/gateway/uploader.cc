@@ -133,6 +133,7 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   request.set_index(index);
   request.set_holds_queries(segment.holds_queries);
   request.set_has_inserts(segment.has_inserts);
+  request.set_is_copy(upload.is_copy);
   BUFTREE_CO_ASSIGN(const auto holders,
                     co_await writer_.WriteSegment(request, std::move(segment.contents)));
   for (const auto& holder : holders) {
@@ -169,7 +170,7 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
 
 Task<Status> Uploader::CommitCopy(wire::CommitCopy copy, std::optional<Segment> segment) {
   BUFTREE_CO_ASSIGN(const uint64_t upload_id, co_await link_.AllocateId());
-  uploads_.try_emplace(upload_id);
+  uploads_[upload_id].is_copy = true;
   Status status;
   if (segment) {
     // Results wait for the copy, so it may use the disks' reserve.

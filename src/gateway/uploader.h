@@ -59,6 +59,7 @@ class Uploader {
     SampleReservoir query_samples;
     UrgencyClassifier urgency;
     bool has_dense_samples = false;
+    bool is_copy = false;
 
     // Returns the commit with its holders.
     wire::CommitBatch TakeCommit();

@@ -124,6 +124,12 @@ uint64_t LocalReplica::EstimateUnrepairedBytes() const {
   return byte_count;
 }
 
+uint64_t LocalReplica::GetWritableDiskBytes() const {
+  const DiskSpace space = file_system_.GetDiskSpace().ValueOr(DiskSpace());
+  const uint64_t manifest_bytes = std::min<uint64_t>(space.capacity_bytes / 25, memory_bytes_);
+  return space.available_bytes - std::min(space.available_bytes, manifest_bytes);
+}
+
 uint64_t LocalReplica::GetReservedDiskBytes() const {
   return ComputeReservedBytes(file_system_.GetDiskSpace().ValueOr(DiskSpace()), memory_bytes_);
 }

@@ -58,6 +58,8 @@ class LocalReplica {
   // Returns the stored bytes of the copies that this node's queried shards lack because a replica
   // is down.
   uint64_t EstimateUnrepairedBytes() const;
+  // Returns the free space less the most that the tree keeps for its manifest.
+  uint64_t GetWritableDiskBytes() const;
   // Returns the free space that is kept for merges and deletes.
   uint64_t GetReservedDiskBytes() const;
   // Returns the free space above that reserve.

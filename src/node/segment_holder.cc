@@ -66,9 +66,8 @@ Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSeg
   if (log_->GetQueuedBytes() > local_.memory().log_queue_bytes) {
     co_return MakeRefusal("the log of node ", local_.id(), " is overloaded");
   }
-  if (request.body.has_inserts() && local_.IsDiskSpaceLow()) {
-    co_return MakeRefusal("node ", local_.id(), " is low on disk space");
-  }
+  BUFTREE_CO_RETURN_NOT_OK(
+      reserve_guard_.AdmitSegment(request.body, request.payloads.front()->size()));
   const SegmentId id{request.body.upload_id(), request.body.index()};
   // The origin must cover the gateway's registration, or an older control log could issue the
   // upload id again without a halt.
@@ -141,6 +140,7 @@ Task<> SegmentHolder::RemoveDeadSegments() {
       if (!IsDead(id)) continue;
       log_->RemoveSegment(id);
       cache_.EraseSegment(id);
+      reserve_guard_.ForgetSegment(id);
     }
   }
 }

@@ -10,6 +10,7 @@
 #include "log/segment_log.h"
 #include "net/rpc.h"
 #include "node/local_replica.h"
+#include "node/reserve_guard.h"
 #include "node/segment_cache.h"
 
 namespace buftree {
@@ -56,6 +57,7 @@ class SegmentHolder {
   const ControlState& state_;
   const std::unique_ptr<SegmentLog> log_;
   SegmentCache cache_;
+  ReserveGuard reserve_guard_{local_};
   std::set<SegmentId> missing_ids_;
   // How far the batches have been searched, and the node's holder_change_index at that time.
   uint64_t searched_sequence_ = 0;

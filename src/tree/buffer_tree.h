@@ -119,6 +119,8 @@ struct PacingStatistics {
   Duration cycle_duration{0};
   // The stored bytes of the keys that the sweep reads.
   uint64_t swept_bytes = 0;
+  // The stored bytes of the slices with so many tombstones that merging them frees space.
+  uint64_t tombstone_bytes = 0;
   Duration credit_wait{0};
   // Passes waited for their results to be taken.
   Duration result_wait{0};

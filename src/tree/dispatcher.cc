@@ -29,12 +29,15 @@ NodeState DescribeNode(const TreeNode& node, Stamp end_stamp, double purged_frac
     if (slice.summary.bytes == 0) continue;
     ++state.slice_count;
     state.weight += slice.weight;
-    if (slice.summary.min_stamp >= end_stamp) continue;
-    state.mergeable_weight += slice.weight;
     // A tombstone removes a record, and every second put is assumed to add one.
     const double tombstone_fraction =
         static_cast<double>(slice.summary.obsolete_count) / slice.summary.entry_count;
-    state.deleted_bytes += slice.weight * (tombstone_fraction - ((1 - tombstone_fraction) / 2));
+    const double deleted_fraction = tombstone_fraction - ((1 - tombstone_fraction) / 2);
+    if (deleted_fraction > 0) state.tombstone_bytes += static_cast<double>(slice.summary.bytes);
+    if (slice.summary.min_stamp >= end_stamp) continue;
+    state.mergeable_weight += slice.weight;
+    state.deleted_bytes += slice.weight * deleted_fraction;
+    state.has_mergeable_tombstones |= deleted_fraction > 0;
   }
   state.mergeable_weight += state.leaf_bytes * purged_fraction;
   state.weight = std::max(state.weight, state.mergeable_weight);
@@ -95,10 +98,13 @@ Task<> Dispatcher::NotifyWhenCreditReturns() {
 
 PacingStatistics Dispatcher::GetStatistics() const {
   const Time now = context_.runtime.GetTime();
+  double tombstone_bytes = 0;
+  for (const NodeState& node : state_.nodes) tombstone_bytes += node.tombstone_bytes;
   return {.update_rate = credit_.IsLimited() ? std::optional(schedule_.update_rate) : std::nullopt,
           .is_limited_by_merges = schedule_.is_limited_by_merges,
           .cycle_duration = state_.sweep.cycle_duration,
           .swept_bytes = static_cast<uint64_t>(state_.swept_bytes),
+          .tombstone_bytes = static_cast<uint64_t>(tombstone_bytes),
           .credit_wait = credit_wait_timer_.GetTotal(now),
           .result_wait = sweeper_.output_wait_timer().GetTotal(now)};
 }
@@ -170,6 +176,7 @@ void Dispatcher::UpdateState() {
   state_.reclaimed_fraction = merger_.reclaimed_fraction();
   state_.merge_speed = merger_.merge_speed();
   state_.is_idle = context_.is_idle && !context_.has_open_repairs;
+  state_.is_space_low = context_.is_space_low;
   state_.is_query_memory_full = !queries_.CanAddQueries();
   state_.sweep_pass_count = meter.running_count();
   state_.merge_pass_count = merger_.pass_count();

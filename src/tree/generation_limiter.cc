@@ -24,7 +24,8 @@ Task<> RunGenerationLimiter(TreeContext& context, VersionStore& store, Merger& m
     // Generations may take half of the space that would otherwise be free above the reserve.
     store.SetHasSpaceForGenerations(space.available_bytes >
                                     reserved_bytes + store.generations().GetBytes());
-    if (space.available_bytes >= reserved_bytes) continue;
+    context.is_space_low = space.available_bytes < reserved_bytes;
+    if (!context.is_space_low) continue;
     // The latest generation would stay longest. One per interval leaves time to see the effect.
     const std::vector<const Generation*> generations = store.generations().Select({});
     if (generations.empty()) continue;

@@ -126,7 +126,8 @@ std::optional<MergeJob> EvaluateNode(const TreeState& state, size_t index, doubl
     if (is_full && node.weight >= GetDueWeight(state, node)) {
       return MergeJob{index, kAllSlicesIntoLeaves, urgency};
     }
-    if (state.is_idle && node.weight > kIdleRatio * node.leaf_bytes) {
+    const bool frees_needed_space = state.is_space_low && node.has_mergeable_tombstones;
+    if (state.is_idle && (frees_needed_space || node.weight > kIdleRatio * node.leaf_bytes)) {
       return MergeJob{index, kAllSlicesIntoLeaves,
                       0.5 + (0.4 * node.weight / (node.weight + node.leaf_bytes))};
     }

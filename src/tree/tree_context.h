@@ -76,6 +76,8 @@ class TreeContext {
 
   // Whether few updates have arrived recently, so that the disk has room for optional work.
   bool is_idle = false;
+  // See TreeState.
+  bool is_space_low = false;
   // These may stay set for a tick after the last scan of their kind has ended.
   bool has_open_scans = false;
   bool has_open_repairs = false;

@@ -18,6 +18,9 @@ struct NodeState {
   double mergeable_weight = 0;
   // The leaf bytes by which that merge is expected to shrink the leaves.
   double deleted_bytes = 0;
+  // The bytes of the slices that shrink the leaves, mergeable or not.
+  double tombstone_bytes = 0;
+  bool has_mergeable_tombstones = false;
   size_t slice_count = 0;
   // The slices over the number that a pass can read in requests of a useful size.
   double fullness = 0;
@@ -53,6 +56,8 @@ struct TreeState {
 
   std::vector<NodeState> nodes;
   double available_bytes = 0;
+  // Whether the disk is so full that further deletes may wait for merges.
+  bool is_space_low = false;
   double leaf_bytes = 0;
   // The bytes of all runs, and those in the ranges of which the latest passes read the most.
   double stored_bytes = 0;

@@ -36,17 +36,6 @@ TEST_F(RepairPacerTest, AdmitsHalfOfTheFreeSpaceAndThenInProportionToTheCopies) 
   EXPECT_EQ(Copy(1000).value_or(RepairLimits()).paced_bytes, 5000);
 }
 
-TEST_F(RepairPacerTest, NodesOnOneFileSystemDivideItsSpace) {
-  progress_.backfilled_bytes = 1;
-  const auto get_max_bytes = [&](const std::string& other_id) {
-    return pacer_.ComputeLimits(cluster_, {{0, progress_}, {1, {.file_system_id = other_id}}}, now_)
-        .value_or(RepairLimits())
-        .max_bytes;
-  };
-  EXPECT_EQ(get_max_bytes("other"), 8000);
-  EXPECT_EQ(get_max_bytes(progress_.file_system_id), 3000);
-}
-
 TEST_F(RepairPacerTest, SetsNoLimitUnlessARepairProgresses) {
   EXPECT_FALSE(Copy(0));
   EXPECT_TRUE(Copy(1));

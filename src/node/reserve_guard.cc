@@ -1,0 +1,83 @@
+#include "node/reserve_guard.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "control/transitions.h"
+
+namespace buftree {
+namespace {
+
+// The limit on unconfirmed results bounds the query segments up to this size.
+constexpr size_t kSmallSegmentBytes = 16 * kKiB;
+// No more than this fraction of the reserve is left for flushes and merges.
+constexpr uint64_t kWorkingSpaceDivisor = 3;
+
+}  // namespace
+
+Status ReserveGuard::AdmitSegment(const wire::StoreSegment& request, size_t byte_count) {
+  const SegmentId id{request.upload_id(), request.index()};
+  const auto refuse = [&] { return MakeRefusal("node ", local_.id(), " ", kReserveUsedMessage); };
+  if (request.holds_queries()) {
+    if (byte_count <= kSmallSegmentBytes) return Status::OK();
+    if (!HasSpace(byte_count, queries_.total_bytes + byte_count)) return refuse();
+    queries_.Add(id, byte_count);
+    return Status::OK();
+  }
+  if (request.has_inserts()) {
+    if (local_.IsDiskSpaceLow()) return MakeRefusal("node ", local_.id(), " is low on disk space");
+  } else if (!request.is_copy() && !HasSpaceForDeletes(byte_count)) {
+    ForgetFlushedSegments();
+    if (!HasSpaceForDeletes(byte_count)) {
+      local_.tree().RequestCheckpoint();
+      return refuse();
+    }
+  }
+  updates_.Add(id, byte_count);
+  return Status::OK();
+}
+
+void ReserveGuard::ForgetSegment(SegmentId id) {
+  updates_.Erase(id);
+  queries_.Erase(id);
+}
+
+void ReserveGuard::SegmentSizes::Add(SegmentId id, size_t byte_count) {
+  if (sizes.emplace(id, byte_count).second) total_bytes += byte_count;
+}
+
+void ReserveGuard::SegmentSizes::Erase(SegmentId id) {
+  if (const auto entry = sizes.extract(id)) total_bytes -= entry.mapped();
+}
+
+bool ReserveGuard::HasSpace(uint64_t needed_bytes, uint64_t taken_bytes) const {
+  const uint64_t working_bytes =
+      std::min(taken_bytes, local_.GetReservedDiskBytes() / kWorkingSpaceDivisor);
+  return local_.GetWritableDiskBytes() >= needed_bytes + working_bytes;
+}
+
+// A delete takes space in the log, and then as a tombstone.
+bool ReserveGuard::HasSpaceForDeletes(size_t byte_count) const {
+  const uint64_t needed_bytes = updates_.total_bytes + 2 * byte_count;
+  // The statistics visit the whole tree, and matter only on a nearly full disk.
+  return HasSpace(needed_bytes, UINT64_MAX) ||
+         HasSpace(needed_bytes,
+                  updates_.total_bytes + local_.tree().GetStatistics().pacing.tombstone_bytes);
+}
+
+void ReserveGuard::ForgetFlushedSegments() {
+  const ControlState& state = local_.state();
+  const auto is_flushed = [&](SegmentId id) {
+    const auto sequence = state.sequences_by_upload.find(id.upload_id);
+    if (sequence == state.sequences_by_upload.end()) return state.IsFenced(id.upload_id);
+    const auto& segments = state.FindBatch(sequence->second)->segments();
+    if (id.index >= static_cast<uint32_t>(segments.size())) return true;
+    const uint64_t round = segments[static_cast<int>(id.index)].round();
+    return round != 0 && round <= local_.GetDurableRound();
+  };
+  for (auto next = updates_.sizes.begin(); next != updates_.sizes.end();) {
+    if (const SegmentId id = next++->first; is_flushed(id)) updates_.Erase(id);
+  }
+}
+
+}  // namespace buftree

@@ -1,0 +1,102 @@
+// No batch that the cluster accepts takes the space that flushes and merges need.
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+
+class DiskSpaceTest : public ClusterFixture {
+ protected:
+  void StartOnSmallDisks(uint32_t node_count, uint64_t capacity_bytes) {
+    capacity_bytes_ = capacity_bytes;
+    ClusterShape shape = MakeShape();
+    shape.node_count = node_count;
+    shape.host_count = 2;
+    shape.node_memory_bytes = 4 * kMiB;
+    shape.coordinator.history_retention = CoordinatorOptions().history_retention;
+    StartCluster(shape);
+    for (uint32_t id = 0; id < node_count; ++id) GetNode(id).disk.SetCapacity(capacity_bytes_);
+  }
+
+  uint64_t GetMinAvailableBytes() {
+    uint64_t byte_count = capacity_bytes_;
+    for (uint32_t id = 0; id < cluster_->shape().node_count; ++id) {
+      byte_count = std::min(byte_count, GetNode(id).disk.GetDiskSpace()->available_bytes);
+    }
+    return byte_count;
+  }
+
+  Batch MakeLargeInserts(uint64_t first_index, uint64_t end_index) {
+    Batch batch = MakeInserts(first_index, end_index);
+    for (Operation& operation : batch) operation.value += cluster_->random().GenerateString(4000);
+    return batch;
+  }
+
+  void ExpectService() {
+    RunFor(seconds(10));
+    ASSERT_GT(GetMinAvailableBytes(), capacity_bytes_ / 25);
+    SubmitUntilSaved(MakeBatch(Operation::Type::kLookup, 0, 10));
+    FetchResults();
+  }
+
+  uint64_t capacity_bytes_ = 0;
+};
+
+// A tombstone is as large as its record, so the deletes take more space than the reserve has.
+TEST_F(DiskSpaceTest, DeletesWaitForTheSpaceThatEarlierOnesFree) {
+  StartOnSmallDisks(2, 64 * kMiB);
+  std::vector<Batch> batches;
+  for (int refusal_count = 0; refusal_count < 20; RunFor(seconds(refusal_count > 0 ? 1 : 0))) {
+    Batch batch = MakeBatch(Operation::Type::kInsert, 0, 300);
+    for (Operation& operation : batch) operation.key = cluster_->random().GenerateString(300);
+    const bool is_saved = Submit(batch);
+    refusal_count = is_saved ? 0 : refusal_count + 1;
+    if (is_saved) batches.push_back(std::move(batch));
+  }
+  ASSERT_LT(GetMinAvailableBytes(), capacity_bytes_ / 8);
+
+  batches.resize(batches.size() / 5);
+  for (Batch& batch : batches) {
+    for (Operation& operation : batch) operation.type = Operation::Type::kDelete;
+    ASSERT_TRUE(Submit(batch));
+    ASSERT_GT(GetMinAvailableBytes(), 0);
+  }
+  RunFor(seconds(60));
+  EXPECT_GT(GetMinAvailableBytes(), capacity_bytes_ / 6);
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+}
+
+// With two hosts nothing is striped, so keys after all others go to the nodes of the last shard.
+TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {
+  StartOnSmallDisks(12, 24 * kMiB);
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
+  RunFor(seconds(20));
+  const Batch batch = MakeLargeInserts(10'000, 18'000);
+  for (int try_count = 0; try_count < 5; ++try_count, RunFor(seconds(10))) {
+    ASSERT_FALSE(Submit(batch));
+  }
+  ExpectService();
+}
+
+TEST_F(DiskSpaceTest, BatchOfThatSizeIsSavedIfItsKeysAreSpread) {
+  StartOnSmallDisks(12, 24 * kMiB);
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
+  RunFor(seconds(20));
+  Batch batch = MakeLargeInserts(0, 8000);
+  for (size_t index = 0; index < batch.size(); ++index) {
+    batch[index].key = WorkloadGenerator::MakeKey(index / 2) + std::to_string(index % 2);
+  }
+  // The segments of a try that the client has abandoned can cause a refusal.
+  for (int try_count = 1; !Submit(batch); ++try_count, RunFor(seconds(10))) ASSERT_LT(try_count, 5);
+  ExpectService();
+}
+
+}  // namespace
+}  // namespace buftree
