@@ -19,7 +19,9 @@ now depends only on the node's own segments, so another node's restart does not 
 
 **Cost.** Availability. An upload that overlaps the failure or drain of one of its holders is sent again
 as a whole, as it already was after a holder's restart; a source that cannot be read twice gets a refusal.
-Draining nodes no longer stand in when too few other hosts are up. Speed was not measured.
+Draining nodes no longer stand in when too few other hosts are up. An independent test found `status`
+healthy in that state; it is now degraded while a drain takes the last spare host, so a rolling restart
+waits (`test_every_original_node_is_replaced_under_load`). Speed was not measured.
 
 **Tests.** `CopiesTest.CommitIsRefused*` and `CopiesTest.DrainedNode*` in the simulator, `CopyCountTest`,
 and `DrainScenarioTest`, which draws drains during uploads. `CopyChecker` checks every entry of every scenario.

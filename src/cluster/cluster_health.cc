@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include <fmt/ranges.h>
@@ -106,6 +107,18 @@ bool HasEnoughHosts(const json& status) {
   return status.at("available_host_count") >= status.at("replication_factor");
 }
 
+// Draining nodes take no segments, so a batch then needs every remaining host.
+bool IsLastSpareHostDraining(const json& status) {
+  std::set<std::string> hosts;
+  for (const json& process : status.at("processes")) {
+    if (process.at("role") == "node" && process.at("state") != "down") {
+      hosts.insert(process.at("host").get<std::string>());
+    }
+  }
+  const json& host_count = status.at("available_host_count");
+  return host_count == status.at("replication_factor") && hosts.size() > host_count.get<size_t>();
+}
+
 void AddCountPhrase(const json& status, const char* field, const char* description,
                     std::vector<std::string>& phrases) {
   const auto count = status.value(field, uint64_t{0});
@@ -133,6 +146,11 @@ std::vector<std::string> ListMissingCopies(const json& status) {
   AddCountPhrase(status, "underreplicated_shard_count", "under-replicated shards", problems);
   AddCountPhrase(status, "underreplicated_segment_count", "under-replicated log segments",
                  problems);
+  if (IsLastSpareHostDraining(status)) {
+    problems.emplace_back(
+        "the last spare host is draining, so every batch needs all others; add a host, cancel the "
+        "drain, or finish the removal");
+  }
   if (problems.empty() && status.at("is_ready") == false && ListOutages(status).empty()) {
     problems.emplace_back("a node is silent, or too few hosts can take data");
   }

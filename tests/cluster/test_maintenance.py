@@ -63,6 +63,7 @@ def test_every_original_node_is_replaced_under_load(
         _wait_until_nodes_store_data(cluster)
         assert "safe to stop" in cluster.run("drain-node", 0, "--host=host1").stdout
         assert _get_nodes(cluster, "mode") == {0: "drained", 1: "drained", 2: "active", 3: "active"}
+        assert "the last spare host is draining" in cluster.run("status").stdout
         pids = _get_nodes(cluster, "pid")
         cluster.expect_exits([pids[0], pids[1]])
         assert cluster.run("remove-node", 0, 1).stdout == "Removed: nodes 0, 1\n"

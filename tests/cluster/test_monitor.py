@@ -187,6 +187,8 @@ def test_page_follows_load_a_failure_and_its_repair(
         cluster.stop()
         wait_for_text(browser, "#health", "No status")
         cluster.start(3)
+        wait_for_text(browser, "#problems", "the last spare host is draining")
+        cluster.run("drain-node", 2, "--cancel")
         wait_for_text(browser, "#health", "Healthy")
         browser.get("about:blank")
 
