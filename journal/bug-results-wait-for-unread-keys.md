@@ -12,6 +12,8 @@ very small batches, so a larger one waited for all keys that had been reachable 
 **Fix.** From entry version 3 on, a subscription omits the unreachable and uncopied stored keys that are
 outside its batch's own layout and keys. While keys are unreachable, a gateway reads the queries of the
 batches that its streams wait for (`QueryChecker`), and proposes `ExcludeRanges` for those that read none.
+A first version took the unreachable keys of the newest layout, which an independent test showed to miss
+batches from before a striping. It now takes those of each batch's own layout.
 
 **Still open.** A striped interval is unreachable as a whole. While every holder of a segment with updates
 is down, nobody knows its keys, so all later results wait, and later batches are accepted.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "control/control_state.h"
+#include "control/unreachable_keys.h"
 #include "record/entry.h"
 
 namespace buftree {
@@ -76,14 +77,18 @@ RangeSet ControlState::GetIncompleteRanges(uint32_t layout_id) const {
 }
 
 RangeSet ControlState::GetUnreachableKeys(uint32_t table_id) const {
-  const RangeSet& unreachable = directory->GetUnreachableRanges();
+  return FindUnreachableKeys(*this, table_id, cluster.last_layout_id());
+}
+
+RangeSet FindUnreachableKeys(const ControlState& state, uint32_t table_id, uint32_t layout_id) {
+  const RangeSet& unreachable = state.directory->GetUnreachableRanges();
   if (unreachable.IsEmpty()) return {};
   const auto is_unreachable = [&](const KeyRange& range) {
     return unreachable.Overlaps(range.lower, range.upper);
   };
   const KeyRange table_range = GetTableRange(table_id);
   RangeSet keys;
-  const std::shared_ptr<const Layout> layout = GetLayout();
+  const std::shared_ptr<const Layout> layout = state.GetLayout(layout_id);
   for (const Layout::Interval& interval : layout->SplitRange(table_range)) {
     if (interval.striping == nullptr) {
       keys.Add(RangeSet(interval.range).Intersect(unreachable));
@@ -91,7 +96,7 @@ RangeSet ControlState::GetUnreachableKeys(uint32_t table_id) const {
       keys.Add(interval.range);
     }
   }
-  for (const wire::LayoutChange& change : layout_changes) {
+  for (const wire::LayoutChange& change : GetChangesUpTo(state, layout_id)) {
     if (std::ranges::any_of(FromWire(change.uncopied_ranges()), is_unreachable)) {
       keys.Add(FromWire(change.striping().range()).Intersect(table_range));
     }

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "control/unreachable_keys.h"
 #include "record/segment.h"
 
 namespace buftree {
@@ -29,21 +30,21 @@ Task<> QueryChecker::CheckPeriodically() {
       continue;
     }
     std::erase_if(checked_keys_, [&](const auto& entry) { return !state_.FindBatch(entry.first); });
-    for (auto& [table_id, sequences] : FindAwaitedBatches()) {
-      RangeSet keys = state_.GetUnreachableKeys(table_id);
+    for (auto& [ids, sequences] : FindAwaitedBatches()) {
+      RangeSet keys = FindUnreachableKeys(state_, ids.first, ids.second);
       if (!keys.IsEmpty()) co_await CheckBatches(std::move(sequences), std::move(keys));
     }
   }
 }
 
-std::map<uint32_t, std::vector<uint64_t>> QueryChecker::FindAwaitedBatches() const {
+QueryChecker::SequencesByLayout QueryChecker::FindAwaitedBatches() const {
   const auto is_awaited = [&](const wire::Subscription& subscription) {
     return !subscription.is_complete() && link_.HasIssued(subscription.stream_id());
   };
-  std::map<uint32_t, std::vector<uint64_t>> sequences;
+  SequencesByLayout sequences;
   for (const auto& [sequence, batch] : state_.batches) {
     if (std::ranges::any_of(batch.subscriptions(), is_awaited) && state_.CanReadQueries(batch)) {
-      sequences[batch.table_id()].push_back(sequence);
+      sequences[{batch.table_id(), batch.layout_id()}].push_back(sequence);
     }
   }
   return sequences;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/key_range.h"
@@ -20,9 +21,11 @@ class QueryChecker {
   QueryChecker(Rpc& rpc, ClusterLink& link);
 
  private:
+  using SequencesByLayout = std::map<std::pair<uint32_t, uint32_t>, std::vector<uint64_t>>;
+
   Task<> CheckPeriodically();
-  // Returns the batches that a stream of this gateway waits for, by table id.
-  std::map<uint32_t, std::vector<uint64_t>> FindAwaitedBatches() const;
+  // Returns the batches that a stream of this gateway waits for, by table id and layout id.
+  SequencesByLayout FindAwaitedBatches() const;
   Task<> CheckBatches(std::vector<uint64_t> sequences, RangeSet unreachable_keys);
   Task<Result<bool>> ReadsAnyKey(wire::BatchRecord batch, RangeSet keys);
 

@@ -65,17 +65,19 @@ TEST_F(UnreachableRangeTest, UnreachableStripeDelaysOnlyTheBatchesOfItsInterval)
   EXPECT_TRUE(history_.results.contains(blocked_sequence));
 }
 
-TEST_F(UnreachableRangeTest, FormerShardOfAnUnsettledStripingDelaysNoLaterBatch) {
+TEST_F(UnreachableRangeTest, FormerShardOfAnUnsettledStripingDelaysOnlyItsReaders) {
   MoveRange(MakeRange(1000, kKeyCount), {4, 5});
-  // Its open result keeps the former shard.
-  SimulatedClient idle_client(*cluster_, history_, "idle session");
-  ASSERT_EQ(cluster_->RunTask(idle_client.SubmitBatches({MakeBatch(kLookup, 0, 1)})), 1);
+  // Their open results keep the former shard.
+  const uint64_t earlier_sequence = SubmitLookups(0, 1000);
+  const uint64_t blocked_sequence = SubmitLookups(0, 1001);
   ASSERT_EQ(proposer_->ChangeLayout(MakeRange(1000, kKeyCount), 2, {0, 1, 2, 3}), Status::OK());
   RunFor(seconds(20));
   KillLastNodes();
   const uint64_t sequence = SubmitLookups(0, kKeyCount);
   FetchResultsFor(seconds(20));
   EXPECT_TRUE(history_.results.contains(sequence));
+  EXPECT_TRUE(history_.results.contains(earlier_sequence));
+  EXPECT_FALSE(history_.results.contains(blocked_sequence));
 }
 
 }  // namespace
