@@ -39,14 +39,19 @@ class RangeServerTest : public ReplicaFixture {
 
 TEST_F(RangeServerTest, LaterBackfillDoesNotContinueAnEarlierSnapshot) {
   server_.emplace(rpc_, *local_);
-  AddRecords(0, kRecordCount, /*stamp=*/0);
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    AddRecords(2 * index, (2 * index) + 1, /*stamp=*/0);
+  }
   FinishRound(1, kEndStamp);
-  ASSERT_LT(CountEntries(/*min_round=*/1, /*max_call_count=*/1), kRecordCount);
+  const size_t read_count = CountEntries(/*min_round=*/1, /*max_call_count=*/1);
+  ASSERT_LT(read_count, kRecordCount);
+  simulator_.RunFor(std::chrono::seconds(1));
 
-  // The copies of a layout change do not advance the end stamp.
-  AddRecords(kRecordCount, 2 * kRecordCount, /*stamp=*/0);
+  // The copies of a layout change do not advance the end stamp. This one lies among the keys that
+  // the first scan has read ahead.
+  AddRecords((2 * read_count) + 1, (2 * read_count) + 2, /*stamp=*/0);
   FinishRound(2, kEndStamp);
-  EXPECT_EQ(CountEntries(/*min_round=*/2, /*max_call_count=*/1000), 2 * kRecordCount);
+  EXPECT_EQ(CountEntries(/*min_round=*/2, /*max_call_count=*/1000), kRecordCount + 1);
 }
 
 }  // namespace
