@@ -52,6 +52,7 @@ std::string FindProblem(const json& process) {
     return fault + " disk";
   }
   if (!IsProcessServing(process)) return process.at("state");
+  if (HasNonzeroCounter(process, "unverified_bytes")) return "verifying a damaged disk";
   if (HasNonzeroCounter(process, "needs_etcd_rebuild")) return "etcd is being rebuilt";
   if (process.at("role") != "coordinator") return "";
   const json& counters = process.at("counters");

@@ -132,7 +132,7 @@ struct TreeStatistics {
   uint64_t buffered_bytes = 0;  // Compressed bytes in on-disk buffers.
   uint64_t retained_bytes = 0;  // Compressed bytes in previous generations.
   uint64_t cached_bytes = 0;    // Copies of extents in spare memory.
-  // Stored bytes that remain to be verified because damage has been found elsewhere.
+  // Stored bytes that remain to be verified after damage at the start or in several extents.
   uint64_t unverified_bytes = 0;
   GenerationCounts generation_counts;
   uint64_t waiting_query_count = 0;

@@ -240,7 +240,8 @@ Task<> Checkpointer::VerifyManifest() {
 Task<> Checkpointer::CommitEdits() {
   has_uncommitted_flush_ = false;
   const UncommittedEdits uncommitted = store_.TakeUncommittedEdits();
-  const Checkpoint checkpoint{flushed_state_, store_.horizon()};
+  const Checkpoint checkpoint{flushed_state_, store_.horizon(),
+                              context_.has_unverified_blocks || !store_.damaged_ranges().IsEmpty()};
   // The index in memory is somewhat larger than a snapshot of it.
   std::optional<std::tuple<RunMap, Generations, SetAsideRuns>> snapshot;
   if (std::exchange(is_manifest_damaged_, false) ||

@@ -104,7 +104,8 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
       exceptions.push_back({{input.lower(), input.upper()}, input.stamp()});
     }
     contents.checkpoint = {record.checkpoint().state(),
-                           Horizon(record.checkpoint().horizon(), std::move(exceptions))};
+                           Horizon(record.checkpoint().horizon(), std::move(exceptions)),
+                           record.checkpoint().needs_verification()};
     contents.generations.Expire(contents.checkpoint.horizon);
     return Status::OK();
   }
@@ -246,6 +247,7 @@ class CommitWriter {
   Result<uint64_t> Commit(const Checkpoint& checkpoint) {
     stored::ManifestRecord record;
     record.mutable_checkpoint()->set_state(checkpoint.state);
+    record.mutable_checkpoint()->set_needs_verification(checkpoint.needs_verification);
     record.mutable_checkpoint()->set_horizon(checkpoint.horizon.GetMaxStamp({}));
     for (const RangeHorizon& step : checkpoint.horizon.SelectSteps()) {
       if (step.stamp == record.checkpoint().horizon()) continue;

@@ -17,6 +17,8 @@ namespace buftree::tree {
 struct Checkpoint {
   std::string state;
   Horizon horizon{0};
+  // The next process must verify all blocks, because damage is not recorded otherwise.
+  bool needs_verification = false;
 };
 
 // Turns a disk-full error into a plain one. After a failed sync, a retry proves nothing.

@@ -100,9 +100,13 @@ RunId FindNextRunId(const VersionStore& store, RunId run_id) {
 
 }  // namespace
 
-Scrubber::Scrubber(TreeContext& context, VersionStore& store)
+Scrubber::Scrubber(TreeContext& context, VersionStore& store, bool needs_verification)
     : context_(context), store_(store), scope_(context.runtime) {
   CheckDataFile();
+  if (needs_verification || !store.damaged_ranges().IsEmpty()) {
+    unverified_ranges_.Add(KeyRange());
+    context.has_unverified_blocks = is_initial_verification_ = true;
+  }
   scope_.Spawn(VerifyPeriodically());
   scope_.Spawn(VerifyAfterDamage());
 }
@@ -122,6 +126,7 @@ void Scrubber::CheckDataFile() {
 }
 
 uint64_t Scrubber::EstimateUnverifiedBytes() const {
+  if (!is_initial_verification_ && damaged_extent_count_ <= 1) return 0;
   uint64_t byte_count = 0;
   for (const KeyRange& range : unverified_ranges_) byte_count += store_.EstimateBytes(range);
   return byte_count;
@@ -171,7 +176,7 @@ Task<> Scrubber::VerifyAfterDamage() {
                                  ? KeyRange()
                                  : store_.nodes().FindLeafParent(*damaged_key).range);
       position = *std::move(damaged_key);
-      is_near_damage = true;
+      is_near_damage = context_.has_unverified_blocks = true;
     }
     const RangeSet later_ranges = unverified_ranges_.Intersect(RangeSet({position}));
     KeyRange range = *(later_ranges.IsEmpty() ? unverified_ranges_ : later_ranges).begin();
@@ -181,6 +186,10 @@ Task<> Scrubber::VerifyAfterDamage() {
         range, is_near_damage ? IoPriority::kForeground : IoPriority::kBackground);
     unverified_ranges_.Remove(range);
     position = range.upper;
+    if (unverified_ranges_.IsEmpty()) {
+      context_.has_unverified_blocks = is_initial_verification_ = false;
+      damaged_extent_count_ = 0;
+    }
   }
 }
 
@@ -199,6 +208,7 @@ Task<bool> Scrubber::VerifyRange(KeyRange range, IoPriority priority) {
         co_await Offload(context_.runtime, [&] { return FindDamage(extent, priority); });
     if (damage.ranges.IsEmpty()) continue;
     is_damaged = true;
+    ++damaged_extent_count_;
     RecordDamage(store_, damage, drop_count);
     // This damage does not restart the verification.
     std::ignore = store_.TakeDamagedKey();

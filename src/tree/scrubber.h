@@ -15,9 +15,11 @@ namespace buftree::tree {
 class Scrubber {
  public:
   // Checks that the data file is neither truncated nor outdated. Blocks.
-  Scrubber(TreeContext& context, VersionStore& store);
+  // `needs_verification` is that of the recovered Checkpoint.
+  Scrubber(TreeContext& context, VersionStore& store, bool needs_verification);
 
-  // Returns the stored bytes that remain to be verified because of damage.
+  // Returns the stored bytes that remain to be verified, or 0 while the damage is a single extent
+  // that was found after the start.
   uint64_t EstimateUnverifiedBytes() const;
 
  private:
@@ -30,6 +32,9 @@ class Scrubber {
   TreeContext& context_;
   VersionStore& store_;
   RangeSet unverified_ranges_;
+  // The extents that the running verification has found damaged.
+  size_t damaged_extent_count_ = 0;
+  bool is_initial_verification_ = false;
   TaskScope scope_;
 };
 

@@ -81,6 +81,8 @@ class TreeContext {
   // These may stay set for a tick after the last scan of their kind has ended.
   bool has_open_scans = false;
   bool has_open_repairs = false;
+  // Whether the scrubber is verifying all blocks after damage.
+  bool has_unverified_blocks = false;
   // Whether the sweep expects to miss the result deadline.
   bool is_sweep_late = false;
 

@@ -93,6 +93,21 @@ TEST_F(ScrubTest, StartFindsAnOutdatedDataFile) {
   ExpectAllDamageIsKnown();
 }
 
+TEST_F(ScrubTest, RestartFindsUnrepairedDamageAgain) {
+  Kill();
+  ReplaceDataFile({});
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  // These extend the file, and become its newest extents.
+  harness_.WriteRecords(kRecordCount, 3 * kRecordCount, kValueBytes);
+  harness_.Checkpoint("extended");
+  Kill();
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  EXPECT_GT(harness_.tree().GetStatistics().unverified_bytes, 0);
+  harness_.simulator.RunFor(seconds(10));
+  EXPECT_EQ(harness_.tree().GetStatistics().unverified_bytes, 0);
+  ExpectAllDamageIsKnown();
+}
+
 TEST_F(ScrubTest, FirstDamageHasAllOtherDamageFound) {
   const auto file = *harness_.file_system.OpenFile("tree-data");
   ASSERT_EQ(file->PunchHole(0, RoundUpToIoAlignment(*file->GetSize() / 2)), Status::OK());
