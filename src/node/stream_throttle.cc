@@ -249,7 +249,7 @@ Task<Result<std::string>> StreamThrottle::TakePortion(Stream& stream) {
   if (!portion.handle) co_return std::move(portion.packed);
   const Result<Bytes> payload = co_await spool_.ReadChunk(*portion.handle);
   co_await spool_.FreeChunk(*portion.handle);
-  BUFTREE_CO_RETURN_NOT_OK(payload.status());
+  if (!payload.ok()) co_return payload.status();
   BUFTREE_CO_ASSIGN(const Bytes packed, DecompressPayload(*payload, /*is_compressed=*/true));
   co_return packed->ToString();
 }

@@ -12,6 +12,12 @@ namespace {
 
 using std::chrono::seconds;
 
+Task<Result<bool>> OpenStream(Gateway& gateway, uint64_t sequence) {
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id,
+                    co_await gateway.OpenResultStream(/*table_id=*/1, /*owner=*/0));
+  co_return co_await AdaptStatus(gateway.SubscribeToResults(stream_id, {sequence}));
+}
+
 class SpoolTest : public ClusterFixture {
  protected:
   void SetUp() override {
@@ -48,11 +54,7 @@ TEST_F(SpoolTest, PausedReadersDelayNoOtherStream) {
   for (int count = 0; count < 12; ++count) {
     SubmitUntilSaved(MakeRanges(10));
     const uint64_t sequence = client_->last_sequence();
-    const auto subscribe = [sequence](Gateway& gateway) -> Task<Result<bool>> {
-      BUFTREE_CO_ASSIGN(const uint64_t stream_id,
-                        co_await gateway.OpenResultStream(/*table_id=*/1, /*owner=*/0));
-      co_return co_await AdaptStatus(gateway.SubscribeToResults(stream_id, {sequence}));
-    };
+    const auto subscribe = [sequence](Gateway& gateway) { return OpenStream(gateway, sequence); };
     ASSERT_TRUE(cluster_
                     ->RunTask(cluster_->CallGateway<bool>(cluster_->GetProcess(Role::kGateway, 0),
                                                           subscribe, kTimeout))
