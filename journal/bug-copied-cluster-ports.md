@@ -5,11 +5,11 @@ was running, and the original never had the row.
 
 **Cause.** A copy kept the gateways' ports, and a directory stands only for those ports.
 
-**Fix.** `cluster.json` records its directory. If that is another one that still exists with the same gateway
-addresses, `cluster start` assigns new gateway ports, and until then both clients refuse the copy. A directory
-that was moved keeps its ports.
+**Fix.** `cluster.json` records its directory. Under any other path, `cluster start` assigns new gateway ports.
+Until then both clients refuse a copy whose original still exists. A first version kept the ports if the
+recorded path was gone, and so missed a directory that was moved and then copied.
 
-**Cost.** One field in `cluster.json`. A copy of a directory that this version has never started is not
-recognized.
+**Cost.** One field in `cluster.json`. A moved directory gets new gateway ports. A copy of a directory that this
+version has never started is not recognized.
 
 **Test.** `test_copy_has_its_own_gateway_addresses`.

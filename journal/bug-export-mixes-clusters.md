@@ -12,3 +12,7 @@ before it reads a range, ends a pin, or accepts a complete export.
 the same id, and are not told apart.
 
 **Test.** `test_export_of_another_cluster_is_not_resumed` in `test_export_safety.py`.
+
+**Follow-up.** Diverged copies remain open: `test_export_is_not_resumed_on_a_diverged_copy`. Telling them
+apart needs a fingerprint of the history at the pinned sequence number, such as its commit time, in the pin
+and the plan. That was not tried.

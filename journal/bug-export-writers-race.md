@@ -16,3 +16,8 @@ locks. The writer that completes the export holds the claim on range 0.
 
 **Test.** `test_writer_waits_while_the_directory_is_emptied`, the two tests after it, and
 `test_export_is_not_overwritten_during_its_restore` in `test_export_safety.py`.
+
+**Follow-up.** An independent test of this fix found that a restore hung under `flock DIR`, and ran out of
+descriptors with about 1,000 directories. A restore now locks at most 256 directories and does not wait for a
+lock. A writer gives up after a minute, so `flock DIR buftree export --resume` fails. See
+`test_restore_needs_neither_the_lock_nor_a_descriptor_per_directory`.

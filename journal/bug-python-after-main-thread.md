@@ -11,3 +11,7 @@ joined. Its error left one future unresolved.
 **Cost.** A process may exit 0.1 s later. Speed not measured.
 
 **Test.** `test_thread_may_outlive_the_main_thread`.
+
+**Follow-up.** The first version of the pool deadlocked if a future's callback closed its stream, as an
+independent test found. `shutdown` no longer waits on the pool's own threads:
+`test_pool_may_be_shut_down_by_its_own_call`.

@@ -11,3 +11,8 @@ remedy. The worker still cannot use the cluster.
 **Cost.** None.
 
 **Test.** `test_forked_worker_of_an_open_client_gets_an_error`.
+
+**Follow-up.** An independent test found that workers also hung after every client was closed. gRPC stops in
+the background, and only once no reader is referenced. Tracking the readers was not enough. The first fork after
+the last close now waits up to 3 s for gRPC's threads to end, and the child gets the error if they remain. They
+are recognized by name, so those of another copy of gRPC in the process count too.

@@ -11,3 +11,6 @@ code now decodes dictionaries of views, which Arrow cannot cast and which raised
 **Cost.** A second cast for such chunks only.
 
 **Test.** `test_reader_chunk_is_converted_only_without_loss`, `test_dictionaries_of_views_are_accepted`.
+
+**Follow-up.** An independent test found the same rounding, and a shared dictionary, in `open_sort`. It now
+reads through the same code: `test_sort_keeps_the_values_of_a_reader`.

@@ -107,7 +107,7 @@ def _create_plan(
 def _open_plan(directory: Path) -> Iterator[JsonObject | None]:
     """Keeps a new export out of `directory`. Yields None if it has a manifest and no plan."""
     with contextlib.ExitStack() as stack:
-        files.try_lock(stack.enter_context(files.open_directory(directory)), fcntl.LOCK_SH)
+        stack.enter_context(files.lock_directory(directory, fcntl.LOCK_SH))
         plan = None
         try:
             # NFS does not share a directory's lock between machines.

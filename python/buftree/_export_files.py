@@ -6,11 +6,11 @@ import json
 import os
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
-from buftree._errors import BuftreeError, InvalidInputError
+from buftree._errors import BuftreeError, InvalidInputError, RefusedError
 from buftree._gateways import JsonObject
 from buftree._parts import create_directory, create_file, sync_path
 
@@ -19,6 +19,7 @@ PLAN_NAME = "_plan.json"
 PLAN_VERSION = 2
 
 _LOCK_RETRY_DELAY_SECONDS = 0.01
+_LOCK_TIMEOUT_SECONDS = 60
 
 
 def format_part_name(range_index: int, part_index: int) -> str:
@@ -44,10 +45,20 @@ def try_lock(file: BinaryIO | int, operation: int) -> bool:
 
 
 @contextlib.contextmanager
-def open_directory(directory: Path) -> Iterator[int]:
+def lock_directory(
+    directory: Path, operation: int, is_unneeded: Callable[[], bool] = lambda: False
+) -> Iterator[bool]:
+    """Polls for the lock, and yields False if `is_unneeded` returns True first."""
     descriptor = os.open(directory, os.O_DIRECTORY)
+    deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
     try:
-        yield descriptor
+        while not (is_locked := try_lock(descriptor, operation | fcntl.LOCK_NB)):
+            if is_unneeded():
+                break
+            if time.monotonic() > deadline:
+                raise RefusedError(f"another process has locked {str(directory)!r} for a minute")
+            time.sleep(_LOCK_RETRY_DELAY_SECONDS)
+        yield is_locked
     finally:
         os.close(descriptor)
 
@@ -55,12 +66,10 @@ def open_directory(directory: Path) -> Iterator[int]:
 def write_plan(directory: Path, plan: JsonObject) -> bool:
     """Returns False, and changes nothing, unless `directory` is empty or absent."""
     create_directory(directory)
-    with open_directory(directory) as lock:
-        # Once there is a plan, its writers keep shared locks.
-        while not try_lock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB):
-            if has_export(directory):
-                return False
-            time.sleep(_LOCK_RETRY_DELAY_SECONDS)
+    # Once there is a plan, its writers keep shared locks.
+    with lock_directory(directory, fcntl.LOCK_EX, lambda: has_export(directory)) as is_locked:
+        if not is_locked:
+            return False
         if not all(path.match(f".{PLAN_NAME}.*.tmp") for path in directory.iterdir()):
             return False
         try:

@@ -4,10 +4,8 @@ import contextlib
 import itertools
 import json
 import operator
-import os
 import threading
 import time
-import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
@@ -23,6 +21,7 @@ from buftree._errors import (
     UnknownOutcomeError,
     parse_gateway_error,
 )
+from buftree._fork import fork_detector
 from buftree._threads import DaemonPool
 
 JsonObject = dict[str, Any]
@@ -65,34 +64,11 @@ def decode_json(buffer: pa.Buffer | None) -> JsonObject:
     return value
 
 
-class _ForkDetector:
-    """gRPC's threads do not exist after a fork, so every call there would block forever."""
-
-    def __init__(self) -> None:
-        # Those whose Flight client is open.
-        self.open_gateways: weakref.WeakSet[Gateway] = weakref.WeakSet()
-        self.is_forked = False
-        os.register_at_fork(after_in_child=self._record_fork)
-
-    def _record_fork(self) -> None:
-        self.is_forked = self.is_forked or bool(self.open_gateways)
-
-    def check_is_not_forked(self) -> None:
-        if self.is_forked:
-            raise InvalidInputError(
-                "this process was forked while a client was open, which gRPC does not support; "
-                'use the start method "spawn" or "forkserver", or close every client first'
-            )
-
-
-_fork_detector = _ForkDetector()
-
-
 class Gateway:
     """The connection to one gateway. Thread-safe."""
 
     def __init__(self, address: str, credentials: Credentials | None) -> None:
-        _fork_detector.check_is_not_forked()
+        fork_detector.check_is_not_forked()
         self.address = address
         self.excluded_until = 0.0
         headers = [(b"authorization", b"Bearer " + credentials.token)] if credentials else []
@@ -111,7 +87,7 @@ class Gateway:
             )
         except pa.ArrowException as error:
             raise InvalidInputError(f"gateway address {address!r} is not HOST:PORT") from error
-        _fork_detector.open_gateways.add(self)
+        fork_detector.record_open(self)
         # Guards the attributes below. Reentrant, because the garbage collector may end a pipeline.
         self._lock = threading.RLock()
         self._user_count = 0
@@ -120,7 +96,7 @@ class Gateway:
     @contextlib.contextmanager
     def use_client(self) -> Iterator[flight.FlightClient]:
         """Defers `close`, which would free the transport under a call that is starting."""
-        _fork_detector.check_is_not_forked()
+        fork_detector.check_is_not_forked()
         with self._lock:
             if self._is_closed:
                 raise ClientClosedError("the client is closed")
@@ -134,7 +110,7 @@ class Gateway:
                 self._close_if_unused()
 
     def close(self) -> None:
-        if _fork_detector.is_forked:
+        if fork_detector.is_forked:
             return
         with self._lock:
             self._is_closed = True
@@ -143,7 +119,7 @@ class Gateway:
     def _close_if_unused(self) -> None:
         if self._is_closed and self._user_count == 0:
             self._client.close()
-            _fork_detector.open_gateways.discard(self)
+            fork_detector.record_close(self)
 
     def _exclude(self) -> None:
         self.excluded_until = time.monotonic() + _FAILED_GATEWAY_EXCLUSION_SECONDS

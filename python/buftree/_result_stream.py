@@ -85,7 +85,8 @@ class ResultStream:
     def close(self) -> None:
         """Fails the futures of incomplete batches, whose results can still be read elsewhere."""
         self._end_stream(BuftreeError("the result stream was closed"))
-        self._reader_thread.join()
+        if threading.current_thread() is not self._reader_thread:
+            self._reader_thread.join()
         self._sorters.shutdown()
 
     def __enter__(self) -> Self:
@@ -156,6 +157,8 @@ class ResultStream:
         finally:
             self._end_call(call, UnknownOutcomeError(f"{gateway.address} ended the result stream"))
             subscriber.join()
+            with self._changed:
+                self._call = None
         assert call.error
         raise call.error
 

@@ -12,6 +12,7 @@ from buftree._errors import InvalidInputError
 from buftree._export_reader import StickyErrorIterator
 from buftree._parts import collect_tables
 from buftree._schema import format_schema, parse_table_info
+from buftree._upload import copy_messages
 
 if TYPE_CHECKING:
     from buftree._client import Client
@@ -37,7 +38,7 @@ def open_sort(
         input_batches = rows.to_reader(_SLICE_ROW_COUNT)
     else:
         # The reader may refill its buffers while record batches are collected.
-        input_batches = (pa.concat_batches([record_batch]) for record_batch in rows)
+        input_batches = copy_messages(rows)
 
     def generate_batches() -> Iterator[pa.Table]:
         row_count = 0

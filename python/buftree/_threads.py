@@ -8,6 +8,7 @@ import collections
 import functools
 import queue
 import threading
+import weakref
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
@@ -71,6 +72,7 @@ class BoundedPool(Executor):
         self._has_task = threading.Condition(self._lock)
         self._is_idle = threading.Condition(self._lock)
         self._tasks: collections.deque[Callable[[], None]] = collections.deque()
+        self._threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
         self._thread_count = 0
         self._unfinished_count = 0
 
@@ -89,11 +91,14 @@ class BoundedPool(Executor):
         return future
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Waits for every call."""
+        """Waits for every call, unless it is called from one, such as by a future's callback."""
+        if threading.current_thread() in self._threads:
+            return
         with self._lock:
             self._is_idle.wait_for(lambda: self._unfinished_count == 0)
 
     def _run_tasks(self) -> None:
+        self._threads.add(threading.current_thread())
         while task := self._take_task():
             task()
             del task

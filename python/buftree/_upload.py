@@ -65,9 +65,13 @@ class BatchSource:
 def _copy_rows(rows: pa.Table | pa.RecordBatch) -> pa.Table:
     """Returns the messages of `rows` in new buffers."""
     reader = pa.RecordBatchReader.from_stream(rows)
-    schema = _get_message_schema(reader)
-    messages = [pa.concat_batches([message]) for message in _read_messages(reader, schema)]
-    return pa.Table.from_batches(messages, schema)
+    return pa.Table.from_batches(copy_messages(reader), _get_message_schema(reader))
+
+
+def copy_messages(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+    """Yields the rows in new buffers, without views, and without dictionaries except for `op`."""
+    for message in _read_messages(reader, _get_message_schema(reader)):
+        yield pa.concat_batches([message])
 
 
 def _get_message_field(field: pa.Field) -> pa.Field:
@@ -98,6 +102,9 @@ def _convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
         return column
     with contextlib.suppress(pa.ArrowException):
         converted = column.cast(field.type)
+        # Text is parsed as a gateway parses it, and has many spellings for one value.
+        if column.type in (pa.string(), pa.large_string()):
+            return converted
         restored = converted.cast(column.type)
         # NaN is unequal to itself.
         if pa.types.is_floating(column.type):

@@ -1,3 +1,4 @@
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,6 +33,8 @@ namespace buftree {
 namespace {
 
 constexpr size_t kMaxPendingFileCount = 16;
+// Each takes a file descriptor.
+constexpr size_t kMaxDirectoryLockCount = 256;
 
 struct SubmitOptions {
   ConnectionOptions connection;
@@ -118,7 +121,11 @@ class Submission {
   }
 
   Status AddExportParts(const std::filesystem::path& directory, bool is_partition = false) {
-    ARROW_ASSIGN_OR_RAISE(directory_locks_.emplace_back(), ShareOutputDirectory(directory));
+    if (directory_locks_.size() < kMaxDirectoryLockCount) {
+      // It does not wait, because the holder may be a script that runs this command under flock(1).
+      ARROW_ASSIGN_OR_RAISE(directory_locks_.emplace_back(),
+                            LockOutputDirectory(directory, LOCK_SH, [] { return true; }));
+    }
     ARROW_ASSIGN_OR_RAISE(Manifest manifest, ReadManifest(directory));
     for (const PartDescription& part : manifest.parts) {
       ARROW_RETURN_NOT_OK(VerifyPart(directory, part, /*reads_contents=*/false));

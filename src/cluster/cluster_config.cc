@@ -26,6 +26,13 @@ constexpr uint32_t kMaxDefaultHostCount = 4;
 constexpr uint32_t kNodesPerGateway = 4;
 constexpr uint32_t kMinDefaultGatewayCount = 2;
 
+// Returns null if the field or the file is missing.
+nlohmann::json ReadConfigField(const std::filesystem::path& directory, const char* name) {
+  const std::string text = ReadWholeFile(directory / kClusterConfigFileName).ValueOr("");
+  const auto document = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return document.contains(name) ? document.at(name) : nlohmann::json();
+}
+
 ClusterConfig MakeDefaultConfig(uint32_t node_count, const LocalClusterOptions& options) {
   const uint32_t replication_factor =
       options.replication_factor.value_or(CoordinatorOptions().replication_factor);
@@ -152,20 +159,18 @@ Result<std::optional<ClusterConfig>> ReadClusterConfig(const std::filesystem::pa
   }
 }
 
-std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory) {
-  const auto read_field = [](const std::filesystem::path& path, const char* name) {
-    const std::string text = ReadWholeFile(path / kClusterConfigFileName).ValueOr("");
-    const auto document = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
-    return document.contains(name) ? document.at(name) : nlohmann::json();
-  };
-  const nlohmann::json recorded_directory = read_field(directory, "directory");
-  if (!recorded_directory.is_string()) return std::nullopt;
-  const std::filesystem::path original = recorded_directory.get<std::string>();
+bool IsMovedOrCopied(const std::filesystem::path& directory) {
+  const nlohmann::json recorded = ReadConfigField(directory, "directory");
   std::error_code ignored_error;
-  if (std::filesystem::equivalent(directory, original, ignored_error) ||
-      read_field(directory, "gateways") != read_field(original, "gateways")) {
+  return recorded.is_string() &&
+         !std::filesystem::equivalent(directory, recorded.get<std::string>(), ignored_error);
+}
+
+std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory) {
+  if (!IsMovedOrCopied(directory)) return std::nullopt;
+  const std::filesystem::path original = ReadConfigField(directory, "directory").get<std::string>();
+  if (ReadConfigField(directory, "gateways") != ReadConfigField(original, "gateways"))
     return std::nullopt;
-  }
   return original;
 }
 

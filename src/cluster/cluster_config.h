@@ -52,6 +52,9 @@ std::vector<std::string> GetFlightAddresses(const ClusterConfig& config);
 // Returns nothing if `directory` holds no cluster.
 Result<std::optional<ClusterConfig>> ReadClusterConfig(const std::filesystem::path& directory);
 
+// Returns whether the cluster in `directory` was last started under another path.
+bool IsMovedOrCopied(const std::filesystem::path& directory);
+
 // Returns the directory of which `directory` is a copy, if that still exists and both have the same
 // gateway addresses.
 std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory);

@@ -73,8 +73,8 @@ Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& op
   if (options.is_secure && !IsSecureCluster(resolved.directory)) {
     ARROW_RETURN_NOT_OK(CreateCredentials(resolved.directory));
   }
-  // Otherwise the clients of either directory would reach whichever cluster is running.
-  if (FindOriginalDirectory(resolved.directory)) {
+  // Otherwise the clients of a copy or its original would reach whichever cluster is running.
+  if (IsMovedOrCopied(resolved.directory)) {
     for (ProcessConfig& gateway : config.gateways) gateway.port = 0;
   }
   ARROW_RETURN_NOT_OK(AssignPorts(config));

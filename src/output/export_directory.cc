@@ -10,7 +10,6 @@
 #include <mutex>
 #include <random>
 #include <set>
-#include <thread>
 #include <utility>
 #include <vector>
 
@@ -248,11 +247,9 @@ Status StartExport(const Client& client, const std::string& table, const ExportO
   Descriptor lock;
   if (options.resumes) {
     ARROW_RETURN_NOT_OK(CheckOutputDirectory(directory));
-    ARROW_ASSIGN_OR_RAISE(lock, OpenDescriptor(directory, O_DIRECTORY));
     // Once there is a plan, its writers keep shared locks.
-    while (!TryLock(lock, LOCK_EX | LOCK_NB) && !HasExport(directory)) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
+    ARROW_ASSIGN_OR_RAISE(
+        lock, LockOutputDirectory(directory, LOCK_EX, [&] { return HasExport(directory); }));
     if (HasExport(directory)) return Status::OK();
     if (PathExists(directory / kReplacingName)) {
       return Status::Invalid("'", directory.string(),
@@ -367,7 +364,8 @@ Result<ExportSummary> ExportToDirectory(const Client& client, const std::string&
   if (!has_export || (!options.resumes && !options.share)) {
     ARROW_RETURN_NOT_OK(StartExport(client, table, options));
   }
-  ARROW_ASSIGN_OR_RAISE(const Descriptor lock, ShareOutputDirectory(directory));
+  ARROW_ASSIGN_OR_RAISE(const Descriptor lock,
+                        LockOutputDirectory(directory, LOCK_SH, [] { return false; }));
   const Result<OpenedPlan> opened = OpenedPlan::Open(directory);
   if (!opened.ok()) {
     if (PathExists(directory / kPlanName) || !HasExport(directory)) return opened.status();

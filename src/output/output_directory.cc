@@ -101,9 +101,17 @@ Status CheckOutputDirectory(const fs::path& directory) {
   return Status::OK();
 }
 
-Result<Descriptor> ShareOutputDirectory(const fs::path& directory) {
+Result<Descriptor> LockOutputDirectory(const fs::path& directory, int operation,
+                                       const std::function<bool()>& is_unneeded) {
   ARROW_ASSIGN_OR_RAISE(Descriptor lock, OpenDescriptor(directory, O_DIRECTORY));
-  TryLock(lock, LOCK_SH);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (!TryLock(lock, operation | LOCK_NB) && !is_unneeded()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return MakeRefusal("another process has held a lock on '", directory.string(),
+                         "' for a minute");
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
   return lock;
 }
 

@@ -33,9 +33,10 @@ bool IsOutputDirectory(const std::filesystem::path& directory);
 // Creates `directory` if necessary. Returns Invalid if it has files that neither command writes.
 Status CheckOutputDirectory(const std::filesystem::path& directory);
 
-// Waits until `directory` is not being emptied, and returns a shared lock that makes
-// ClaimOutputDirectory fail.
-Result<Descriptor> ShareOutputDirectory(const std::filesystem::path& directory);
+// Polls until `directory` is locked with the flock(2) `operation`, or `is_unneeded` returns true.
+// Returns a refusal after a minute. Any such lock makes ClaimOutputDirectory fail.
+Result<Descriptor> LockOutputDirectory(const std::filesystem::path& directory, int operation,
+                                       const std::function<bool()>& is_unneeded);
 
 // Empties `directory` for a new output, and returns a lock on it. Returns Invalid, and changes
 // nothing, if it has other files, has a running writer or reader, or is complete and `overwrites`

@@ -10,7 +10,10 @@ from local_cluster import LocalCluster
 import buftree
 
 
-def test_copy_has_its_own_gateway_addresses(private_cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_copy_has_its_own_gateway_addresses(
+    private_cluster: LocalCluster, tmp_path: Path, is_moved: bool
+) -> None:
     original, copy = private_cluster, LocalCluster(tmp_path / "copy")
     original.start(2)
     with buftree.connect(original.directory) as client:
@@ -20,6 +23,8 @@ def test_copy_has_its_own_gateway_addresses(private_cluster: LocalCluster, tmp_p
     assert "is a copy of" in copy.run("list-tables", expected_exit_code=2).stderr
     with pytest.raises(buftree.InvalidInputError, match="is a copy of"):
         buftree.connect(copy.directory)
+    if is_moved:
+        original = LocalCluster(original.directory.rename(tmp_path / "moved"))
     try:
         copy.start(2)
         assert "ids" in copy.run("list-tables").stdout

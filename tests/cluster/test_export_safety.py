@@ -113,6 +113,16 @@ def _wait_until_blocked(process: subprocess.Popen[str]) -> None:
     assert process.poll() is None
 
 
+def _wait_until_open(process: subprocess.Popen[str], path: Path) -> None:
+    def is_open() -> bool:
+        assert process.poll() is None
+        with contextlib.suppress(OSError):
+            return path in [link.readlink() for link in Path(f"/proc/{process.pid}/fd").iterdir()]
+        return False
+
+    wait_until(is_open, process.poll)
+
+
 def _compile_library(source: str, directory: Path) -> str:
     path = directory / "fault.so"
     command = ["cc", "-shared", "-fPIC", "-o", path, "-xc", "-"]
@@ -167,7 +177,9 @@ def test_writer_waits_while_the_directory_is_emptied(
     with contextlib.ExitStack() as stack:
         with _lock_path(tmp_path, fcntl.LOCK_EX):
             process = stack.enter_context(_start_writer(writer, cluster, table, tmp_path))
-            _wait_until_blocked(process)
+            _wait_until_open(process, tmp_path)
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(1)
             assert not list(tmp_path.glob("part-*"))
         assert not _wait_for_error(process)
 
@@ -327,3 +339,18 @@ def test_exports_in_partition_directories_are_checked(
     path = next(tmp_path.glob("id=2/part-*"))
     path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"Parquet-cpp"))
     assert "is damaged" in cluster.run(*restore, expected_exit_code=2).stderr
+
+
+def test_restore_needs_neither_the_lock_nor_a_descriptor_per_directory(
+    cluster: LocalCluster, table: str, tmp_path: Path
+) -> None:
+    _load_table(cluster, table, _ROWS[:1])
+    cluster.run("export", table, "--output", tmp_path)
+    with _lock_path(tmp_path, fcntl.LOCK_EX):
+        cluster.run("submit", table, tmp_path)
+    # The missing file ends the command once every directory is listed.
+    arguments = ["submit", table, tmp_path / "missing", *[tmp_path] * 600]
+    command = ["prlimit", "--nofile=512", BINARY, *arguments, "--cluster", cluster.directory]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert "missing" in process.stderr
+    assert "Too many open files" not in process.stderr

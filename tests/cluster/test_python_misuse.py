@@ -13,6 +13,7 @@ from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster
 from model import read_export
 
 import buftree
+from buftree._threads import BoundedPool
 
 _SCHEMA = pa.schema({"id": pa.int64(), "score": pa.float32(), "name": pa.string()})
 
@@ -145,6 +146,7 @@ def test_closing_the_client_ends_the_calls_of_other_threads(
 
 _FORKING_PROGRAM = """
 import multiprocessing, sys
+import pyarrow
 import buftree
 
 def describe_table():
@@ -162,13 +164,20 @@ run_worker()
 with buftree.connect(sys.argv[1]) as client:
     client.list_tables()
     run_worker()
+    with client.open_result_stream(sys.argv[2]) as stream:
+        batch = pyarrow.table({"op": ["lookup"], "id": [1]})
+        stream.subscribe(client.submit(sys.argv[2], batch).sequence).result()
+run_worker()
 """
 
 
 def test_forked_worker_of_an_open_client_gets_an_error(cluster: LocalCluster, scores: str) -> None:
-    before, after = _run_program(_FORKING_PROGRAM, cluster.directory, scores).stdout.splitlines()
+    before, after, after_close = _run_program(
+        _FORKING_PROGRAM, cluster.directory, scores
+    ).stdout.splitlines()
     assert before == scores
     assert "forked while a client was open" in after
+    assert after_close in (scores, after)
 
 
 _OUTLIVING_PROGRAM = """
@@ -212,3 +221,25 @@ def test_cancelled_result_has_expired(client: buftree.Client, scores: str) -> No
         client.read_result(scores, sequence)
     with client.open_result_stream(scores) as stream, pytest.raises(buftree.ResultExpiredError):
         stream.subscribe(sequence).result()
+
+
+def test_sort_keeps_the_values_of_a_reader(client: buftree.Client) -> None:
+    values = np.zeros(1, np.int64)
+
+    def generate_batches() -> Iterator[pa.RecordBatch]:
+        for values[0] in range(3):
+            yield pa.record_batch({"id": pa.DictionaryArray.from_arrays([0], pa.array(values))})
+
+    schema = pa.schema({"id": pa.dictionary(pa.int64(), pa.int64())})
+    reader = pa.RecordBatchReader.from_batches(schema, generate_batches())
+    assert client.sort(reader, ["id"])["id"].to_pylist() == [0, 1, 2]
+    chunks = [pa.record_batch({"id": [16777217.0]})]
+    reader = pa.RecordBatchReader.from_batches(pa.schema({"id": pa.float32()}), chunks)
+    with pytest.raises(buftree.InvalidInputError, match="column 'id'"):
+        client.sort(reader, ["id"])
+
+
+def test_pool_may_be_shut_down_by_its_own_call() -> None:
+    """As when the callback of a result's future closes its stream."""
+    pool = BoundedPool(1, "test")
+    pool.submit(pool.shutdown).result(TIMEOUT_SECONDS)
