@@ -40,7 +40,7 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
         assert_rows_equal(read_export(client, name), model.get_records())
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_released_directory_opens_whole(
     port_lock: None, private_cluster: LocalCluster, version: str
 ) -> None:

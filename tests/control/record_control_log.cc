@@ -50,7 +50,11 @@ class LogRecorder {
     for (int index = 1; index <= kEntryCount; ++index) {
       entry.Clear();
       for (uint64_t count = 1 + DrawBelow(4); count > 0; --count) {
-        DrawCommand(*entry.add_commands());
+        wire::Command& command = *entry.add_commands();
+        DrawCommand(command);
+#if __has_include("control/revision_fence.h")
+        DrawVersion3Fields(command);
+#endif
       }
       RecordEntry(entry);
       if (index % kSnapshotInterval != 0) continue;
@@ -323,6 +327,51 @@ class LogRecorder {
     if (commit.has_queries()) DrawSegments(commit, /*holds_queries=*/true, DrawBelow(3));
     if (DrawOneIn(4)) *commit.add_avoided_ranges() = ToWire(DrawRange(commit.table_id()));
   }
+
+#if __has_include("control/revision_fence.h")
+  // Also replaces some commands by those that version 3 has added.
+  void DrawVersion3Fields(wire::Command& command) {
+    if (command.has_register_node() &&
+        state_.nodes.contains(command.register_node().process().id())) {
+      const wire::NodeRecord& node = state_.nodes.at(command.register_node().process().id());
+      const bool is_former = !node.former_directories().empty() && DrawOneIn(3);
+      command.mutable_register_node()->set_directory_id(
+          is_former ? DrawElement(node.former_directories()).id() : node.directory_id());
+    } else if (command.has_record_progress()) {
+      command.mutable_record_progress()->set_state_limit_bytes(uint64_t{8} << 20);
+    } else if (command.has_report_damage() && DrawOneIn(2)) {
+      wire::ReportDamage& report = *command.mutable_report_damage();
+      report.mutable_kept_ranges()->Swap(report.mutable_ranges());
+    } else if (command.has_complete_backfill() && DrawOneIn(8)) {
+      const wire::CompleteBackfill completion = command.complete_backfill();
+      wire::SetBackfillSuspension& suspension = *command.mutable_set_backfill_suspension();
+      suspension.set_node(completion.node());
+      suspension.set_incarnation(completion.checkpoint().incarnation());
+      *suspension.add_ranges() = completion.range();
+      suspension.set_is_suspended(DrawOneIn(3));
+    } else if (command.has_replace_holder() && DrawOneIn(3)) {
+      command.mutable_report_lost_queries()->set_node(DrawNode());
+    } else if (command.has_client_request()) {
+      DrawVersion3Fields(*command.mutable_client_request());
+    }
+  }
+
+  void DrawVersion3Fields(wire::ClientRequest& request) {
+    if (DrawOneIn(2)) {
+      request.set_revision(state_.cluster.index() -
+                           DrawBelow(std::min<uint64_t>(state_.cluster.index(), 30)));
+    }
+    if (DrawOneIn(50)) {
+      request.mutable_release_pins()->set_table_name(DrawName());
+    } else if (!state_.open_sequences.empty() && DrawOneIn(30)) {
+      request.mutable_exclude_ranges()->add_sequences(DrawElement(state_.open_sequences));
+      *request.mutable_exclude_ranges()->add_ranges() = ToWire(DrawRange(DrawTableId()));
+    } else if (request.commit_batch().has_queries() && DrawOneIn(2)) {
+      wire::CommitBatch& commit = *request.mutable_commit_batch();
+      *commit.mutable_urgency()->add_queried_ranges() = ToWire(DrawRange(commit.table_id()));
+    }
+  }
+#endif
 
   std::mt19937_64 random_;
   ControlState state_;
