@@ -1,5 +1,7 @@
 #include "cluster/local_cluster.h"
 
+#include <format>
+#include <random>
 #include <ranges>
 #include <system_error>
 
@@ -42,11 +44,44 @@ Result<Descriptor> LockCluster(const std::filesystem::path& directory) {
   return LockFile(directory / "cluster.lock", /*is_blocking=*/true);
 }
 
+// A copy of a cluster has the original's identity in etcd, although their logs diverge. This file
+// has the same random contents in the copy's directory and in those of its coordinators.
+constexpr char kCopyIdFileName[] = "COPY_ID";
+
+std::filesystem::path GetCoordinatorDirectory(const std::filesystem::path& directory, uint32_t id) {
+  return directory / LocalProcess{"coordinator", id}.GetName();
+}
+
+Status WriteCopyId(const std::filesystem::path& directory, const ClusterConfig& config) {
+  std::random_device device;
+  const std::string copy_id = std::format("{:08x}{:08x}\n", device(), device());
+  for (uint32_t id = 0; id < config.coordinators.size(); ++id) {
+    const std::filesystem::path path = GetCoordinatorDirectory(directory, id);
+    if (PathExists(path)) ARROW_RETURN_NOT_OK(ReplaceFile(path / kCopyIdFileName, copy_id));
+  }
+  return ReplaceFile(directory / kCopyIdFileName, copy_id);
+}
+
+Status CheckCopyIds(const std::filesystem::path& directory, const ClusterConfig& config) {
+  const std::string copy_id = ReadWholeFile(directory / kCopyIdFileName).ValueOr("");
+  for (uint32_t id = 0; id < config.coordinators.size(); ++id) {
+    const std::filesystem::path path = GetCoordinatorDirectory(directory, id);
+    if (ReadWholeFile(path / kCopyIdFileName).ValueOr(copy_id) == copy_id) continue;
+    return Status::Invalid(path.string(),
+                           " belongs to a copy of this cluster; put the right directory back, or "
+                           "move it aside to have it rebuilt");
+  }
+  return Status::OK();
+}
+
 Result<ClusterConfig> PlanCluster(const LocalClusterOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const auto stored, ReadClusterConfig(options.directory));
   if (!stored && PathExists(options.directory / "coordinator0")) {
     return Status::Invalid(options.directory.string(), " has data directories but no ",
                            kClusterConfigFileName);
+  }
+  if (stored && !IsMovedOrCopied(options.directory)) {
+    ARROW_RETURN_NOT_OK(CheckCopyIds(options.directory, *stored));
   }
   return ApplyClusterOptions(stored, options);
 }
@@ -76,6 +111,7 @@ Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& op
   // Otherwise the clients of a copy or its original would reach whichever cluster is running.
   if (IsMovedOrCopied(resolved.directory)) {
     for (ProcessConfig& gateway : config.gateways) gateway.port = 0;
+    ARROW_RETURN_NOT_OK(WriteCopyId(resolved.directory, config));
   }
   ARROW_RETURN_NOT_OK(AssignPorts(config));
   ARROW_RETURN_NOT_OK(WriteClusterConfig(resolved.directory, config));

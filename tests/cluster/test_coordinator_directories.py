@@ -1,6 +1,7 @@
 """A coordinator that is given the directory of another coordinator or another cluster."""
 
 import shutil
+from pathlib import Path
 
 import bulk_data
 from local_cluster import LocalCluster, run_buftree
@@ -55,5 +56,25 @@ def test_directory_of_an_earlier_cluster_is_refused(private_cluster: LocalCluste
     shutil.rmtree(directory)
     earlier_directory.rename(directory)
     assert "coordinator2 belongs to another cluster" in _fail_to_start(private_cluster)
+    shutil.rmtree(directory)
+    _assert_records_are_intact(private_cluster)
+
+
+def test_directory_of_a_copy_is_refused(private_cluster: LocalCluster, tmp_path: Path) -> None:
+    _create_stopped_cluster(private_cluster)
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(private_cluster.directory, copy.directory)
+    try:
+        for _ in range(2):
+            copy.start(2)
+            copy.stop()
+        directory = private_cluster.directory / "coordinator0"
+        shutil.rmtree(directory)
+        (copy.directory / "coordinator0").rename(directory)
+    finally:
+        copy.destroy()
+        copy.remove_data_directories()
+    arguments = ("cluster", "start", "--dir", private_cluster.directory, "--timeout=30s")
+    assert "belongs to a copy" in run_buftree(*arguments, expected_exit_code=2).stderr
     shutil.rmtree(directory)
     _assert_records_are_intact(private_cluster)

@@ -41,3 +41,27 @@ def test_directory_of_an_earlier_cluster_is_refused_without_identities(tmp_path:
     finally:
         cluster.kill_processes(cluster.find_pids())
         cluster.remove_data_directories()
+
+
+@pytest.mark.xfail(
+    reason="a copy of a cluster takes a coordinator directory of the original as its own",
+    raises=AssertionError,
+)
+def test_copy_refuses_a_directory_of_the_original(tmp_path: Path) -> None:
+    original, copy = LocalCluster(tmp_path / "original"), LocalCluster(tmp_path / "copy")
+    try:
+        original.start(2)
+        original.stop()
+        shutil.copytree(original.directory, copy.directory)
+        for cluster in (copy, original):
+            cluster.start(2)
+            cluster.stop()
+        shutil.rmtree(copy.directory / "coordinator0")
+        (original.directory / "coordinator0").rename(copy.directory / "coordinator0")
+        command = [BINARY, "cluster", "start", "--dir", copy.directory, "--timeout=10s"]
+        process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        assert "coordinator0 belongs to" in process.stderr
+    finally:
+        for cluster in (copy, original):
+            cluster.kill_processes(cluster.find_pids())
+            cluster.remove_data_directories()
