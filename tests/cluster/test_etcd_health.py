@@ -11,13 +11,20 @@ from local_cluster import LocalCluster, is_running, reserve_address, wait_until
 
 def test_paused_member_is_no_voter(private_cluster: LocalCluster) -> None:
     private_cluster.start(2)
-    private_cluster.run("status", "--wait")
-    (pid,) = private_cluster.find_pids("coordinator1/etcd")
-    os.kill(pid, signal.SIGSTOP)
     problem = "etcd is not a voter: coordinator1"
-    wait_until(lambda: problem in private_cluster.run("status").stdout, private_cluster.get_status)
-    # The supervisor replaces it only after a stall of 20 s.
-    assert is_running(pid)
+
+    def pause_member_and_check_status() -> bool:
+        """Returns False if the supervisor replaced the member first, after a stall of 20 s."""
+        private_cluster.run("status", "--wait")
+        (pid,) = private_cluster.find_pids("coordinator1/etcd")
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(
+            lambda: problem in private_cluster.run("status").stdout or not is_running(pid),
+            private_cluster.get_status,
+        )
+        return is_running(pid)
+
+    wait_until(pause_member_and_check_status, private_cluster.get_status)
 
 
 @pytest.mark.parametrize("mistake", ["endpoints", "prefix"])

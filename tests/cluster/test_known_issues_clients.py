@@ -67,4 +67,4 @@ def test_export_is_not_resumed_on_a_diverged_copy(
             shutil.rmtree(cluster.directory)
             (tmp_path / "copy").rename(cluster.directory)
     command = [BINARY, *export, "--resume", "--cluster", cluster.directory]
-    assert subprocess.run(command, timeout=TIMEOUT_SECONDS).returncode != 0
+    assert subprocess.run(command, timeout=TIMEOUT_SECONDS).returncode == 2

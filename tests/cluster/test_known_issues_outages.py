@@ -5,7 +5,7 @@ import contextlib
 
 import pyarrow as pa
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import TIMEOUT_SECONDS, LocalCluster
 
 import buftree
 
@@ -45,10 +45,11 @@ def test_results_do_not_wait_for_an_unreachable_segment_of_another_table(
     cluster.wait_for_status(lambda status: status["available_host_count"] == 2)
     with (
         buftree.connect(cluster.directory, retry_timeout=1) as client,
+        buftree.connect(cluster.directory, retry_timeout=TIMEOUT_SECONDS) as stream_client,
         contextlib.ExitStack() as stack,
     ):
         futures = [
-            stack.enter_context(client.open_result_stream(table)).subscribe(sequence)
+            stack.enter_context(stream_client.open_result_stream(table)).subscribe(sequence)
             for table, sequence in _submit_lookups(client, tables).items()
         ]
         unanswered = concurrent.futures.wait(futures, _RESULT_TIMEOUT_SECONDS).not_done

@@ -86,4 +86,9 @@ def test_overload_delays_commits_and_not_results(unmonitored_cluster: LocalClust
         output = subprocess.check_output(list(map(str, command)), timeout=90)
     except subprocess.TimeoutExpired as error:
         raise AssertionError("the flood's results were not complete after 90 s") from error
+    except subprocess.CalledProcessError as error:
+        # Exit codes other than a refusal (3) or an unknown outcome (4) may be wrong results.
+        if error.returncode not in (3, 4):
+            raise
+        raise AssertionError(f"the flood ended with exit code {error.returncode}") from error
     assert json.loads(output)["overload"]["result_after_ack_p99_seconds"] <= deadline_seconds

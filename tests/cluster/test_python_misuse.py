@@ -220,7 +220,7 @@ def test_cancelled_result_has_expired(client: buftree.Client, scores: str) -> No
     with pytest.raises(buftree.ResultExpiredError):
         client.read_result(scores, sequence)
     with client.open_result_stream(scores) as stream, pytest.raises(buftree.ResultExpiredError):
-        stream.subscribe(sequence).result()
+        stream.subscribe(sequence).result(TIMEOUT_SECONDS)
 
 
 def test_sort_keeps_the_values_of_a_reader(client: buftree.Client) -> None:

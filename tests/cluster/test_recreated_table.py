@@ -124,7 +124,7 @@ def test_result_stream_does_not_move_to_a_later_table(private_cluster: LocalClus
             private_cluster.start(2)
             sequence = client.submit("ids", pa.table({"op": ["range"]})).sequence
             with pytest.raises(buftree.BuftreeError):
-                stream.subscribe(sequence).result()
+                stream.subscribe(sequence).result(TIMEOUT_SECONDS)
 
 
 def test_names_that_are_not_utf8_are_invalid(
