@@ -15,4 +15,4 @@
   - Large dictionaries are validated for each record batch. That now runs on a worker thread.
 - **Cost:** an unnamed pandas index that is a categorical of intervals is refused instead of ignored.
   Speed not measured.
-- **Tests:** `IpcHeaderTest` in `tests/flight/ipc_header_test.cc`, and the `upload` fuzz target.
+- **Tests:** `IpcHeaderTest` in `tests/flight/ipc_header_test.cc`, and the `upload_layouts` fuzz target.

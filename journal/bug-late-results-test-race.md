@@ -5,7 +5,8 @@
   stayed "degraded".
 - **Cause:** the test paused three nodes one after the other. If the coordinator saw the first one silent
   while its substitute still answered, it rightly demoted it, and that outranks late results.
-- **Fix:** the test pauses the only node of its cluster. Its assertions are unchanged.
+- **Fix:** the cluster has two nodes with two copies, so neither has a substitute, and the test pauses
+  both. Its assertions are unchanged.
 - **Cost:** none.
 
 Found by reading, and not seen to fail: `kill_processes` returned once a process had lost its command

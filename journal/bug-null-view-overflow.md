@@ -7,5 +7,5 @@
 - **Fix:** `CastByteStrings` copies the valid views itself. The command line's reader of Arrow IPC files
   had the same cast, and uses it too. No other layout's conversion reads a null slot's length or index.
 - **Cost:** not measured; the copy is the one that the cast made.
-- **Tests:** `PlainLayoutTest.IgnoresTheViewsOfNullSlots`. The `upload` fuzz target has a seed for each
-  type, plain and as a dictionary with a delta.
+- **Tests:** `PlainLayoutTest.IgnoresTheViewsOfNullSlots`. The `upload_layouts` fuzz target has a seed
+  for each type, plain and as a dictionary with a delta.

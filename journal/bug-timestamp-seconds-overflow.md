@@ -13,4 +13,5 @@ writers name its key. They cannot store it: the unit is the column's, and a clam
 record must be replaced or deleted before its table can be exported.
 
 **Test.** `test_timestamp_that_parquet_cannot_store_is_not_inserted` in `tests/cluster/test_restore.py`,
-and `test_parquet_writers_name_the_row_whose_seconds_overflow_milliseconds` in `test_types.py`.
+`test_parquet_writers_name_the_row_whose_seconds_overflow_milliseconds` in `test_types.py`, and
+`test_export_overflow.py`, which serves such a record to both exporters.

@@ -137,17 +137,17 @@ def test_late_results_stay_late_after_a_takeover(
     private_cluster: LocalCluster, browser: webdriver.Chrome
 ) -> None:
     cluster = private_cluster
-    # Of several nodes, the first to be paused could be replaced, and the state would be "degraded".
+    # With 3 nodes, the first to be paused could be replaced, and the state would be "degraded".
     options = ("--result-deadline=1s", "--node-timeout=1h", "--takeover-timeout=10s")
-    cluster.start(1, "--replication-factor=1", *options)
+    cluster.start(2, *options)
     with (
         _open_views(cluster, browser) as views,
         views.client.open_result_stream("numbers") as stream,
     ):
         sequence = views.client.submit("numbers", pa.table({"op": ["range"]})).sequence
         views.wait_for_metric("buftree_result_deadline_seconds", "", 1)
-        (node,) = cluster.get_processes("node")
-        with cluster.pause_process(node["pid"]):
+        first, second = cluster.get_processes("node")
+        with cluster.pause_process(first["pid"]), cluster.pause_process(second["pid"]):
             result = stream.subscribe(sequence)
             views.wait_for_state("results late", "late results: 1, of numbers; .* deadline is 1 s")
             views.wait_for_metric("buftree_table_late_batches", "numbers", 1)

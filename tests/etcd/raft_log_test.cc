@@ -21,7 +21,10 @@ TEST_F(RaftLogTest, LogWithoutALeaderEndsInTheBootstrapTerm) {
   EXPECT_EQ(ReadPosition(), RaftPosition{});
   cluster_.StartUnsupervised(0);
   WaitUntil([&] { return ReadWholeFile(first_file_).ValueOr("").contains("coordinator2"); });
-  EXPECT_EQ(ReadPosition().term, kBootstrapTerm);
+  const RaftPosition position = ReadPosition();
+  EXPECT_EQ(position.term, kBootstrapTerm);
+  // The bootstrap writes one entry per member.
+  EXPECT_LE(position.index, EtcdCluster::kMemberCount);
 }
 
 TEST_F(RaftLogTest, EndsBeforeTheFirstDamagedRecord) {
@@ -46,7 +49,12 @@ TEST_F(RaftLogTest, EndsBeforeTheFirstDamagedRecord) {
     contents[random() % contents.size()] = static_cast<char>(random());
     contents.resize(contents.size() - random() % 32);
     ASSERT_TRUE(ReplaceFile(first_file_, contents).ok());
-    EXPECT_LE(ReadRaftPosition(etcd_path_).ValueOr(RaftPosition{}), damaged_end);
+    const auto position = ReadRaftPosition(etcd_path_);
+    if (position.ok()) {
+      EXPECT_LE(*position, damaged_end);
+    } else {
+      EXPECT_TRUE(IsCorruption(position.status())) << position.status();
+    }
   }
 }
 

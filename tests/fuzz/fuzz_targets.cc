@@ -230,10 +230,14 @@ Status ParseManifest(std::string_view input) {
 
 const std::vector<FuzzTarget>& GetFuzzTargets() {
   static const std::vector<FuzzTarget> targets = {
-      {"frame", MakeFrames, ParseFrame},       {"entries", MakePackedEntries, ParseEntries},
-      {"blocks", MakeBlocks, ParseBlocks},     {"segment", MakeSegments, ParseSegment},
-      {"log", MakeLogFiles, ParseLogFile},     {"manifest", MakeManifests, ParseManifest},
-      {"upload", MakeUploadSeeds, ParseUpload}};
+      {"frame", MakeFrames, ParseFrame},
+      {"entries", MakePackedEntries, ParseEntries},
+      {"blocks", MakeBlocks, ParseBlocks},
+      {"segment", MakeSegments, ParseSegment},
+      {"log", MakeLogFiles, ParseLogFile},
+      {"manifest", MakeManifests, ParseManifest},
+      {"upload", MakeUploadSeeds, ParseUpload},
+      {"upload_layouts", MakeUploadLayoutSeeds, ParseUpload}};
   return targets;
 }
 

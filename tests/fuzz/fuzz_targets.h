@@ -22,6 +22,7 @@ const std::vector<FuzzTarget>& GetFuzzTargets();
 
 // The header and the body of each IPC message of one upload, each after its 4-byte size.
 std::vector<std::string> MakeUploadSeeds();
+std::vector<std::string> MakeUploadLayoutSeeds();
 Status ParseUpload(std::string_view input);
 
 }  // namespace buftree

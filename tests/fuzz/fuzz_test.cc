@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <iterator>
 
 #include <gtest/gtest.h>
 
@@ -64,7 +65,9 @@ TEST_P(FuzzTest, MutatedInputsAreParsedOrRejected) {
 // Reaches what random mutations rarely do, such as the length of the view in a null slot.
 TEST(UploadFuzzTest, EachWordOfEachLayoutMayBeNegative) {
   constexpr int32_t kWord = -100'000;
-  for (const std::string& seed : MakeUploadSeeds()) {
+  std::vector<std::string> seeds = MakeUploadSeeds();
+  std::ranges::move(MakeUploadLayoutSeeds(), std::back_inserter(seeds));
+  for (const std::string& seed : seeds) {
     for (size_t offset = 0; offset + sizeof kWord <= seed.size(); offset += sizeof kWord) {
       std::string input = seed;
       std::memcpy(&input[offset], &kWord, sizeof kWord);

@@ -140,25 +140,28 @@ std::vector<std::string> MakeUploadSeeds() {
   const auto encode = [](const auto& type) { return arrow::dictionary(arrow::int8(), type); };
   const Column ids{"id", arrow::int32(), "[1, 2]"};
   const Column names{"name", arrow::utf8(), R"(["a", "bc"])"};
-  std::vector<std::string> seeds = {
-      MakeUpload({ids, names}),
-      MakeUpload({ids,
-                  names,
-                  {"time", arrow::timestamp(arrow::TimeUnit::MILLI, "UTC"), "[5, null]"},
-                  {"amount", arrow::decimal128(5, 1), R"(["1.5", null])"},
-                  {"code", encode(arrow::fixed_size_binary(2)), R"([null, null])"},
-                  {"flag", arrow::boolean(), "[true, null]"}}),
-      MakeUpload({{"id", arrow::float64(), "[1, 2]"},
-                  {"name", arrow::utf8_view(), R"(["a", "a name of many characters"])"},
-                  {"time", arrow::large_utf8(), R"(["2024-01-02T03:04:05Z", null])"},
-                  {"amount", arrow::utf8(), R"(["1.25", "-3e2"])"},
-                  {"code", arrow::fixed_size_binary(2), R"(["ab", null])"},
-                  {"flag", arrow::null(), "[null, null]"}}),
-      MakeUpload({ids,
-                  names,
-                  {"op", encode(arrow::utf8()), R"(["range", "delete"])"},
-                  {"end_name", arrow::binary(), R"(["z", null])"},
-                  {"limit", arrow::uint8(), "[3, null]"}})};
+  return {MakeUpload({ids, names}),
+          MakeUpload({ids,
+                      names,
+                      {"time", arrow::timestamp(arrow::TimeUnit::MILLI, "UTC"), "[5, null]"},
+                      {"amount", arrow::decimal128(5, 1), R"(["1.5", null])"},
+                      {"code", encode(arrow::fixed_size_binary(2)), R"([null, null])"},
+                      {"flag", arrow::boolean(), "[true, null]"}}),
+          MakeUpload({{"id", arrow::float64(), "[1, 2]"},
+                      {"name", arrow::utf8_view(), R"(["a", "a name of many characters"])"},
+                      {"time", arrow::large_utf8(), R"(["2024-01-02T03:04:05Z", null])"},
+                      {"amount", arrow::utf8(), R"(["1.25", "-3e2"])"},
+                      {"code", arrow::fixed_size_binary(2), R"(["ab", null])"},
+                      {"flag", arrow::null(), "[null, null]"}}),
+          MakeUpload({ids,
+                      names,
+                      {"op", encode(arrow::utf8()), R"(["range", "delete"])"},
+                      {"end_name", arrow::binary(), R"(["z", null])"},
+                      {"limit", arrow::uint8(), "[3, null]"}})};
+}
+
+std::vector<std::string> MakeUploadLayoutSeeds() {
+  std::vector<std::string> seeds;
   for (const Column& column : MakeColumnsOfEveryType()) {
     std::ranges::move(MakeLayoutSeeds(column), std::back_inserter(seeds));
   }

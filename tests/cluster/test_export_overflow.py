@@ -1,0 +1,58 @@
+"""Exports of a `timestamp[s]` value that Parquet cannot store, as a table of 0.2.0 can have."""
+
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pytest
+from local_cluster import run_buftree
+from pyarrow import flight
+
+import buftree
+
+_ROWS = pa.record_batch({"id": [6, 7], "ts": pa.array([0, 2**62], pa.timestamp("s", "UTC"))})
+
+
+class OverflowingGateway(flight.FlightServerBase):
+    """Forwards to a gateway, which refuses to insert `_ROWS`, and serves them as every export."""
+
+    def __init__(self, gateway_address):
+        super().__init__("grpc://127.0.0.1:0")
+        self.address = f"127.0.0.1:{self.port}"
+        self._gateway = flight.connect(f"grpc://{gateway_address}")
+        self._schema = None
+
+    def do_action(self, context, action):
+        return [result.body.to_pybytes() for result in self._gateway.do_action(action)]
+
+    def get_flight_info(self, context, descriptor):
+        info = self._gateway.get_flight_info(descriptor)
+        self._schema = info.schema
+        endpoints = [flight.FlightEndpoint(info.endpoints[0].ticket, [])]
+        return flight.FlightInfo(info.schema, descriptor, endpoints, app_metadata=info.app_metadata)
+
+    def do_get(self, context, ticket):
+        return flight.GeneratorStream(self._schema, [(_ROWS.cast(self._schema), ticket.ticket)])
+
+
+@pytest.fixture
+def gateway(cluster, client, table) -> Iterator[OverflowingGateway]:
+    client.create_table(table, _ROWS.schema, ["id"])
+    with OverflowingGateway(cluster.get_gateway_addresses()[0]) as server:
+        yield server
+
+
+def test_export_command_names_the_overflowing_row(gateway, table, tmp_path):
+    arguments = ("export", table, "--output", tmp_path / "export")
+    process = run_buftree(*arguments, cluster=gateway.address, expected_exit_code=1)
+    assert "row with id = 7" in process.stderr
+    assert not (tmp_path / "export" / "_manifest.json").exists()
+
+
+def test_write_parquet_names_the_overflowing_row(gateway, table, tmp_path):
+    with (
+        buftree.connect(gateway.address) as client,
+        client.open_export(table) as export,
+        pytest.raises(buftree.BuftreeError, match="row with id = 7"),
+    ):
+        export.write_parquet(tmp_path / "export")
+    assert not (tmp_path / "export" / "_manifest.json").exists()
