@@ -19,6 +19,7 @@ whole. `tests/cluster/test_known_issues_sort.py` shows both.
 Sorting 8M rows of 8 columns in 256 MiB on 3 cores took 2.8 to 5.4 s of user CPU time, and 2.7 to 5.4 s
 before, in 8 alternating runs at a load average near 80. Peaks were 251 to 299 MiB, and 242 to 275 before,
 so `--memory` is still exceeded by up to a fifth. The first input now peaks at 306 MiB.
+`tests/cluster/test_known_issues_sort_memory.py` shows the excess with `--memory 128MiB`.
 
 **Test.** `tests/cluster/test_sort_sizes.py`, and
 `WholeInputTest.ReadsADictionaryWithoutSizeStatisticsInSmallBlocks`.

@@ -15,9 +15,11 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
 MEMORY_MIB = 128
 
 
-def measure_peak_mib(directory, key, store_options=("--no-cluster",)):
+def measure_peak_mib(directory, key, store_options=("--no-cluster",), timeout_seconds=None):
     command = [BINARY, "sort", directory / "input", "--key", key, "--output", directory / "sorted"]
     command += ["--memory", f"{MEMORY_MIB}MiB", "--temp-dir", directory, *store_options]
+    if timeout_seconds:
+        command = ["timeout", "--signal=KILL", str(timeout_seconds), *command]
     return int(subprocess.check_output([sys.executable, "-c", _MEASURE_CODE, *command])) // 1024
 
 
