@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pyarrow.parquet as pq
-from local_cluster import BINARY
+from local_cluster import BINARY, TIMEOUT_SECONDS
 
 # A child's peak starts at its parent's size, so a small process starts the command.
 _MEASURE_CODE = """
@@ -15,11 +15,12 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
 MEMORY_MIB = 128
 
 
-def measure_peak_mib(directory, key, store_options=("--no-cluster",), timeout_seconds=None):
+def measure_peak_mib(
+    directory, key, store_options=("--no-cluster",), timeout_seconds=TIMEOUT_SECONDS
+):
     command = [BINARY, "sort", directory / "input", "--key", key, "--output", directory / "sorted"]
     command += ["--memory", f"{MEMORY_MIB}MiB", "--temp-dir", directory, *store_options]
-    if timeout_seconds:
-        command = ["timeout", "--signal=KILL", str(timeout_seconds), *command]
+    command = ["timeout", "--signal=KILL", str(timeout_seconds), *command]
     return int(subprocess.check_output([sys.executable, "-c", _MEASURE_CODE, *command])) // 1024
 
 
