@@ -87,6 +87,9 @@ class BoundedCluster:
                     subprocess.Popen([BINARY, *arguments], stdout=log, stderr=log)
                 )
 
+    def kill_server(self, name: str) -> None:
+        self._cluster.kill_processes(self._cluster.find_pids(name))
+
     def kill_servers(self) -> None:
         for child in self._children:
             child.kill()
