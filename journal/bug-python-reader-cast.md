@@ -14,3 +14,7 @@ code now decodes dictionaries of views, which Arrow cannot cast and which raised
 
 **Follow-up.** An independent test found the same rounding, and a shared dictionary, in `open_sort`. It now
 reads through the same code: `test_sort_keeps_the_values_of_a_reader`.
+
+An independent test of this fix found that a later exception for text returned Arrow's cast unchecked, which saved "0xFF" as -1 and "1e400" as inf.
+Numbers are now compared with their text as decimals, in Python, which slows only readers whose text is declared as a number.
+`test_reader_text_is_not_saved_as_another_number` shows it.

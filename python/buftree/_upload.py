@@ -1,6 +1,7 @@
 """The DoPut call of one batch."""
 
 import contextlib
+import decimal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
@@ -96,14 +97,30 @@ def _convert_column(column: pa.Array, field: pa.Field) -> pa.Array:
     return column.cast(field.type)
 
 
+def _has_values_of_text(converted: pa.Array, text: pa.Array) -> bool:
+    """Arrow parses some spellings as other numbers, such as "0xFF" as -1 and "1e400" as inf."""
+    type_checks = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal)
+    if not any(is_number(converted.type) for is_number in type_checks):
+        return True
+    numbers, expected_numbers = (
+        map(decimal.Decimal, column.drop_null().cast(pa.string()).to_pylist())
+        for column in (converted, text)
+    )
+    return all(
+        number == expected or (number.is_nan() and expected.is_nan())
+        for number, expected in zip(numbers, expected_numbers, strict=True)
+    )
+
+
 def _convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
     """A reader of Python may yield other types than its schema has, and a safe cast may round."""
     if column.type == field.type or pa.types.is_null(column.type):
         return column
-    with contextlib.suppress(pa.ArrowException):
+    with contextlib.suppress(pa.ArrowException, decimal.InvalidOperation):
         converted = column.cast(field.type)
-        # Text is parsed as a gateway parses it, and has many spellings for one value.
-        if column.type in (pa.string(), pa.large_string()):
+        # Text has many spellings for one value.
+        is_text = column.type in (pa.string(), pa.large_string())
+        if is_text and _has_values_of_text(converted, column):
             return converted
         restored = converted.cast(column.type)
         # NaN is unequal to itself.

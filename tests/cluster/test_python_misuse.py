@@ -85,6 +85,31 @@ def test_reader_chunk_is_converted_only_without_loss(client: buftree.Client, sco
     assert str(read_export(client, scores)["score"].to_pylist()) == "[0.5, nan, None]"
 
 
+@pytest.mark.parametrize(
+    ("declared_type", "changed_text"),
+    [
+        (pa.int8(), "0xFF"),
+        (pa.float32(), "1e39"),
+        (pa.float64(), "1e-400"),
+        (pa.decimal128(10, 2), str(2**128 + 1)),
+    ],
+)
+def test_reader_text_is_not_saved_as_another_number(
+    client: buftree.Client, table: str, declared_type: pa.DataType, changed_text: str
+) -> None:
+    schema = pa.schema({"id": pa.int64(), "value": declared_type})
+    client.create_table(table, schema, ["id"])
+
+    def submit_text(*values: str | None) -> None:
+        chunk = pa.record_batch({"id": range(len(values)), "value": values})
+        client.submit(table, pa.RecordBatchReader.from_batches(schema, [chunk]))
+
+    submit_text("007", None)
+    with pytest.raises(buftree.InvalidInputError, match="column 'value'"):
+        submit_text(changed_text)
+    assert read_export(client, table)["value"].to_pylist() == [7, None]
+
+
 def test_dictionaries_of_views_are_accepted(client: buftree.Client, scores: str) -> None:
     def encode_values(value: str, indices: list[int | None]) -> pa.Array:
         return pa.DictionaryArray.from_arrays(indices, pa.array([value], pa.string_view()))
