@@ -13,3 +13,7 @@ recorded path was gone, and so missed a directory that was moved and then copied
 version has never started is not recognized.
 
 **Test.** `test_copy_has_its_own_gateway_addresses`.
+
+An independent test of this fix found that `cluster recover` started a moved cluster without recording its path, so the next `cluster start` gave
+running gateways new ports. Both commands now store the configuration through one function.
+`test_start_after_the_recovery_of_a_moved_cluster_keeps_its_ports` shows it.

@@ -86,6 +86,17 @@ Result<ClusterConfig> PlanCluster(const LocalClusterOptions& options) {
   return ApplyClusterOptions(stored, options);
 }
 
+// Assigns the missing ports, and records `config` for the processes that are about to start.
+Status StoreClusterConfig(const std::filesystem::path& directory, ClusterConfig& config) {
+  // Otherwise the clients of a copy or its original would reach whichever cluster is running.
+  if (IsMovedOrCopied(directory)) {
+    for (ProcessConfig& gateway : config.gateways) gateway.port = 0;
+    ARROW_RETURN_NOT_OK(WriteCopyId(directory, config));
+  }
+  ARROW_RETURN_NOT_OK(AssignPorts(config));
+  return WriteClusterConfig(directory, config);
+}
+
 Status CreateCredentials(const std::filesystem::path& directory) {
   ARROW_ASSIGN_OR_RAISE(const auto handles, FindRunningProcesses(directory));
   if (!handles.empty()) {
@@ -108,13 +119,7 @@ Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& op
   if (options.is_secure && !IsSecureCluster(resolved.directory)) {
     ARROW_RETURN_NOT_OK(CreateCredentials(resolved.directory));
   }
-  // Otherwise the clients of a copy or its original would reach whichever cluster is running.
-  if (IsMovedOrCopied(resolved.directory)) {
-    for (ProcessConfig& gateway : config.gateways) gateway.port = 0;
-    ARROW_RETURN_NOT_OK(WriteCopyId(resolved.directory, config));
-  }
-  ARROW_RETURN_NOT_OK(AssignPorts(config));
-  ARROW_RETURN_NOT_OK(WriteClusterConfig(resolved.directory, config));
+  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved.directory, config));
   ARROW_RETURN_NOT_OK(LaunchCluster(config, resolved));
   return GetFlightAddresses(config);
 }
@@ -137,7 +142,8 @@ Status StopLocalCluster(const std::filesystem::path& directory) {
 Status RecoverLocalCluster(const std::filesystem::path& directory, const RecoverOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, options.timeout));
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
-  ARROW_ASSIGN_OR_RAISE(const ClusterConfig config, PlanCluster(resolved));
+  ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
+  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved.directory, config));
   ARROW_RETURN_NOT_OK(StartClusterProcesses(config, resolved));
   const auto addresses = GetCoordinatorAddresses(config) |
                          std::views::transform(&HostPort::ToString) |

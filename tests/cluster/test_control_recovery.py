@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 from typing import Any
 
 import bulk_data
@@ -94,3 +95,27 @@ def test_allow_missing_hosts_recovers_without_two_hosts(private_cluster: LocalCl
         acknowledgement = client.submit("records", bulk_data.create_records(range(10)))
         assert acknowledgement.sequence == recovery["next_sequence"]
         bulk_data.assert_records_equal(read_export(client, "records"), range(10))
+
+
+def test_start_after_the_recovery_of_a_moved_cluster_keeps_its_ports(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    private_cluster.start(2)
+    with buftree.connect(private_cluster.directory) as client:
+        bulk_data.create_table(client, "moved")
+    private_cluster.wait_for_status(
+        lambda status: status["durable_round"] == status["planned_round"] > 0
+    )
+    _delete_etcd_directories(private_cluster)
+    private_cluster.stop()
+    moved = LocalCluster(tmp_path / "moved")
+    shutil.copytree(private_cluster.directory, moved.directory)
+    try:
+        _recover(moved)
+        addresses = moved.get_gateway_addresses()
+        moved.start(2)
+        assert moved.get_gateway_addresses() == addresses
+        assert "moved" in moved.run("list-tables").stdout
+    finally:
+        moved.destroy()
+        moved.remove_data_directories()
