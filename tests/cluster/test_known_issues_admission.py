@@ -1,20 +1,52 @@
 """Open bugs of the admission of batches by disk space."""
 
 import contextlib
+import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from bounded_cluster import open_bounded_cluster
+from bounded_cluster import BoundedCluster, open_bounded_cluster
 from small_disks import mount_small_disk
 
-_NODE_COUNT = 8
-_DISK_MIB = 116
 _MAX_KEY = 2 * 10**11
 _REFUSED_EXIT_CODE = 3
 _RESULT_TIMEOUT_SECONDS = 20
+
+
+@contextlib.contextmanager
+def _open_cluster_on_small_disks(directory: Path, sizes_mib: list[int]) -> Iterator[BoundedCluster]:
+    """Creates the table `other`, and the temporary directory `inputs` in `directory`."""
+    with open_bounded_cluster(directory) as cluster, contextlib.ExitStack() as stack:
+        (directory / "inputs").mkdir()
+        stack.callback(shutil.rmtree, directory / "inputs")
+        for index, size_mib in enumerate(sizes_mib):
+            node_directory = cluster.directory / f"node{index}"
+            stack.enter_context(
+                mount_small_disk(node_directory, directory / f"image{index}", size_mib)
+            )
+        stack.callback(cluster.kill_servers)
+        cluster.run_command(
+            "cluster", "start", f"--nodes={len(sizes_mib)}", "--memory=64MiB", "--flush-interval=3s"
+        )
+        cluster.create_table("other")
+        cluster.run_command("submit", "other", "-", input_text="id\n1\n")
+        yield cluster
+
+
+def _assert_other_table_answers(cluster: BoundedCluster) -> None:
+    # The first results may arrive before the disks are full.
+    for index in range(5):
+        process = cluster.try_command(
+            *("submit", "other", "-", "--results", cluster.directory.parent / f"results{index}"),
+            input_text="op,id\nlookup,1\n",
+            timeout_seconds=_RESULT_TIMEOUT_SECONDS,
+        )
+        assert process, f"no result within {_RESULT_TIMEOUT_SECONDS} s"
+        assert process.returncode == 0, process
 
 
 def _create_rows(keys: np.ndarray, value_bytes: int) -> pa.Table:
@@ -37,18 +69,8 @@ def _create_skewed_batch() -> pa.Table:
     raises=AssertionError,
 )
 def test_large_rows_in_one_range_do_not_stop_other_tables(tmp_path: Path) -> None:
-    input_path = tmp_path / "input.parquet"
-    with open_bounded_cluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
-        stack.callback(input_path.unlink, missing_ok=True)
-        for index in range(_NODE_COUNT):
-            directory, image_path = cluster.directory / f"node{index}", tmp_path / f"image{index}"
-            stack.enter_context(mount_small_disk(directory, image_path, _DISK_MIB))
-        stack.callback(cluster.kill_servers)
-        cluster.run_command(
-            "cluster", "start", f"--nodes={_NODE_COUNT}", "--memory=64MiB", "--flush-interval=3s"
-        )
-        cluster.create_table("other")
-        cluster.run_command("submit", "other", "-", input_text="id\n1\n")
+    input_path = tmp_path / "inputs" / "rows.parquet"
+    with _open_cluster_on_small_disks(tmp_path, [116] * 8) as cluster:
         pq.write_table(_create_rows(np.arange(0, _MAX_KEY, 10**7), 1000), input_path)
         cluster.run_command("create-table", "records", "--from", input_path, "--key", "id")
         cluster.run_command("submit", "records", input_path)
@@ -58,12 +80,35 @@ def test_large_rows_in_one_range_do_not_stop_other_tables(tmp_path: Path) -> Non
         process = cluster.try_command("submit", "records", input_path, "--retry-timeout=1s")
         assert process, "the command timed out"
         assert process.returncode in (0, _REFUSED_EXIT_CODE), process
-        # The first results may arrive before the disks are full.
-        for index in range(5):
-            process = cluster.try_command(
-                *("submit", "other", "-", "--results", tmp_path / f"results{index}"),
-                input_text="op,id\nlookup,1\n",
-                timeout_seconds=_RESULT_TIMEOUT_SECONDS,
-            )
-            assert process, f"no result within {_RESULT_TIMEOUT_SECONDS} s"
+        _assert_other_table_answers(cluster)
+
+
+@pytest.mark.xfail(
+    reason="larger disks admit deletes whose tombstones fill the smaller disks, and then no table "
+    "answers",
+    raises=AssertionError,
+)
+def test_deletes_on_unequal_disks_do_not_stop_other_tables(tmp_path: Path) -> None:
+    generator = np.random.default_rng(1)
+    with _open_cluster_on_small_disks(tmp_path, [72, 72, 400, 400]) as cluster:
+        input_directory = tmp_path / "inputs"
+        delete_paths = []
+        for batch_index in range(100):
+            keys = pa.array([generator.bytes(100) for _ in range(20_000)])
+            path = input_directory / "inserts.parquet"
+            pq.write_table(pa.table({"id": keys, "value": np.arange(len(keys))}), path)
+            if batch_index == 0:
+                cluster.run_command("create-table", "records", "--from", path, "--key", "id")
+            process = cluster.try_command("submit", "records", path, "--retry-timeout=1s")
+            assert process, "the command timed out"
+            if process.returncode == _REFUSED_EXIT_CODE:
+                break
             assert process.returncode == 0, process
+            for offset in range(0, len(keys), 5000):
+                delete_paths.append(input_directory / f"deletes{len(delete_paths)}.parquet")
+                deletes = pa.table({"op": ["delete"] * 5000, "id": keys.slice(offset, 5000)})
+                pq.write_table(deletes, delete_paths[-1])
+
+        # Deletes may wait for space, or be refused.
+        cluster.try_command("submit", "records", *delete_paths, timeout_seconds=10)
+        _assert_other_table_answers(cluster)

@@ -44,12 +44,14 @@ def _run_query(cluster: BoundedCluster, index: int) -> int | None:
     return process.returncode if process else None
 
 
-def _run_queries_during_partition(directory: Path) -> list[int | None]:
+def _run_queries_during_partition(directory: Path, direction: str) -> list[int | None]:
     _enter_network_namespace()
     with open_bounded_cluster(directory) as cluster:
         cluster.run_command("cluster", "start", "--nodes=3")
         command_lines = cluster.read_command_lines()
         cluster.run_command("cluster", "stop")
+        options = dict(item.split("=") for item in command_lines["gateway0"] if "=" in item)
+        listen_port = options["--listen"].split(":")[1]
         gateway = subprocess.Popen(
             [
                 *("setpriv", f"--reuid={_GATEWAY_UID}"),
@@ -67,8 +69,10 @@ def _run_queries_during_partition(directory: Path) -> list[int | None]:
             assert gateway.poll() is None, "gateway 0 has exited"
             selector = f"uidrange {_GATEWAY_UID}-{_GATEWAY_UID} ipproto tcp"
             for process in json.loads(cluster.run_command("status", "--json"))["processes"]:
-                if process["role"] == "node":
-                    port = process["address"].split(":")[1]
+                port = process["address"].split(":")[1]
+                if direction == "inbound" and process["pid"] == gateway.pid:
+                    _run_ip(f"rule add priority 10 ipproto tcp dport {listen_port} blackhole")
+                if direction == "outbound" and process["role"] == "node":
                     _run_ip(f"rule add priority 10 {selector} dport {port} blackhole")
             # Exceeds the default --node-timeout.
             time.sleep(5)
@@ -80,11 +84,14 @@ def _run_queries_during_partition(directory: Path) -> list[int | None]:
 
 
 @pytest.mark.xfail(
-    reason="clients keep using a gateway that reaches the coordinators but no node",
+    reason="clients keep using a gateway that is cut off from the nodes only",
     raises=AssertionError,
 )
-def test_clients_avoid_a_gateway_that_reaches_no_node(tmp_path: Path) -> None:
+@pytest.mark.parametrize("direction", ["outbound", "inbound"])
+def test_clients_avoid_a_gateway_that_is_cut_off_from_the_nodes(
+    tmp_path: Path, direction: str
+) -> None:
     # The namespace ends with the pool's thread.
     with convert_errors_to_assertions(), ThreadPoolExecutor(1) as pool:
-        exit_codes = pool.submit(_run_queries_during_partition, tmp_path).result()
+        exit_codes = pool.submit(_run_queries_during_partition, tmp_path, direction).result()
     assert exit_codes == [0] * _COMMAND_COUNT
