@@ -33,7 +33,12 @@ class FakeGateway final : public flight::FlightServerBase {
     BUFTREE_CHECK(
         Init(flight::FlightServerOptions(*flight::Location::ForGrpcTcp("127.0.0.1", 0))).ok());
   }
-  ~FakeGateway() override { BUFTREE_CHECK(Shutdown().ok()); }
+  ~FakeGateway() override {
+    BUFTREE_CHECK(Shutdown().ok());
+    // Shutdown waits for the handlers inside gRPC, which ThreadSanitizer does not instrument. The
+    // lock orders their accesses before the destruction of the members.
+    const std::scoped_lock lock(mutex_);
+  }
 
   Status DoAction(const flight::ServerCallContext&, const flight::Action& action,
                   std::unique_ptr<flight::ResultStream>* results) override {
