@@ -1,5 +1,6 @@
 #include "flight/actions.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -192,7 +193,7 @@ std::vector<std::string> ListActionNames() {
 }
 
 Task<Result<std::string>> RunAction(ServerContext& context, Caller caller, std::string name,
-                                    std::string body) {
+                                    std::string body, bool is_retry) {
   const auto action = GetActions().find(name);
   if (action == GetActions().end()) co_return Status::Invalid("unknown action '", name, "'");
   if (caller.is_read_only && action->second.access != Access::kReadOnly) {
@@ -200,6 +201,12 @@ Task<Result<std::string>> RunAction(ServerContext& context, Caller caller, std::
   }
   BUFTREE_CO_ASSIGN(const JsonRequest request, JsonRequest::Parse(body));
   BUFTREE_CO_RETURN_NOT_OK(request.CheckFields(action->second.fields));
+  if (is_retry && std::ranges::contains(action->second.fields, "revision") &&
+      !request.Has("revision")) {
+    co_return MakeUnknownOutcome(
+        "gRPC has repeated this call, and its earlier attempt may have taken effect; ", name,
+        " can be retried only with a \"revision\"");
+  }
   BUFTREE_CO_ASSIGN(const Json reply, co_await action->second.run(context, caller, request));
   co_return FormatJson(reply);
 }

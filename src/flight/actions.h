@@ -12,8 +12,9 @@ namespace buftree {
 
 std::vector<std::string> ListActionNames();
 
-// Runs one action of docs/protocol.md and returns its JSON result.
+// Runs one action of docs/protocol.md and returns its JSON result. `is_retry` tells that gRPC has
+// sent the call before.
 Task<Result<std::string>> RunAction(ServerContext& context, Caller caller, std::string name,
-                                    std::string body);
+                                    std::string body, bool is_retry);
 
 }  // namespace buftree

@@ -55,8 +55,8 @@ Task<Status> ServeDoAction(ServerContext& context, GrpcCall& call, const Caller&
   BUFTREE_CO_ASSIGN(auto action,
                     co_await ReadRequest<arrow::flight::Action>(context, call, memory));
   std::string body = action.body != nullptr ? std::exchange(action.body, {})->ToString() : "";
-  BUFTREE_CO_ASSIGN(const std::string reply,
-                    co_await RunAction(context, caller, action.type, std::move(body)));
+  BUFTREE_CO_ASSIGN(const std::string reply, co_await RunAction(context, caller, action.type,
+                                                                std::move(body), call.IsRetry()));
   // The client may be slow to read the reply.
   memory = {};
   co_return co_await call.WriteMessage(SerializeReply(reply));

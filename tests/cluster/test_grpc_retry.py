@@ -1,4 +1,4 @@
-"""A `retryPolicy` repeats an upload whose replies were lost."""
+"""A `retryPolicy` repeats a call whose replies were lost."""
 
 import contextlib
 import json
@@ -7,6 +7,7 @@ import socket
 import socketserver
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
@@ -64,18 +65,23 @@ def proxy(cluster: LocalCluster) -> Iterator[_Proxy]:
         proxy.shutdown()
 
 
-@pytest.mark.parametrize("has_session", [False, True])
-def test_repeated_upload_is_applied_once(
-    proxy: _Proxy, client: buftree.Client, table: str, has_session: bool
-) -> None:
-    rows = pa.table({"id": [7]})
-    client.create_table(table, rows.schema, ["id"])
+def _connect_with_retries(proxy: _Proxy) -> PlainClient:
     address = f"127.0.0.1:{proxy.server_address[1]}"
     config = json.dumps({"methodConfig": [{"name": [{}], "retryPolicy": _POLICY}]})
     plain = PlainClient(address)
     plain.client = flight.connect(
         f"grpc://{address}", generic_options=[("grpc.service_config", config)]
     )
+    return plain
+
+
+@pytest.mark.parametrize("has_session", [False, True])
+def test_repeated_upload_is_applied_once(
+    proxy: _Proxy, client: buftree.Client, table: str, has_session: bool
+) -> None:
+    rows = pa.table({"id": [7]})
+    client.create_table(table, rows.schema, ["id"])
+    plain = _connect_with_retries(proxy)
     attempt = plain.call_action("open_session", session=table)["attempt"]
     session = {"session": table, "attempt": attempt, "counter": 0} if has_session else {}
 
@@ -91,3 +97,27 @@ def test_repeated_upload_is_applied_once(
         with pytest.raises(FLIGHT_ERRORS, match="unknown: gRPC has repeated this call"):
             upload.read_acknowledgement()
     assert len(read_export(client, table)) == 0
+
+
+@pytest.mark.parametrize("has_revision", [False, True])
+def test_repeated_drop_keeps_the_next_table_of_that_name(
+    proxy: _Proxy, client: buftree.Client, table: str, has_revision: bool
+) -> None:
+    rows = pa.table({"id": [7]})
+    client.create_table(table, rows.schema, ["id"])
+    plain = _connect_with_retries(proxy)
+    revision = plain.call_action("get_revision")
+
+    proxy.drops_replies = True
+    with ThreadPoolExecutor(1) as executor:
+        body = revision if has_revision else {}
+        drop = executor.submit(plain.call_action, "drop_table", table=table, **body)
+        wait_until(
+            lambda: table not in [info.name for info in client.list_tables()], client.list_tables
+        )
+        client.create_table(table, rows.schema, ["id"])
+        client.submit(table, rows)
+        proxy.break_connections()
+    assert len(read_export(client, table)) == 1
+    with pytest.raises(FLIGHT_ERRORS, match="invalid:" if has_revision else "unknown: gRPC has"):
+        drop.result()
