@@ -9,10 +9,6 @@ checksums, half of it from each.
 before it reads a range, ends a pin, or accepts a complete export.
 
 **Cost.** One more `describe_table` call at the start and the end. Two copies of one cluster's directory have
-the same id, and are not told apart.
+the same id; see `bug-export-on-diverged-copy.md`.
 
 **Test.** `test_export_of_another_cluster_is_not_resumed` in `test_export_safety.py`.
-
-**Follow-up.** Diverged copies remain open: `test_export_is_not_resumed_on_a_diverged_copy`. Telling them
-apart needs a fingerprint of the history at the pinned sequence number, such as its commit time, in the pin
-and the plan. That was not tried.

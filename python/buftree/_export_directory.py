@@ -53,9 +53,10 @@ def export_table(
         _check_is_requested_export(_start_manifest(plan), table, sequence, selection)
         writer = _ExportWriter(gateways, directory, plan, part_bytes)
         manifest = writer.write_files(thread_count)
-    # In another cluster, the pin's id may belong to another export.
+    # In another cluster or a copy of this one, the pin's id may belong to another export.
     with contextlib.suppress(BuftreeError):
-        if writer.pin.is_of_table(gateways.call_action("describe_table", table=table)):
+        description = gateways.call_action("describe_table", table=table)
+        if writer.pin.is_of_table(description) and writer.pin.is_live():
             writer.pin.end()
     return manifest
 

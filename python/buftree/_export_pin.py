@@ -51,6 +51,15 @@ class ExportPin:
         """`description` is a reply to describe_table."""
         return not self.table_id or self.table_id == description.get("table_id")
 
+    def is_live(self) -> bool:
+        """False if the pin has ended, or if its id belongs to another snapshot than its tickets."""
+        ticket = json.loads(self.tickets[0])
+        try:
+            list(self.read_rows(json.dumps(ticket | {"upper": ticket["lower"]})))
+        except InvalidInputError:
+            return False
+        return True
+
     def resume(self, table: str) -> Self:
         """Returns this pin, or a new one of the same version of `table` if it has expired."""
         # Another cluster may have a pin with the same id, and a table with the same keys.
@@ -58,15 +67,11 @@ class ExportPin:
             raise InvalidInputError(
                 f"table {table!r} was dropped and created again, or is in another cluster"
             )
-        first_key = json.loads(self.tickets[0])["lower"]
-        empty_range = {"type": "export", "lower": first_key, "upper": first_key}
-        try:
-            list(self.read_rows(json.dumps(empty_range)))
+        if self.is_live():
             return self
-        except InvalidInputError:
-            pin, _ = self.begin(self.gateways, table, self.sequence, self.selection)
+        pin, _ = self.begin(self.gateways, table, self.sequence, self.selection)
         # Each table that is created has keys of its own.
-        if json.loads(pin.tickets[0])["lower"] != first_key:
+        if json.loads(pin.tickets[0])["lower"] != json.loads(self.tickets[0])["lower"]:
             pin.end()
             raise InvalidInputError(f"table {table!r} was dropped and created again")
         return pin

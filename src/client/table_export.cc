@@ -121,15 +121,12 @@ Result<std::unique_ptr<TableExport>> TableExport::Resume(const Client& client,
                            "' was dropped and created again, or is in another cluster");
   }
   std::unique_ptr<TableExport> table_export = Attach(client, pin);
-  ARROW_ASSIGN_OR_RAISE(const std::string first_key, GetLowerBound(pin.tickets.at(0)));
-  const nlohmann::json empty_range = {
-      {"type", "export"}, {"lower", first_key}, {"upper", first_key}};
-  const Status status = table_export->ReadRows(
-      SerializeJson(empty_range), [](const auto&, const auto&) { return Status::OK(); });
+  const Status status = table_export->CheckPin();
   if (status.ok()) return table_export;
   if (!status.IsInvalid()) return status;
   ARROW_ASSIGN_OR_RAISE(table_export, Begin(client, table, pin.sequence, {}, selection));
   // Each table that is created has keys of its own.
+  ARROW_ASSIGN_OR_RAISE(const std::string first_key, GetLowerBound(pin.tickets.at(0)));
   ARROW_ASSIGN_OR_RAISE(const std::string new_first_key,
                         GetLowerBound(table_export->pin_.tickets.at(0)));
   if (new_first_key == first_key) return table_export;
@@ -138,6 +135,13 @@ Result<std::unique_ptr<TableExport>> TableExport::Resume(const Client& client,
 
 TableExport::~TableExport() {
   if (owns_pin_) EndExport(client_, pin_.id);
+}
+
+Status TableExport::CheckPin() const {
+  ARROW_ASSIGN_OR_RAISE(nlohmann::json empty_range, ParseReply(pin_.tickets.at(0)));
+  empty_range["upper"] = empty_range["lower"];
+  return ReadRows(SerializeJson(empty_range),
+                  [](const auto&, const auto&) { return Status::OK(); });
 }
 
 Status TableExport::ReadRows(const std::string& ticket, const RowHandler& handle_rows) const {

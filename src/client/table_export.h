@@ -66,6 +66,10 @@ class TableExport {
   // Leaves the pin in place on destruction.
   void KeepPin() { owns_pin_ = false; }
 
+  // Returns Invalid if the pin has ended, or if its id belongs to another snapshot than its
+  // tickets, as it may in another cluster or in a copy of this one.
+  Status CheckPin() const;
+
   // Calls `handle_rows` with the ticket's records in key order, each exactly once, in non-empty
   // record batches with aligned buffers. Resumes through another gateway if the stream breaks.
   Status ReadRows(const std::string& ticket, const RowHandler& handle_rows) const;

@@ -110,6 +110,7 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   record.set_end_stamp(cluster.next_stamp());
   record.set_commit_time(cluster.time());
   record.set_committed_bytes(cluster.committed_bytes());
+  if (state.entry_version >= 3) record.set_term(state.GetPosition().term());
   return sequence;
 }
 

@@ -67,7 +67,8 @@ void MergeRecords(std::deque<wire::HistoryRecord>& history) {
   uint64_t end_stamp = 0;
   for (; history.size() > 1; history.pop_front()) {
     const wire::HistoryRecord& record = history.front();
-    if (merged.empty() || history[1].commit_time() - merged.back().commit_time() > max_span) {
+    if (merged.empty() || record.term() != merged.back().term() ||
+        history[1].commit_time() - merged.back().commit_time() > max_span) {
       merged.push_back(record);
     } else {
       std::string& counts = *merged.back().mutable_later_operation_counts();
@@ -82,10 +83,13 @@ void MergeRecords(std::deque<wire::HistoryRecord>& history) {
 
 }  // namespace
 
+const wire::HistoryRecord& FindHistoryRecord(const ControlState& state, uint64_t sequence) {
+  return *std::prev(
+      std::ranges::upper_bound(state.history, sequence, {}, &wire::HistoryRecord::sequence));
+}
+
 uint64_t FindEndStamp(const ControlState& state, uint64_t sequence) {
-  const auto next =
-      std::ranges::upper_bound(state.history, sequence, {}, &wire::HistoryRecord::sequence);
-  return ComputeEndStamp(*std::prev(next), sequence);
+  return ComputeEndStamp(FindHistoryRecord(state, sequence), sequence);
 }
 
 void ExpireHistory(ControlState& state, Duration history_retention) {

@@ -11,8 +11,10 @@
 
 namespace buftree {
 
-// Returns the stamp after the last operation of `sequence`.
 // REQUIRES: `sequence` is between those of the first and the last record.
+const wire::HistoryRecord& FindHistoryRecord(const ControlState& state, uint64_t sequence);
+
+// Returns the stamp after the last operation of `sequence`. REQUIRES: as FindHistoryRecord.
 uint64_t FindEndStamp(const ControlState& state, uint64_t sequence);
 
 void ExpireHistory(ControlState& state, Duration history_retention);

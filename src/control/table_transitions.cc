@@ -154,6 +154,7 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
   pin.set_id(export_id);
   pin.set_table_id(table->second.id());
   pin.set_end_stamp(FindEndStamp(state, sequence));
+  pin.set_term(FindHistoryRecord(state, sequence).term());
   pin.set_use_time(state.cluster.time());
   pin.set_idle_timeout(command.idle_timeout());
   pin.set_owner(command.owner());

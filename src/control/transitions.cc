@@ -28,7 +28,11 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
   wire::LogPosition* start = cluster.add_term_starts();
   start->set_index(cluster.index());
   start->set_term(command.term());
-  if (state.entry_version >= 3) DeriveFirstSequences(state);
+  if (state.entry_version < 3) return;
+  DeriveFirstSequences(state);
+  for (wire::HistoryRecord& record : state.history) {
+    if (record.term() == 0) record.set_term(command.term());
+  }
 }
 
 wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& request) {

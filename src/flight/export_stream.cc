@@ -27,11 +27,14 @@ struct TicketScope {
                    {"export", std::to_string(export_id)},
                    {"lower", arrow::util::base64_encode(range.lower)},
                    {"upper", arrow::util::base64_encode(range.upper)}};
+    if (!snapshot_id.empty()) ticket["snapshot"] = snapshot_id;
     if (column_names) ticket["columns"] = *column_names;
     return FormatJson(ticket);
   }
 
   uint64_t export_id = 0;
+  // Empty in the tickets of versions before 0.3.0.
+  std::string snapshot_id;
   ColumnNames column_names;
 };
 
@@ -74,7 +77,7 @@ Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const T
 // Returns the serialized FlightInfo of the columns and keys that `request` selects.
 Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& request,
                                    const arrow::flight::FlightDescriptor& descriptor) {
-  TicketScope scope{.export_id = pin.id};
+  TicketScope scope{.export_id = pin.id, .snapshot_id = pin.snapshot_id};
   ARROW_ASSIGN_OR_RAISE(scope.column_names, ParseColumnNames(request));
   ARROW_ASSIGN_OR_RAISE(const TableSchema table, TableSchema::Parse(pin.table.schema));
   ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table, scope.column_names));
@@ -131,7 +134,8 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
 
 Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest ticket,
                          Budget::Reservation ticket_memory) {
-  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "export", "lower", "upper", "columns"}));
+  BUFTREE_CO_RETURN_NOT_OK(
+      ticket.CheckFields({"type", "export", "snapshot", "lower", "upper", "columns"}));
   BUFTREE_CO_ASSIGN(const uint64_t export_id, ticket.GetId("export"));
   KeyRange range;
   BUFTREE_CO_ASSIGN(range.lower, ParseBound(ticket, "lower"));
@@ -143,6 +147,14 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest tic
                               ", or to table '", table.name, "' before it was created again");
   }
   TicketScope scope{.export_id = export_id};
+  BUFTREE_CO_ASSIGN(scope.snapshot_id, ticket.GetString("snapshot", ""));
+  BUFTREE_CO_ASSIGN(const std::string pinned_snapshot_id,
+                    co_await context.CallGateway(&Gateway::GetSnapshotId, export_id));
+  if (!scope.snapshot_id.empty() && scope.snapshot_id != pinned_snapshot_id) {
+    co_return Status::Invalid("the ticket belongs to another cluster than export ", export_id,
+                              ", to a copy of this cluster that has taken other batches, or to "
+                              "another sequence number");
+  }
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
   BUFTREE_CO_ASSIGN(const auto output,
                     context.schemas.GetOutputSchema(std::move(table.schema), scope.column_names));

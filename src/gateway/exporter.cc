@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <format>
 #include <utility>
 
 #include "control/transitions.h"
@@ -24,6 +25,10 @@ constexpr size_t kStripeRangeDivisor = 16;
 constexpr Duration kContendedMergeLifetime = seconds(2);
 constexpr Duration kMergeLifetime = seconds(30);
 
+std::string FormatSnapshotId(const wire::ExportRecord& pin) {
+  return std::format("{:x}-{}", pin.term(), pin.end_stamp());
+}
+
 }  // namespace
 
 Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
@@ -36,7 +41,8 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
   if (sequence) request.mutable_begin_export()->set_sequence(*sequence);
   BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(outcome.request_id()));
-  ExportInfo info{.id = pin.id(), .sequence = outcome.sequence()};
+  ExportInfo info{
+      .id = pin.id(), .sequence = outcome.sequence(), .snapshot_id = FormatSnapshotId(pin)};
   const auto layout = state_.GetLayout(state_.FindLayoutId(pin.end_stamp()));
   for (const Layout::Interval& interval : layout->SplitRange(GetTableRange(pin.table_id()))) {
     if (interval.striping != nullptr) {
@@ -60,6 +66,11 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
                               "lifetime quota, or its table was dropped");
   }
   co_return pin->second;
+}
+
+Task<Result<std::string>> Exporter::GetSnapshotId(uint64_t export_id) {
+  BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(export_id));
+  co_return FormatSnapshotId(pin);
 }
 
 Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange range) {

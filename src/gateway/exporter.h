@@ -26,6 +26,7 @@ class Exporter {
   Task<Result<ExportInfo>> BeginExport(std::string table_name, std::optional<uint64_t> sequence,
                                        Duration idle_timeout, uint64_t owner);
   Task<Result<wire::ExportRecord>> FindExport(uint64_t export_id);
+  Task<Result<std::string>> GetSnapshotId(uint64_t export_id);
   Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range);
   Task<Status> EndExport(uint64_t export_id);
 

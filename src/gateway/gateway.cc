@@ -167,6 +167,10 @@ class GatewayProcess final : public Gateway {
     co_return FindTable(pin.table_id());
   }
 
+  Task<Result<std::string>> GetSnapshotId(uint64_t export_id) override {
+    return exporter_.GetSnapshotId(export_id);
+  }
+
   Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) override {
     return exporter_.ReadExport(export_id, std::move(range));
   }

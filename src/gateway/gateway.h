@@ -108,6 +108,8 @@ struct ExportInfo {
   TableInfo table;
   // Ascending and disjoint; together they cover the table.
   std::vector<KeyRange> ranges;
+  // Equal for all pins of `sequence`, except in a copy of the cluster that has other batches.
+  std::string snapshot_id;
 };
 
 struct ExportChunk {
@@ -192,6 +194,8 @@ class Gateway {
                                                std::optional<uint64_t> sequence,
                                                Duration idle_timeout, uint64_t owner) = 0;
   virtual Task<Result<TableInfo>> GetExportTable(uint64_t export_id) = 0;
+  // Returns ExportInfo::snapshot_id.
+  virtual Task<Result<std::string>> GetSnapshotId(uint64_t export_id) = 0;
   // Reads about 1 MiB from the start of `range`, through any gateway. Continuing with
   // `remaining_range` reuses the replica's read-ahead.
   virtual Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) = 0;

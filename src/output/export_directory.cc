@@ -66,10 +66,11 @@ Status VerifyAndSyncParts(const fs::path& directory, const Manifest& manifest) {
   return SyncDirectory(directory);
 }
 
-// In another cluster, the pin's id may belong to another export.
+// In another cluster or a copy of this one, the pin's id may belong to another export.
 void EndPlannedExport(const Client& client, const ExportPlan& plan) {
   const Result<TableDescription> table = client.DescribeTable(plan.table);
-  if (table.ok() && (plan.table_id.empty() || table->id == plan.table_id)) {
+  if (table.ok() && (plan.table_id.empty() || table->id == plan.table_id) &&
+      !TableExport::Attach(client, plan.pin)->CheckPin().IsInvalid()) {
     EndExport(client, plan.pin.id);
   }
 }

@@ -168,6 +168,44 @@ def test_export_of_another_cluster_is_not_resumed(
     assert not list(tmp_path.glob("planned/part-*"))
 
 
+@pytest.mark.parametrize("has_equal_pin_id", [False, True])
+def test_export_is_resumed_only_on_a_copy_with_the_same_batches(
+    private_cluster: LocalCluster, tmp_path: Path, has_equal_pin_id: bool
+) -> None:
+    cluster = private_cluster
+    cluster.start(2)
+    _load_table(cluster, "rows")
+    cluster.run("export", "rows", "--output", tmp_path / "common", "--plan-only")
+    cluster.stop()
+    shutil.copytree(cluster.directory, tmp_path / "copy")
+    for version, name in ((2, "original"), (3, "diverged")):
+        cluster.start(2)
+        _load_table(cluster, "rows", pa.table({"id": [0], "version": [version]}))
+        cluster.run("export", "rows", "--output", tmp_path / name, "--plan-only")
+        if name == "original":
+            cluster.stop()
+            shutil.rmtree(cluster.directory)
+            (tmp_path / "copy").rename(cluster.directory)
+    plan, diverged_plan = (
+        json.loads((tmp_path / name / "_plan.json").read_text())
+        for name in ("original", "diverged")
+    )
+    assert plan["pin"]["sequence"] == diverged_plan["pin"]["sequence"]
+    # Both copies count their pins from the same state, so their ids may be equal.
+    pin_id = diverged_plan["pin"]["id"]
+    plan["pin"]["id"] = pin_id if has_equal_pin_id else "1"
+    (tmp_path / "original/_plan.json").write_text(json.dumps(plan))
+
+    for writer in ("cli", "python"):
+        assert "other batches" in _run_writer(writer, cluster, "rows", tmp_path / "original")
+        assert not list(tmp_path.glob("original/part-*"))
+    cluster.run("export", "rows", "--output", tmp_path / "original")
+    with buftree.connect(cluster.directory) as client:
+        assert pin_id in [pin.get("export") for pin in client.list_pins()]
+    assert not _run_writer("cli", cluster, "rows", tmp_path / "common")
+    assert pq.read_table(tmp_path / "common")["version"].unique().to_pylist() == [1]
+
+
 @with_each_writer
 def test_writer_waits_while_the_directory_is_emptied(
     cluster: LocalCluster, table: str, tmp_path: Path, writer: str

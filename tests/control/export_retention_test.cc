@@ -23,6 +23,16 @@ class ExportRetentionTest : public ControlLogTest {
     ApplyCommand(command);
   }
 
+  void StartTerm(uint64_t term) {
+    wire::Command command;
+    command.mutable_start_term()->set_term(term);
+    ApplyCommand(command);
+  }
+
+  uint64_t GetPinnedTerm(uint64_t sequence) {
+    return state_.exports.extract(BeginExport(0, sequence).request_id()).mapped().term();
+  }
+
   // Commits 200 batches per second, and returns the end stamps by sequence number.
   std::vector<uint64_t> CommitBatches(uint64_t batch_count) {
     std::vector<uint64_t> end_stamps = {1};
@@ -61,6 +71,31 @@ TEST_F(ExportRetentionTest, EntriesOfVersion2KeepOnlyTheLatestSequences) {
   entry_version_ = 2;
   CommitBatches(17'000);
   EXPECT_EQ(state_.history.front().sequence(), 17'001 - 16'384);
+}
+
+TEST_F(ExportRetentionTest, PinHasTheTermThatCommittedItsSequenceAfterRecordsAreMerged) {
+  constexpr uint64_t kBatchCount = 17'000;
+  constexpr uint64_t kBatchesPerTerm = 101;
+  for (uint64_t index = 0; index < kBatchCount; ++index) {
+    if (index % kBatchesPerTerm == 0) StartTerm(1 + index / kBatchesPerTerm);
+    SubmitBatch(0);
+    RecordProgress(milliseconds(5));
+  }
+  ReloadSnapshot();
+  ASSERT_LT(state_.history.size(), kBatchCount / 2);
+  for (uint64_t index = 0; index < kBatchCount; ++index) {
+    ASSERT_EQ(GetPinnedTerm(1 + index), 1 + index / kBatchesPerTerm) << index;
+  }
+}
+
+TEST_F(ExportRetentionTest, SequenceOfVersion2GetsTheFirstTermOfVersion3) {
+  entry_version_ = 2;
+  StartTerm(1);
+  SubmitBatch(0);
+  entry_version_ = 3;
+  StartTerm(2);
+  StartTerm(3);
+  EXPECT_EQ(GetPinnedTerm(1), 2);
 }
 
 TEST_F(ExportRetentionTest, PinLastsForItsIdleTimeoutAfterAReadThatDidNotRenewIt) {

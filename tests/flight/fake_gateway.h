@@ -142,13 +142,16 @@ class FakeGateway final : public Gateway {
     co_return ExportInfo{kExportId,
                          sequence.value_or(committed.size()),
                          table,
-                         {{range.lower, middle}, {middle, range.upper}}};
+                         {{range.lower, middle}, {middle, range.upper}},
+                         "1-1"};
   }
 
   Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
     if (export_id != kExportId) co_return Status::Invalid("unknown export");
     co_return tables.begin()->second;
   }
+
+  Task<Result<std::string>> GetSnapshotId(uint64_t) override { co_return std::string("1-1"); }
 
   Task<Result<ExportChunk>> ReadExport(uint64_t, KeyRange range) override {
     std::string packed;
