@@ -38,13 +38,24 @@ bool StartsWithFieldEnd(std::string_view text, char delimiter) {
   return true;
 }
 
+bool StartsWithIntegerField(std::string_view line, char delimiter) {
+  return !TakeWhile(line, IsDigit).empty() && line.starts_with(delimiter);
+}
+
 // Whether every non-empty line of `lines` is a whole row if quotes are ordinary characters.
 bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_count,
                            size_t required_field_count) {
   // A few lines of an address can have that many commas by chance.
+  constexpr size_t kMaxAddressLineCount = 9;
   size_t min_line_count = delimiter == '\t' && std::ranges::count(lines, '"') == 2 ? 2 : 4;
-  if (required_field_count == 1) min_line_count = 10;
+  if (required_field_count == 1) min_line_count = kMaxAddressLineCount + 1;
+  const std::string_view first_line = lines.substr(0, lines.find_first_of("\r\n"));
+  const std::string_view last_line = lines.substr(lines.find_last_of("\r\n") + 1);
+  const bool has_uneven_lines =
+      std::ranges::count(first_line, delimiter) != std::ranges::count(last_line, delimiter);
+  const bool has_integer_field = StartsWithIntegerField(first_line, delimiter);
   size_t line_count = 0;
+  size_t address_line_count = 0;
   while (!lines.empty()) {
     const std::string_view line = TakeWhile(lines, std::not_fn(IsLineEnd));
     TakeWhile(lines, IsLineEnd);
@@ -55,9 +66,16 @@ bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_
       return false;
     }
     // A stack trace has lines that start with a tab.
-    line_count += line.starts_with(delimiter) ? 0 : 1;
+    if (line.starts_with(delimiter)) continue;
+    ++line_count;
+    // "2 High Street," has enough fields only by its last comma, and differs from the first row.
+    if (delimiter == ',' &&
+        std::cmp_less(std::ranges::count(values, delimiter) + 1, required_field_count) &&
+        (has_uneven_lines || (has_integer_field && !StartsWithIntegerField(line, delimiter)))) {
+      ++address_line_count;
+    }
   }
-  return line_count >= min_line_count;
+  return line_count > kMaxAddressLineCount || line_count - address_line_count >= min_line_count;
 }
 
 }  // namespace

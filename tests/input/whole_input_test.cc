@@ -81,6 +81,24 @@ TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
   EXPECT_EQ(CountRows("id,name\n1,\"Ann\n5, Main St\nBerlin, DE\"\n2,\"a,b\nc,d\ne,f\ng,h\"\n"), 2);
 }
 
+TEST_F(WholeInputTest, ReadsAnAddressWhoseLinesEndWithCommas) {
+  for (const char* row : {"1,\"Flat 1,\n2 High Street,\nHeadingley,\nLeeds, LS1\"",
+                          "1,\"Ann\r\n2 High Street,\r\nHeadingley,\r\nLeeds, LS1\"",
+                          "1,\"Flat 1,\n2,\nHigh Street, Headingley,\nLeeds,\nLS1,\""}) {
+    EXPECT_EQ(CountRows(std::format("id,name\n{}\n2,none\n", row)), 2) << row;
+  }
+}
+
+TEST_F(WholeInputTest, RefusesStrayQuotesAroundRowsThatEndWithCommas) {
+  for (const char* rows :
+       {"1,\"a,\n2,b,\n3,c,\n4,d\",\n", "1,\"a\n2,\n3,\n4,d\"\n", "1,\"a,\n2,b,\n3,c\n4,d\"\n",
+        "a,\"a\nb,\nc,\nd,d\"\n", "1,\"a,\n2,\n3,\n4,\n5,\n6,\n7,\n8,\n9,\n10,d\"\n"}) {
+    EXPECT_THAT(ReadTable(std::string("id,name\n") + rows),
+                IsInvalidWith("has a quoted value whose lines"))
+        << rows;
+  }
+}
+
 TEST_F(WholeInputTest, RefusesATableAboveAWiderHeader) {
   for (const char* first_table :
        {"op,id\ndelete,1\n", "op,id\ndelete,1\n\n", "op;id\ndelete;1\n", "id\n1\n2\n",
