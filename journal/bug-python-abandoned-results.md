@@ -8,6 +8,6 @@ for an hour, and the caller did not know their sequence numbers.
 **Fix.** Ending the loop cancels the queries of the acknowledged batches that it has not reached.
 `execute_resumable` keeps them for its repetition.
 
-**Cost.** One call at the end. The results of batches that were still in flight stay until they expire.
+**Cost.** One call at the end. `bug-python-results-in-flight.md` covers the batches in flight.
 
 **Test.** `test_ended_execute_many_discards_the_results_that_it_has_not_yielded`.

@@ -100,15 +100,26 @@ class Client:
             )
 
     @contextlib.contextmanager
-    def _open_temporary_session(self) -> Iterator[BatchCommitter]:
+    def _open_temporary_session(self, *, owns_results: bool = False) -> Iterator[BatchCommitter]:
+        """With `owns_results`, an early end cancels the queries of all its batches.
+
+        A BuftreeError does not, because it may name a result that the caller can still read.
+        """
         try:
             committer = BatchCommitter(self._gateways, f"python-{uuid.uuid4()}", resume=True)
         except UnknownOutcomeError as error:
             raise RefusedError(f"no batch was sent: {error}") from error
+        is_abandoned = False
         try:
             yield committer
+        except BaseException as error:
+            is_abandoned = not isinstance(error, BuftreeError)
+            raise
         finally:
+            # First, so that no batch in flight commits after the cancellation.
             self._gateways.release_resource("close_session", session=committer.name)
+            if owns_results and is_abandoned:
+                self._gateways.release_resource("cancel", session=committer.name)
 
     def open_session(self, name: str, *, resume: bool = False) -> Session:
         """Opens or creates the session `name`, and fences its earlier users.
@@ -158,7 +169,7 @@ class Client:
         yielded. An error of the submission is raised after the results of the batches before it.
         """
         with (
-            self._open_temporary_session() as committer,
+            self._open_temporary_session(owns_results=True) as committer,
             self._open_pipeline(
                 committer,
                 self._select_columns(table, columns),

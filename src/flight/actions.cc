@@ -110,6 +110,18 @@ Reply ConfirmResults(ServerContext& context, const Caller& caller, const JsonReq
   co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::ConfirmResults, sequences));
 }
 
+Reply CancelQueries(ServerContext& context, const Caller& caller, const JsonRequest& request) {
+  if (!request.Has("session")) co_return co_await ConfirmResults(context, caller, request);
+  if (request.Has("sequences")) {
+    co_return Status::Invalid(R"(cancel takes either "sequences" or "session")");
+  }
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("session"));
+  const std::optional<std::string> session = GetStoredSessionName(caller, name);
+  const Result<uint64_t> count = co_await context.CallGateway(
+      &Gateway::ReleasePins, std::optional<std::string>(), session, std::optional<uint64_t>());
+  co_return MakeEmptyReply(count.status());
+}
+
 Reply EndExport(ServerContext& context, const Caller& caller, const JsonRequest& request) {
   BUFTREE_CO_ASSIGN(const uint64_t export_id, request.GetId("export"));
   std::vector<uint64_t> ids = {export_id};
@@ -177,7 +189,7 @@ const std::map<std::string, Action>& GetActions() {
       {"forget_expired_sessions", {ForgetExpiredSessions, {}, Access::kReadOnly}},
       {"subscribe", {SubscribeToResults, {"stream", "sequences"}, Access::kReadOnly}},
       {"confirm", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
-      {"cancel", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
+      {"cancel", {CancelQueries, {"sequences", "session"}, Access::kReadOnly}},
       {"list_pins", {ListPins, {}}},
       {"release_pins", {ReleasePins, {"table", "session", "revision"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},

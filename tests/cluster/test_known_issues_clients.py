@@ -14,7 +14,7 @@ _ROWS = pa.table({"id": [1]})
 
 
 @pytest.mark.xfail(
-    reason="after its loop has ended, execute_many discards the batch that it was waiting for",
+    reason="after its loop has ended, execute_many takes the batch that it was waiting for",
     raises=AssertionError,
     strict=True,
 )

@@ -1,11 +1,13 @@
 """Pipelines of the Python client whose source blocks, or whose consumer crashes."""
 
 import contextlib
+import gc
 import queue
 import sqlite3
 import subprocess
 import sys
 import threading
+import weakref
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -13,6 +15,7 @@ import pytest
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
 
 import buftree
+from buftree._upload import upload_batch
 
 
 @pytest.fixture
@@ -151,3 +154,82 @@ def test_ended_execute_many_discards_the_results_that_it_has_not_yielded(
     assert is_exhausted.wait(TIMEOUT_SECONDS)
     results.close()
     assert [pin for pin in client.list_pins() if pin["table"] == counters] == []
+
+
+def test_ended_execute_many_discards_the_results_of_batches_in_flight(
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    is_saved, has_ended = threading.Event(), threading.Event()
+
+    def delay_second_reply(gateway, command, *arguments):
+        reply = upload_batch(gateway, command, *arguments)
+        if command["counter"] == 1:
+            is_saved.set()
+            has_ended.wait(TIMEOUT_SECONDS)
+        return reply
+
+    monkeypatch.setattr("buftree._committer.upload_batch", delay_second_reply)
+    results = client.execute_many(counters, [_create_batch(0), _create_batch(1)])
+    next(results)
+    assert is_saved.wait(TIMEOUT_SECONDS)
+    results.close()
+    has_ended.set()
+    assert [pin for pin in client.list_pins() if pin["table"] == counters] == []
+
+
+def _abandon_blocked_generator(
+    client: buftree.Client, table: str, source: queue.SimpleQueue
+) -> Iterator[pa.Table]:
+    """Returns a generator that an ended execute_many is reading. It raises an item's exception."""
+    is_waiting = threading.Event()
+
+    def generate_batches() -> Iterator[pa.Table]:
+        yield _create_batch(0)
+        is_waiting.set()
+        while (item := source.get(timeout=TIMEOUT_SECONDS)) is not None:
+            if isinstance(item, Exception):
+                raise item
+            yield item
+
+    batches = generate_batches()
+    results = client.execute_many(table, batches)
+    next(results)
+    assert is_waiting.wait(TIMEOUT_SECONDS)
+    results.close()
+    return batches
+
+
+def test_next_pipeline_gets_the_batch_that_an_ended_one_was_waiting_for(
+    client: buftree.Client, counters: str
+) -> None:
+    source = queue.SimpleQueue()
+    batches = _abandon_blocked_generator(client, counters, source)
+    for item in (_create_batch(1), _create_batch(2), None):
+        source.put(item)
+    results = client.execute_many(counters, batches)
+    assert [result["count"].to_pylist() for result in results] == [[0], [1]]
+
+
+def test_next_call_gets_the_error_that_an_ended_pipeline_was_waiting_for(
+    client: buftree.Client, counters: str
+) -> None:
+    source = queue.SimpleQueue()
+    batches = _abandon_blocked_generator(client, counters, source)
+    source.put(OSError("the source has failed"))
+    with pytest.raises(OSError, match="the source has failed"):
+        client.submit_many(counters, batches)
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_generator_of_an_ended_pipeline_is_freed(
+    client: buftree.Client, counters: str, fails: bool
+) -> None:
+    source = queue.SimpleQueue()
+    reference = weakref.ref(_abandon_blocked_generator(client, counters, source))
+    source.put(OSError() if fails else _create_batch(1))
+
+    def is_freed() -> bool:
+        gc.collect()
+        return reference() is None
+
+    wait_until(is_freed, lambda: gc.get_referrers(reference()))

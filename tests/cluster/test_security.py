@@ -207,6 +207,19 @@ def test_read_only_token_cannot_reach_the_session_of_a_writer(
     assert writer.open_session(table).submit(table, _ROWS).sequence == sequence
 
 
+def test_read_only_token_cancels_only_its_own_session(
+    secure_cluster: LocalCluster, writer: buftree.Client, reader: buftree.Client, table: str
+) -> None:
+    kept, cancelled = (
+        client.open_session(table).submit(table, _LOOKUP).sequence for client in (writer, reader)
+    )
+    plain = _connect_plain(secure_cluster, _get_bearer(secure_cluster, "reader"))
+    plain.call_action("cancel", session=table)
+    pins = [pin for pin in writer.list_pins() if pin["table"] == table]
+    assert [(pin["first_sequence"], pin["batch_count"]) for pin in pins] == [(kept, 1)], cancelled
+    writer.confirm_results([kept])
+
+
 def test_read_only_token_subscribes_only_on_its_own_streams(
     secure_cluster: LocalCluster, writer: buftree.Client, table: str
 ) -> None:
