@@ -1,6 +1,7 @@
 #include "os/cleanup_guard.h"
 
 #include <semaphore.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -35,6 +36,15 @@ void SetSignalHandlers(void (*handler)(int)) {
   }
 }
 
+// Never returns after a signal, because the signal thread then ends the process. The mutex alone
+// would let the caller proceed until that thread is scheduled.
+std::unique_lock<std::mutex> LockUnlessSignaled(std::mutex& mutex) {
+  std::unique_lock lock(mutex);
+  if (received_signal == 0) return lock;
+  lock.unlock();
+  while (true) pause();
+}
+
 }  // namespace
 
 CleanupGuard::CleanupGuard() {
@@ -62,13 +72,13 @@ CleanupGuard::~CleanupGuard() {
 
 Status CleanupGuard::Acquire(const std::function<Status()>& acquire,
                              std::function<Status()> release) {
-  const std::scoped_lock lock(mutex_);
+  const auto lock = LockUnlessSignaled(mutex_);
   actions_.push_back(std::move(release));
   return acquire();
 }
 
 Status CleanupGuard::RunUninterrupted(const std::function<Status()>& action) {
-  const std::scoped_lock lock(mutex_);
+  const auto lock = LockUnlessSignaled(mutex_);
   return action();
 }
 

@@ -16,7 +16,7 @@ from local_cluster import BINARY, TIMEOUT_SECONDS
 def shim_path(tmp_path_factory):
     path = tmp_path_factory.mktemp("shim") / "shim.so"
     source_path = Path(__file__).with_name("sort_fault_shim.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, source_path], check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, source_path, "-ldl"], check=True)
     return path
 
 
@@ -34,9 +34,16 @@ def _run_sort(input_path, directory, *options, stdin=None, **environment):
     ).returncode
 
 
-def test_no_part_appears_after_a_signal(tmp_path, input_path, shim_path):
+with_and_without_signal_delay = pytest.mark.parametrize(
+    "delay", [{}, {"DELAY_SIGNAL_THREAD": "1"}], ids=["prompt", "delayed"]
+)
+
+
+@with_and_without_signal_delay
+def test_no_part_appears_after_a_signal(tmp_path, input_path, shim_path, delay):
     directory = tmp_path / "sorted"
-    assert _run_sort(input_path, directory, LD_PRELOAD=shim_path, SIGNAL_AT_FILE=".part-") == 143
+    environment = {"LD_PRELOAD": shim_path, "SIGNAL_AT_FILE": ".part-", **delay}
+    assert _run_sort(input_path, directory, **environment) == 143
     assert os.listdir(directory) == []
 
 
@@ -47,11 +54,12 @@ def test_signal_leaves_no_manifest_without_parts(tmp_path, input_path, shim_path
     assert sorted(os.listdir(directory)) == ["_manifest.json", *(part["file"] for part in parts)]
 
 
-def test_signal_does_not_split_an_overwritten_output(tmp_path, input_path, shim_path):
+@with_and_without_signal_delay
+def test_signal_does_not_split_an_overwritten_output(tmp_path, input_path, shim_path, delay):
     directory = tmp_path / "sorted"
     assert _run_sort(input_path, directory) == 0
     names = sorted(os.listdir(directory))
-    environment = {"LD_PRELOAD": shim_path, "SIGNAL_AT_FILE": "_replacing"}
+    environment = {"LD_PRELOAD": shim_path, "SIGNAL_AT_FILE": "_replacing", **delay}
     assert _run_sort(input_path, directory, "--overwrite", **environment) == 143
     assert os.listdir(directory) == ["_replaced"]
     assert sorted(os.listdir(directory / "_replaced")) == names
