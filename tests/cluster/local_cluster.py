@@ -140,8 +140,17 @@ class LocalCluster:
         with buftree.connect(self.directory) as client:
             return client.get_status()
 
-    def wait_for_status(self, condition: Callable[[dict[str, Any]], object]) -> None:
-        wait_until(lambda: condition(self.get_status()), self.get_status)
+    def wait_for_status(self, condition: Callable[[dict[str, Any]], object]) -> dict[str, Any]:
+        """Returns the first status that satisfies `condition`."""
+        status: dict[str, Any] = {}
+
+        def read_status() -> object:
+            nonlocal status
+            status = self.get_status()
+            return condition(status)
+
+        wait_until(read_status, lambda: status)
+        return status
 
     def get_processes(self, role: str | None = None) -> list[dict[str, Any]]:
         """Waits for the pids: after a takeover, a coordinator's is 0 until it has reported."""
@@ -192,6 +201,21 @@ class LocalCluster:
             yield
         finally:
             os.kill(pid, signal.SIGCONT)
+
+    def commit_etcd_database(self, coordinator_id: int) -> None:
+        """Pauses all coordinators, and has the member of `coordinator_id` commit its database.
+
+        Otherwise a kill could leave the newest head in etcd's log, or in pages that it never reads.
+        """
+        coordinators = self.get_processes("coordinator")
+        for coordinator in coordinators:
+            os.kill(coordinator["pid"], signal.SIGSTOP)
+        host, port = coordinators[coordinator_id]["address"].split(":")
+        options = [f"--endpoints={host}:{int(port) + 1}", f"--command-timeout={TIMEOUT_SECONDS}s"]
+        snapshot_path = self.directory.parent / "snapshot.db"
+        # The write follows every append that was in flight. Taking a snapshot commits.
+        for arguments in (["put", "/barrier", ""], ["snapshot", "save", str(snapshot_path)]):
+            subprocess.run(["etcdctl", *options, *arguments], check=True, capture_output=True)
 
     def assert_healthy(self) -> None:
         """Fails if a process has exited by itself or has logged a sanitizer report."""

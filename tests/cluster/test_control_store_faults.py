@@ -98,11 +98,7 @@ def _flip_head_bits(database_path: Path) -> None:
 
 def test_damaged_member_is_named_and_rebuilt(private_cluster: LocalCluster, commands) -> None:
     for coordinator_id in range(3):
-        # etcd commits its database every 100 ms, and would replay a later head from its log.
-        private_cluster.kill_processes(
-            [item["pid"] for item in private_cluster.get_processes("node")]
-        )
-        time.sleep(0.3)
+        private_cluster.commit_etcd_database(coordinator_id)
         private_cluster.kill_processes(private_cluster.find_pids())
         _flip_head_bits(
             private_cluster.directory / f"coordinator{coordinator_id}/etcd/member/snap/db"

@@ -14,7 +14,14 @@ import pyarrow as pa
 import pytest
 from browser import read_texts, wait_for_text
 from checked_load import run_checked_load
-from local_cluster import BINARY, REPOSITORY, LocalCluster, run_buftree, wait_until
+from local_cluster import (
+    BINARY,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    LocalCluster,
+    run_buftree,
+    wait_until,
+)
 from monitor_client import fetch_metrics, fetch_text, run_monitor
 from prometheus_client.parser import text_string_to_metric_families
 from pyarrow import flight
@@ -70,8 +77,10 @@ class LargeClusterMock(flight.FlightServerBase):
 
 @pytest.fixture
 def large_cluster(cluster: LocalCluster) -> Iterator[str]:
-    cluster.get_node_counters("memory_bytes")
-    with LargeClusterMock(cluster.get_status()) as mock:
+    def is_complete(status: dict[str, Any]) -> bool:
+        return status["is_ready"] and all(item["counters"] for item in status["processes"])
+
+    with LargeClusterMock(cluster.wait_for_status(is_complete)) as mock:
         yield mock.address
 
 
@@ -112,11 +121,22 @@ def test_metrics_follow_the_cluster(private_cluster: LocalCluster) -> None:
 
 def test_waiting_shows_its_reason_on_a_terminal(large_cluster: str) -> None:
     terminal, device = os.openpty()
-    command = [BINARY, "status", "--wait", "--timeout=3s", "--cluster", large_cluster]
-    with open(terminal, "rb", buffering=0) as output, open(device, "wb") as error_file:
-        with subprocess.Popen(command, stderr=error_file) as process:
-            assert b"Waiting: down: node700" in output.read(4096)
-        assert process.returncode == 3
+    command = ["status", "--wait", "--cluster", large_cluster]
+    with (
+        open(terminal, "rb", buffering=0) as output,
+        subprocess.Popen(
+            [BINARY, *command, f"--timeout={TIMEOUT_SECONDS}s"], stderr=device
+        ) as process,
+    ):
+        # A read then fails once the process has exited.
+        os.close(device)
+        try:
+            text = b""
+            while b"Waiting: down: node700" not in text:
+                text += output.read(4096)
+        finally:
+            process.kill()
+    run_buftree(*command, "--timeout=3s", expected_exit_code=3)
 
 
 def test_plain_monitor_serves_only_loopback_names(cluster: LocalCluster) -> None:

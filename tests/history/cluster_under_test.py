@@ -109,6 +109,9 @@ class ClusterUnderTest:
                 child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
             threading.Thread(target=child.wait, daemon=True).start()
 
+    def commit_etcd_database(self, coordinator: Process) -> None:
+        self._cluster.commit_etcd_database(coordinator.id)
+
     def count_log_messages(self, process: Process, message: str) -> int:
         return self._get_log_path(process).read_text(errors="replace").count(message)
 

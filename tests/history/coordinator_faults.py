@@ -1,12 +1,9 @@
 """Kills coordinators while they rejoin etcd, and meanwhile damages one of their directories."""
 
 import contextlib
-import os
 import random
 import re
 import shutil
-import signal
-import subprocess
 import time
 from pathlib import Path
 
@@ -27,25 +24,6 @@ _HEAD_RECORD = re.compile(
 
 def _decode_varint(data: bytes) -> int:
     return sum((byte & 0x7F) << (7 * index) for index, byte in enumerate(data))
-
-
-def commit_database(cluster: ClusterUnderTest, coordinator: Process, scratch_path: Path) -> None:
-    """Stops all coordinators, and has the member of `coordinator` commit its database.
-
-    A kill during a commit would leave the newest head in pages that etcd never reads.
-    """
-    (address,) = (
-        item["address"]
-        for item in cluster.get_status()["processes"]
-        if (item["role"], item["id"]) == ("coordinator", coordinator.id)
-    )
-    host, port = address.split(":")
-    for process in cluster.list_processes("coordinator"):
-        os.kill(process.pid, signal.SIGSTOP)
-    command = ["etcdctl", f"--endpoints={host}:{int(port) + 1}", "--command-timeout=60s"]
-    # The write follows every append that was in flight. Taking a snapshot commits.
-    for arguments in (["put", "/barrier", ""], ["snapshot", "save", scratch_path]):
-        subprocess.run([*command, *arguments], check=True, capture_output=True)
 
 
 def flip_newest_value(directory: Path, generator: random.Random) -> int:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from cluster_under_test import ClusterUnderTest, Process, run_checked_cluster
-from coordinator_faults import DAMAGE_KINDS, commit_database, flip_newest_value, kill_during_rejoin
+from coordinator_faults import DAMAGE_KINDS, flip_newest_value, kill_during_rejoin
 from faults import FaultInjector
 from local_cluster import wait_until
 
@@ -54,7 +54,7 @@ def test_flipped_value_does_not_spread(tmp_path: Path) -> None:
             batches = [cluster.context.workload.generate_mixed_batch()]
             assert client.submit_files(f"before-{damaged}", batches) == 0
             processes = cluster.list_processes()
-            commit_database(cluster, damaged, tmp_path / "snapshot.db")
+            cluster.commit_etcd_database(damaged)
             cluster.kill_directory_owners(processes)
             assert flip_newest_value(damaged.directory, random.Random(damaged.id))
             cluster.restart_processes()
