@@ -47,26 +47,6 @@ wire::BatchId ToWire(const BatchId& id) {
 
 }  // namespace
 
-void Uploader::SampleReservoir::AddSamples(std::vector<std::string> samples, size_t max_bytes) {
-  for (std::string& sample : samples) {
-    if (offered_count_++ % stride_ != 0) continue;
-    byte_count_ += samples_.emplace_back(std::move(sample)).size();
-    if (byte_count_ <= max_bytes) continue;
-    std::vector<std::string> kept_samples;
-    byte_count_ = 0;
-    for (size_t index = 0; index < samples_.size(); index += 2) {
-      byte_count_ += kept_samples.emplace_back(std::move(samples_[index])).size();
-    }
-    samples_ = std::move(kept_samples);
-    stride_ *= 2;
-  }
-}
-
-void Uploader::SampleReservoir::MoveSamples(
-    google::protobuf::RepeatedPtrField<std::string>& output) {
-  for (std::string& sample : std::exchange(samples_, {})) output.Add(std::move(sample));
-}
-
 wire::CommitBatch Uploader::Upload::TakeCommit() {
   for (const auto& [node, incarnation] : holder_incarnations) {
     auto* holder = commit.add_holders();
@@ -126,7 +106,7 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
         GetDenseSampleBytes(link_.state(), CountUpdateBytes(upload.commit.segments()));
   }
   (segment.holds_queries ? upload.query_samples : upload.update_samples)
-      .AddSamples(std::move(segment.key_samples), max_sample_bytes);
+      .AddSamples(std::move(segment.key_samples), segment.packed_bytes, max_sample_bytes);
 
   wire::StoreSegment request;
   request.set_upload_id(upload_id);
@@ -149,8 +129,10 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
                                              BatchSummary summary) {
   Upload upload = std::move(uploads_.extract(upload_id).mapped());
   wire::Propose proposal;
-  upload.update_samples.MoveSamples(*proposal.mutable_key_samples());
-  upload.query_samples.MoveSamples(*proposal.mutable_query_samples());
+  for (std::string& key : upload.update_samples.TakeSamples())
+    proposal.add_key_samples(std::move(key));
+  for (std::string& key : upload.query_samples.TakeSamples())
+    proposal.add_query_samples(std::move(key));
   proposal.set_has_dense_samples(upload.has_dense_samples);
   wire::ClientRequest& request = *proposal.mutable_command()->mutable_client_request();
   request.set_id(upload_id);

@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "gateway/cluster_link.h"
 #include "gateway/gateway.h"
+#include "gateway/sample_reservoir.h"
 #include "gateway/segment_writer.h"
 #include "gateway/upload_window.h"
 #include "gateway/urgency.h"
@@ -37,20 +38,6 @@ class Uploader {
   size_t GetSegmentBytes() const;
 
  private:
-  // A uniform sample of the keys offered, of bounded size.
-  class SampleReservoir {
-   public:
-    void AddSamples(std::vector<std::string> samples, size_t max_bytes);
-    void MoveSamples(google::protobuf::RepeatedPtrField<std::string>& output);
-
-   private:
-    std::vector<std::string> samples_;
-    // Every `stride_`th is kept.
-    size_t stride_ = 1;
-    size_t offered_count_ = 0;
-    size_t byte_count_ = 0;
-  };
-
   struct Upload {
     wire::CommitBatch commit;
     // The earliest incarnation in which each holder synced a segment.

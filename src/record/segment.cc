@@ -57,6 +57,23 @@ std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>&
   return contents;
 }
 
+// `packed_bytes` is the size of the entries at `offsets`.
+std::vector<std::string> SampleKeys(std::string_view packed, const std::vector<uint32_t>& offsets,
+                                    size_t packed_bytes, size_t sample_count, uint64_t seed) {
+  sample_count = std::min(sample_count, offsets.size());
+  // With fixed positions, all segments of a steady workload would sample the same few keys.
+  const size_t phase = seed % packed_bytes;
+  std::vector<std::string> keys;
+  for (size_t index = 0, end_bytes = 0; keys.size() < sample_count; ++index) {
+    const Entry entry = ReadEntry(&packed[offsets[index]]);
+    end_bytes += GetPackedSize(entry);
+    while (keys.size() * packed_bytes + phase < end_bytes * sample_count) {
+      keys.emplace_back(entry.key);
+    }
+  }
+  return keys;
+}
+
 }  // namespace
 
 Segment BuildSegment(std::string_view packed, size_t sample_count,
@@ -77,14 +94,8 @@ Segment BuildSegment(std::string_view packed, size_t sample_count,
   });
   segment.end_op_index = read_entry(std::ranges::max(offsets)).stamp + 1;
   segment.contents = MakeBytes(EncodeContents(packed, offsets, segment.packed_bytes));
-  sample_count = std::min(sample_count, offsets.size());
-  // With fixed ranks, all segments of a steady workload would sample the same few keys.
-  const size_t phase =
-      XXH3_64bits(segment.contents->data(), sizeof(SegmentHeader)) % offsets.size();
-  for (size_t sample = 0; sample < sample_count; ++sample) {
-    const size_t rank = (sample * offsets.size() + phase) / sample_count;
-    segment.key_samples.emplace_back(read_entry(offsets[rank]).key);
-  }
+  segment.key_samples = SampleKeys(packed, offsets, segment.packed_bytes, sample_count,
+                                   XXH3_64bits(segment.contents->data(), sizeof(SegmentHeader)));
   return segment;
 }
 

@@ -28,7 +28,7 @@ struct Segment {
   uint64_t end_op_index = 0;
   size_t packed_bytes = 0;
   Bytes contents;
-  // Keys at evenly spaced ranks, in order.
+  // The keys at evenly spaced positions in the sorted packed bytes, so a large entry may repeat.
   std::vector<std::string> key_samples;
 };
 

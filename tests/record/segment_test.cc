@@ -46,13 +46,26 @@ void ExpectSortedSegment(const std::string& packed) {
   EXPECT_TRUE(segment.has_inserts);
   EXPECT_FALSE(segment.holds_queries);
   ASSERT_EQ(segment.key_samples.size(), std::min<size_t>(3, entries.size()));
-  // Each sample lies in its own equal part of the entries.
+  // Each sample lies in its own equal part of the bytes.
+  std::vector<std::string_view> keys_by_byte;
+  for (const Entry& entry : entries) {
+    keys_by_byte.insert(keys_by_byte.end(), GetPackedSize(entry), entry.key);
+  }
   const size_t sample_count = segment.key_samples.size();
   for (size_t index = 0; index < sample_count; ++index) {
-    EXPECT_GE(segment.key_samples[index], entries[index * entries.size() / sample_count].key);
+    EXPECT_GE(segment.key_samples[index], keys_by_byte[index * packed.size() / sample_count]);
     EXPECT_LE(segment.key_samples[index],
-              entries[((index + 1) * entries.size() - 1) / sample_count].key);
+              keys_by_byte[((index + 1) * packed.size() - 1) / sample_count]);
   }
+}
+
+TEST(SegmentTest, SamplesFollowTheBytesOfLargeEntries) {
+  std::string packed;
+  AppendEntry({"large", std::string(100'000, 'v'), 0, EntryKind::kInsert}, packed);
+  for (Stamp stamp = 1; stamp < 100; ++stamp) {
+    AppendEntry({std::to_string(stamp), "", stamp, EntryKind::kInsert}, packed);
+  }
+  EXPECT_GE(std::ranges::count(BuildSegment(packed, 32).key_samples, "large"), 31);
 }
 
 // The fixtures are the contents of BuildSegment at each version of the block format.
