@@ -9,7 +9,7 @@
   an eighth of that, and can always keep 32 KiB.
 - **The same kind, found by reading:** an upload that was never idle but sent little kept its encoder
   until it had filled a segment. It now yields after 1 s.
-- **Cost:** that memory, and a copy of the kept rows at each yield. Speed not measured. While more
-  than eight paused uploads fill that budget, the segments of others can be as small as 32 KiB.
+- **Cost:** that memory, and a copy of the kept rows at each yield. Speed not measured. Paused uploads
+  [give it back](bug-paused-uploads-keep-memory.md).
 - **Tests:** `UploadTest.SlowUploadsThatShareAnEncoderCutNoSmallSegments` and
   `UploadThatNeverFillsASegmentYieldsItsEncoder`.

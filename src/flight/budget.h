@@ -46,6 +46,7 @@ class Budget {
   std::optional<Reservation> TryReserve(size_t amount);
 
   size_t capacity() const { return capacity_; }
+  size_t available() const { return available_; }
   bool HasWaiters() const { return !waiters_.empty(); }
 
  private:

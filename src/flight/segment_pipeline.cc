@@ -22,6 +22,8 @@ constexpr size_t kUnreservedPausedBytes = 32 * kKiB;
 // It takes at most this fraction of ServerContext::paused_rows.
 constexpr size_t kPausedShareDivisor = 8;
 constexpr Duration kEncoderTimeSlice = std::chrono::seconds(1);
+// Pauses of this length use up a batch's segments only after more than a day.
+constexpr Duration kPausedRowsTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -114,7 +116,18 @@ Task<> SegmentPipeline::YieldEncoder() {
   buffered_.updates.shrink_to_fit();
   buffered_.queries.shrink_to_fit();
   paused_memory_ = std::move(*memory);
+  pause_start_time_ = context_.runtime.GetTime();
   encoder_permit_ = {};
+}
+
+Task<> SegmentPipeline::ReleaseIdleRows() {
+  const Budget& budget = context_.paused_rows;
+  if (!paused_memory_.IsHeld() || budget.available() >= budget.capacity() / kPausedShareDivisor ||
+      context_.runtime.GetTime() - pause_start_time_ < kPausedRowsTimeout) {
+    co_return;
+  }
+  co_await AcquireEncoder();
+  co_await ReleaseEncoder();
 }
 
 Task<> SegmentPipeline::ReleaseEncoder() {

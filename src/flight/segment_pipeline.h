@@ -38,6 +38,10 @@ class SegmentPipeline {
   // number of segments. REQUIRES: HasEncoder().
   Task<> YieldEncoder();
 
+  // Starts to store the rows that were kept at a yield, if that was long ago and other uploads may
+  // need their memory.
+  Task<> ReleaseIdleRows();
+
   // Starts to store the buffered rows, and releases the encoder.
   Task<> ReleaseEncoder();
 
@@ -60,6 +64,7 @@ class SegmentPipeline {
   Budget::Reservation encoder_permit_;
   Time encoder_start_time_;
   Budget::Reservation paused_memory_;
+  Time pause_start_time_;
   PackedOperations buffered_;
   // No query from this op_index on is in a segment yet.
   uint64_t first_buffered_query_index_ = 0;

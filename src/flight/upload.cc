@@ -132,6 +132,8 @@ class Upload {
         co_return MakeRefusal(
             "the client sent nothing for 10 minutes; a batch ends with the "
             "commit marker and by closing the writing side");
+      } else if (pipeline_) {
+        co_await pipeline_->ReleaseIdleRows();
       }
       if (HasEncoder() && context_.encoders.HasWaiters()) co_await pipeline_->YieldEncoder();
     }

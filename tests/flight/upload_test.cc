@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <atomic>
 #include <format>
+#include <ranges>
 
 #include <arrow/util/compression.h>
 #include <asio/co_spawn.hpp>
@@ -258,6 +260,38 @@ TEST_F(UploadTest, SlowUploadsThatShareAnEncoderCutNoSmallSegments) {
     EXPECT_EQ(RunOnGateway([&] { return gateway_.committed.back().segments.size(); }), 1);
     EXPECT_TRUE(GetCommittedEntries(kMessageCount + 1 + index) ==
                 GetCommittedEntries(kMessageCount));
+  }
+}
+
+TEST_F(UploadTest, PausedUploadsLeaveMemoryForTheRowsOfASlowOne) {
+  const auto add_rows = [&](const Upload& upload, int64_t first_id, int64_t row_count) {
+    CheckOk(upload.writer->WriteRecordBatch(*MakeNotes(first_id, row_count, 1000)));
+    CheckOk(Submit({MakeNotes(0, 1)}).status());
+  };
+  // Ten of these leave less than 64 KiB of the 2 MiB for paused rows.
+  std::vector<Upload> uploads;
+  uploads.reserve(11);
+  while (uploads.size() < 10) {
+    uploads.push_back(*BeginUpload(R"({"table": "notes"})", MakeNotes(0, 0)->schema()));
+    add_rows(uploads.back(), 0, 230);
+  }
+  const auto has_stored_rows = [&] {
+    return std::ranges::any_of(gateway_.uploads,
+                               [](const auto& entry) { return !entry.second.empty(); });
+  };
+  for (int try_count = 0; !RunOnGateway(has_stored_rows); ++try_count) {
+    ASSERT_LT(try_count, 600);
+    // The last upload keeps the encoder until another one waits for it.
+    CheckOk(Submit({MakeNotes(0, 1)}).status());
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+
+  uploads.push_back(*BeginUpload(R"({"table": "notes"})", MakeNotes(0, 0)->schema()));
+  for (int64_t first_id = 0; first_id < 200; first_id += 10) add_rows(uploads.back(), first_id, 10);
+  for (const Upload& upload : uploads | std::views::reverse) {
+    CheckOk(WriteMarker(upload));
+    EXPECT_EQ((*ReadAcknowledgement(upload))["operations"], &upload == &uploads.back() ? 200 : 230);
+    EXPECT_LE(RunOnGateway([&] { return gateway_.committed.back().segments.size(); }), 2);
   }
 }
 
