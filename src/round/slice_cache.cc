@@ -66,6 +66,11 @@ SliceCache::Entries SliceCache::FindEntries(const Key& key) const {
   return position != items_.end() ? position->second.entries : nullptr;
 }
 
+bool SliceCache::HasScheduledItems(uint64_t last_round) const {
+  return std::any_of(items_.begin(), items_.lower_bound({last_round + 1, 0, kAllNodes}),
+                     [](const auto& entry) { return entry.second.is_scheduled; });
+}
+
 SliceCache::Items::iterator SliceCache::RemoveReader(Items::iterator position, Destination reader) {
   Item& item = position->second;
   std::erase(item.readers, reader);

@@ -48,6 +48,8 @@ class SliceCache {
   std::array<Key, 3> ListKeys(uint64_t round, uint32_t item_index, Destination reader) const;
   // Returns null if `key` is absent.
   Entries FindEntries(const Key& key) const;
+  // Returns whether a scheduled item of `last_round` or an earlier round is present.
+  bool HasScheduledItems(uint64_t last_round) const;
 
   // Records that `reader` has been sent a part of its slice, which ends with it if `is_last`.
   void RecordRead(uint64_t round, uint32_t item_index, Destination reader, bool is_last);

@@ -94,6 +94,15 @@ TEST_F(SliceStoreTest, LoadsWaitForSlowReadersAndStartOldestRoundFirst) {
   EXPECT_TRUE(HasSlice(2, 0));
 }
 
+// A node that has no slice of round 1 asks for the later rounds first.
+TEST_F(SliceStoreTest, LoadDoesNotWaitForItemsOfLaterRounds) {
+  for (const uint64_t round : {2, 3, 4, 1}) {
+    StartLoad(round);
+    simulator_.RunFor(100ms);
+  }
+  EXPECT_THAT(loaded_rounds_, ElementsAre(2, 3, 1));
+}
+
 TEST_F(SliceStoreTest, LoadWithoutAWaiterDoesNotStart) {
   for (const uint64_t round : {1, 2, 3, 4}) StartLoad(round);
   requests_.CancelRequest(3);
