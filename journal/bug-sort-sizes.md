@@ -11,15 +11,10 @@ Found by an independent test of `sort`; the second, third and fourth rows were i
 | `--part-size 1MiB` | Parts of 4.5 MiB | The size was checked after each window | It is checked before, and a window is divided if necessary |
 | 64 MiB with `--memory 256MiB` | Spilled, against the promise of a third | The limit reserved memory for a merge from the store | Runs up to a third are stored only once the input exceeds that |
 
-**Open.** With a cluster as the store, a fence is a table key, so 960 bytes remain its limit; a fix needs
-fences that are ranks, which are known only after the last run. Arrow reads a record batch of an IPC file
-whole. `tests/cluster/test_known_issues_sort.py` shows both.
-
 **Cost.** A binary search for each block, and dictionary pages without size statistics are read again.
 Sorting 8M rows of 8 columns in 256 MiB on 3 cores took 2.8 to 5.4 s of user CPU time, and 2.7 to 5.4 s
 before, in 8 alternating runs at a load average near 80. Peaks were 251 to 299 MiB, and 242 to 275 before,
-so `--memory` is still exceeded by up to a fifth. The first input now peaks at 306 MiB.
-`tests/cluster/test_known_issues_sort_memory.py` shows the excess with `--memory 128MiB`.
+so `--memory` was still exceeded by up to a fifth; see `bug-sort-free-pages.md`. The first input peaked at 306 MiB.
 
 **Test.** `tests/cluster/test_sort_sizes.py`, and
 `WholeInputTest.ReadsADictionaryWithoutSizeStatisticsInSmallBlocks`.

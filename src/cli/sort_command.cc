@@ -11,14 +11,18 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/sort_store.h"
+#include "cluster/heap_limiter.h"
 #include "console/command.h"
 #include "console/progress_bar.h"
+#include "input/block_mapper.h"
 #include "input/input_survey.h"
+#include "input/spilling_pool.h"
 #include "os/local_file.h"
 #include "os/machine.h"
 #include "output/output_directory.h"
 #include "sort/cluster_block_store.h"
 #include "sort/file_sorter.h"
+#include "sort/prefix_block_store.h"
 
 namespace buftree {
 namespace {
@@ -74,13 +78,15 @@ Result<std::vector<std::string>> ListInputFiles(const std::string& argument) {
   return paths;
 }
 
-Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options) {
+Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options,
+                                         arrow::MemoryPool& ipc_pool) {
   std::vector<std::string> paths;
   for (const std::string& argument : options.paths) {
     ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> file_paths, ListInputFiles(argument));
     paths.append_range(file_paths);
   }
   InputOptions input_options = options.input;
+  input_options.ipc_pool = &ipc_pool;
   input_options.peer_files = MakePeerFiles(paths);
   std::vector<InputFile> files;
   for (const std::string& path : paths) {
@@ -139,11 +145,14 @@ Status RunSort(const SortCommandOptions& options) {
   if (options.memory_bytes < kMinMemoryBytes) {
     return Status::Invalid("--memory must be at least ", FormatByteSize(kMinMemoryBytes));
   }
+  LimitHeap(options.memory_bytes);
   const std::filesystem::path& directory = options.output.directory;
   ProgressBar progress("sort:");
   progress.SetProgress(std::nullopt, "finding the column types");
   const SortLimits limits(options.memory_bytes, options.thread_count);
-  ARROW_ASSIGN_OR_RAISE(const std::vector<InputFile> files, OpenFiles(options));
+  LimitReadAhead(limits.read_ahead_chunk_count);
+  SpillingPool ipc_pool(limits.ipc_bytes, options.temporary_directory);
+  ARROW_ASSIGN_OR_RAISE(const std::vector<InputFile> files, OpenFiles(options, ipc_pool));
   ARROW_ASSIGN_OR_RAISE(const SortInput input,
                         OpenSortInput(files, options.key_names, limits.GetSplitBytes()));
   ARROW_RETURN_NOT_OK(CheckFitsFormat(input, options.output.extension));
@@ -160,10 +169,15 @@ Status RunSort(const SortCommandOptions& options) {
   output.guard = &guard;
   output.report_progress = std::bind_front(DrawProgress, std::ref(progress), std::cref(input));
   const bool is_local = options.ignores_cluster || options.connection.cluster.empty();
-  if (!is_local) output.max_fence_key_bytes = kMaxClusterFenceKeyBytes;
-  output.open_store = [&] {
-    return is_local ? OpenLocalSortStore(options.temporary_directory)
-                    : OpenClusterSortStore(options.connection, input.schema, guard);
+  const auto open_local_store = [&] { return OpenLocalSortStore(options.temporary_directory); };
+  output.open_store = [&]() -> Result<std::unique_ptr<BlockStore>> {
+    if (is_local) return open_local_store();
+    ARROW_ASSIGN_OR_RAISE(auto store,
+                          OpenClusterSortStore(options.connection, input.schema, guard));
+    return MakePrefixBlockStore(std::move(store), {.prefix_bytes = kMaxClusterFenceKeyBytes,
+                                                   .key_indices = input.key_indices,
+                                                   .max_group_bytes = limits.max_run_bytes,
+                                                   .open_group_store = open_local_store});
   };
   ARROW_ASSIGN_OR_RAISE(const Manifest manifest, SortFiles(input, limits, output));
   ARROW_RETURN_NOT_OK(guard.RunUninterrupted([&] {
@@ -215,7 +229,7 @@ void AddSortCommand(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   command
       .add_option("--temp-dir", options->temporary_directory,
-                  "For the rows that exceed --memory, if no cluster is named (default: $TMPDIR)")
+                  "For the rows that exceed --memory and go to no cluster (default: $TMPDIR)")
       ->type_name("DIR");
   command.add_flag("--no-cluster", options->ignores_cluster,
                    "Use --temp-dir even if a cluster is named, which is faster");

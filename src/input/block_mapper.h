@@ -17,12 +17,19 @@
 
 namespace buftree {
 
+inline size_t GetMaxReadAheadCount() { return std::min<size_t>(GetCoreCount(), 16); }
+
 // Limits the chunks that all files of the process have parsed ahead, and with them its memory.
 inline std::counting_semaphore<>& GetReadAheadPermits() {
-  constexpr size_t kMaxChunkCount = 16;
-  static std::counting_semaphore<> permits(
-      static_cast<ptrdiff_t>(std::min(GetCoreCount(), kMaxChunkCount)));
+  static std::counting_semaphore<> permits(static_cast<ptrdiff_t>(GetMaxReadAheadCount()));
   return permits;
+}
+
+// Call it at most once, before any file is read.
+inline void LimitReadAhead(size_t chunk_count) {
+  for (size_t count = GetMaxReadAheadCount(); count > chunk_count; --count) {
+    GetReadAheadPermits().acquire();
+  }
 }
 
 // Applies a function to the blocks of a file, with the outputs, the final state and the error of a

@@ -12,6 +12,7 @@
 #include <arrow/ipc/message.h>
 #include <arrow/ipc/reader.h>
 #include <arrow/record_batch.h>
+#include <arrow/util/byte_size.h>
 #include <parquet/api/reader.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/column_page.h>
@@ -21,6 +22,7 @@
 #include "columnar/parquet_reader.h"
 #include "columnar/plain_layout.h"
 #include "input/decompression.h"
+#include "input/pooled_input.h"
 #include "input/range_index.h"
 
 namespace buftree {
@@ -30,6 +32,8 @@ using RecordBatchPointer = std::shared_ptr<arrow::RecordBatch>;
 
 constexpr int64_t kBlockBytes = kMiB;
 constexpr int64_t kMaxBlockRowCount = 16'384;
+// For rows of the record batch's mean size.
+constexpr int64_t kMaxSliceBytes = 4 * kMiB;
 
 // ConvertColumn removes layouts only outside nested types.
 Result<RecordBatchPointer> SimplifyNestedColumns(RecordBatchPointer rows) {
@@ -74,10 +78,14 @@ class ColumnarReader final : public BlockReader {
       ARROW_ASSIGN_OR_RAISE(remaining_rows_, read_rows_());
       if (remaining_rows_ == nullptr) return nullptr;
       ARROW_ASSIGN_OR_RAISE(remaining_rows_, SimplifyNestedColumns(remaining_rows_));
+      const int64_t slice_count =
+          1 + (arrow::util::TotalBufferSize(*remaining_rows_) / kMaxSliceBytes);
+      slice_row_count_ =
+          std::min(kMaxBlockRowCount, 1 + (remaining_rows_->num_rows() / slice_count));
     }
-    const RecordBatchPointer rows = remaining_rows_->Slice(0, kMaxBlockRowCount);
-    remaining_rows_ = remaining_rows_->num_rows() > kMaxBlockRowCount
-                          ? remaining_rows_->Slice(kMaxBlockRowCount)
+    const RecordBatchPointer rows = remaining_rows_->Slice(0, slice_row_count_);
+    remaining_rows_ = remaining_rows_->num_rows() > slice_row_count_
+                          ? remaining_rows_->Slice(slice_row_count_)
                           : nullptr;
     FileBlock block{.row_count = rows->num_rows()};
     for (int index = 0; index < rows->num_columns(); ++index) {
@@ -110,6 +118,7 @@ class ColumnarReader final : public BlockReader {
   ReadFunction read_rows_;
   SplitFunction list_splits_;
   RecordBatchPointer remaining_rows_;
+  int64_t slice_row_count_ = kMaxBlockRowCount;
 };
 
 // Arrow's IPC readers trust the offsets and indices of a file.
@@ -118,8 +127,9 @@ Result<RecordBatchPointer> ValidateRows(Result<RecordBatchPointer> rows) {
   return rows;
 }
 
-arrow::ipc::IpcReadOptions GetIpcOptions() {
+arrow::ipc::IpcReadOptions GetIpcOptions(arrow::MemoryPool* pool) {
   auto options = arrow::ipc::IpcReadOptions::Defaults();
+  options.memory_pool = pool;
   options.use_threads = false;
   options.ensure_alignment = arrow::ipc::Alignment::kDataTypeSpecificAlignment;
   return options;
@@ -147,10 +157,12 @@ class TerminatedMessageReader final : public arrow::ipc::MessageReader {
   const std::shared_ptr<arrow::io::InputStream> stream_;
 };
 
-Result<int64_t> CountStreamRows(const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
-  ARROW_ASSIGN_OR_RAISE(const auto stream, OpenDecompressed(file));
+Result<int64_t> CountStreamRows(const std::shared_ptr<arrow::io::RandomAccessFile>& file,
+                                arrow::MemoryPool* pool) {
+  ARROW_ASSIGN_OR_RAISE(auto stream, OpenDecompressed(file));
+  stream = MakePooledStream(stream, pool);
   ARROW_ASSIGN_OR_RAISE(const auto reader,
-                        arrow::ipc::RecordBatchStreamReader::Open(stream, GetIpcOptions()));
+                        arrow::ipc::RecordBatchStreamReader::Open(stream, GetIpcOptions(pool)));
   int64_t row_count = 0;
   for (const Result<RecordBatchPointer>& rows : *reader) {
     ARROW_RETURN_NOT_OK(rows);
@@ -420,9 +432,9 @@ Result<std::unique_ptr<BlockReader>> OpenParquetReader(
 }
 
 Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
-    const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
-  ARROW_ASSIGN_OR_RAISE(const auto reader,
-                        arrow::ipc::RecordBatchFileReader::Open(file, GetIpcOptions()));
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file, arrow::MemoryPool* pool) {
+  ARROW_ASSIGN_OR_RAISE(const auto reader, arrow::ipc::RecordBatchFileReader::Open(
+                                               MakePooledFile(file, pool), GetIpcOptions(pool)));
   ARROW_RETURN_NOT_OK(CheckIsSingleIpcFile(*file));
   return ColumnarReader::Make(
       reader->schema(),
@@ -434,11 +446,12 @@ Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
 }
 
 Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
-    const std::shared_ptr<arrow::io::RandomAccessFile>& file) {
-  ARROW_ASSIGN_OR_RAISE(const auto stream, OpenDecompressed(file));
-  ARROW_ASSIGN_OR_RAISE(const auto reader,
-                        arrow::ipc::RecordBatchStreamReader::Open(
-                            std::make_unique<TerminatedMessageReader>(stream), GetIpcOptions()));
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file, arrow::MemoryPool* pool) {
+  ARROW_ASSIGN_OR_RAISE(auto stream, OpenDecompressed(file));
+  stream = MakePooledStream(stream, pool);
+  ARROW_ASSIGN_OR_RAISE(const auto reader, arrow::ipc::RecordBatchStreamReader::Open(
+                                               std::make_unique<TerminatedMessageReader>(stream),
+                                               GetIpcOptions(pool)));
   const auto read_rows = [reader, stream]() -> Result<RecordBatchPointer> {
     ARROW_ASSIGN_OR_RAISE(RecordBatchPointer rows, ValidateRows(reader->Next()));
     if (rows != nullptr) return rows;
@@ -447,7 +460,8 @@ Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
     return Status::Invalid(
         "data follows the end of the Arrow IPC stream; pass each stream as a file of its own");
   };
-  return ColumnarReader::Make(reader->schema(), read_rows, [&] { return CountStreamRows(file); });
+  return ColumnarReader::Make(reader->schema(), read_rows,
+                              [&] { return CountStreamRows(file, pool); });
 }
 
 }  // namespace buftree

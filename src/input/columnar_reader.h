@@ -14,11 +14,12 @@ namespace buftree {
 Result<std::unique_ptr<BlockReader>> OpenParquetReader(
     const std::shared_ptr<arrow::io::RandomAccessFile>& contents);
 
+// Each record batch is read whole into `pool`.
 Result<std::unique_ptr<BlockReader>> OpenIpcFileReader(
-    const std::shared_ptr<arrow::io::RandomAccessFile>& file);
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file, arrow::MemoryPool* pool);
 
 // `file` may be compressed.
 Result<std::unique_ptr<BlockReader>> OpenIpcStreamReader(
-    const std::shared_ptr<arrow::io::RandomAccessFile>& file);
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file, arrow::MemoryPool* pool);
 
 }  // namespace buftree

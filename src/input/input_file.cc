@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <filesystem>
 #include <string_view>
@@ -15,9 +16,11 @@
 #include "input/csv_reader.h"
 #include "input/decompression.h"
 #include "input/json_reader.h"
+#include "input/spilling_pool.h"
 #include "input/text_scanning.h"
 #include "os/files.h"
 #include "os/local_file.h"
+#include "os/machine.h"
 
 namespace buftree {
 namespace {
@@ -27,6 +30,13 @@ using FilePointer = std::shared_ptr<arrow::io::RandomAccessFile>;
 using StreamPointer = std::shared_ptr<arrow::io::InputStream>;
 
 constexpr int64_t kSampleBytes = 4 * kKiB;
+
+// Never deleted, because threads may hold its buffers until the process ends.
+arrow::MemoryPool* GetDefaultIpcPool() {
+  static auto* const pool =
+      new SpillingPool(std::min<uint64_t>(GetMemoryLimit() / 8, 256 * kMiB), {});
+  return pool;
+}
 
 Result<AnonymousFile> CopyToTemporaryFile(const std::string& path) {
   ARROW_ASSIGN_OR_RAISE(AnonymousFile copy,
@@ -80,17 +90,18 @@ Status CheckIsText(std::string_view sample) {
 }
 
 Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
-                                                   const std::vector<std::string>& expected_names) {
+                                                   const std::vector<std::string>& expected_names,
+                                                   arrow::MemoryPool* ipc_pool) {
   ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, 8));
   ARROW_ASSIGN_OR_RAISE(const bool is_parquet, IsParquet(*file, ViewBytes(magic)));
   if (is_parquet) return OpenParquetReader(file);
-  if (ViewBytes(magic).starts_with("ARROW1\0"sv)) return OpenIpcFileReader(file);
+  if (ViewBytes(magic).starts_with("ARROW1\0"sv)) return OpenIpcFileReader(file, ipc_pool);
 
   ARROW_ASSIGN_OR_RAISE(StreamPointer stream, OpenDecompressed(file));
   ARROW_ASSIGN_OR_RAISE(const Bytes sample_bytes, stream->Read(kSampleBytes));
   ARROW_ASSIGN_OR_RAISE(stream, OpenDecompressed(file));
   std::string_view sample = ViewBytes(sample_bytes);
-  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(file);
+  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(file, ipc_pool);
   if (constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv; sample.starts_with(kByteOrderMark)) {
     ARROW_RETURN_NOT_OK(stream->Advance(kByteOrderMark.size()));
     sample.remove_prefix(kByteOrderMark.size());
@@ -109,6 +120,7 @@ Result<InputFile> InputFile::Open(const std::string& path, InputOptions options)
   InputFile file;
   file.path_ = path;
   file.options_ = std::move(options);
+  if (file.options_.ipc_pool == nullptr) file.options_.ipc_pool = GetDefaultIpcPool();
   if (!file.options_.ignores_partitions) {
     ARROW_ASSIGN_OR_RAISE(file.partition_columns_, ParsePartitionColumns(path));
     std::erase_if(file.partition_columns_, [&](const PartitionColumn& column) {
@@ -141,7 +153,7 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
     ARROW_ASSIGN_OR_RAISE(const FilePointer file, OpenContents());
     std::vector<std::string> names = expected_names;
     for (const auto& [old_name, new_name] : options_.renamed_columns) names.push_back(old_name);
-    return OpenByContent(file, names);
+    return OpenByContent(file, names, options_.ipc_pool);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());

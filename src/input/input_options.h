@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include <arrow/type_fwd.h>
+
 namespace buftree {
 
 enum class DateOrder : uint8_t { kUnspecified, kDayFirst, kMonthFirst };
@@ -28,6 +30,8 @@ struct InputOptions {
   bool ignores_partitions = false;
   // All files of the command (client/input_survey.h), or null if it has only one.
   std::shared_ptr<PeerFiles> peer_files;
+  // Holds the record batches of Arrow IPC files, and outlives them. By default, a SpillingPool.
+  arrow::MemoryPool* ipc_pool = nullptr;
 };
 
 }  // namespace buftree

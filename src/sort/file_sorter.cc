@@ -77,7 +77,7 @@ class FileSorter {
     std::vector<RunBlock> blocks;
     for (uint32_t begin = 0, end = 0; end < rows->num_rows(); begin = end) {
       end = std::max(begin + 1, FindRowsEnd(*rows, begin, block_bytes));
-      blocks.push_back({{encoder.EncodeKey(begin).substr(0, options_.max_fence_key_bytes), run.id,
+      blocks.push_back({{encoder.EncodeKey(begin).substr(0, kMaxFenceKeyBytes), run.id,
                          static_cast<uint32_t>(blocks.size())},
                         {rows, begin, end},
                         ComputeRowBytes(*rows, begin, end)});

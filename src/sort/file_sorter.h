@@ -33,8 +33,6 @@ struct SortOptions {
   arrow::Compression::type compression = arrow::Compression::ZSTD;
   // The most that a part of several rows holds before compression.
   uint64_t part_bytes = 512 * kMiB;
-  // The merge holds all blocks whose keys share a prefix of this size in memory.
-  size_t max_fence_key_bytes = 64 * kKiB;
   // Called at most once, on any thread, when the runs exceed SortLimits::unspilled_input_bytes.
   std::function<Result<std::unique_ptr<BlockStore>>()> open_store;
   // Each part's temporary file is created under it, so none appears once it has cleaned up.

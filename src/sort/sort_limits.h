@@ -45,6 +45,10 @@ struct SortLimits {
       usable_bytes / 2 - std::min(usable_bytes / 4, thread_count* kFileBufferBytes);
   // Each thread holds an unsorted and a sorted run, and two more are being uploaded.
   uint64_t max_run_bytes = std::min<uint64_t>(usable_bytes / 5 / (thread_count + 1), 512 * kMiB);
+  // For the record batches of Arrow IPC files, of which unsorted runs are slices.
+  uint64_t ipc_bytes = usable_bytes / 4;
+  // Each chunk of text that is parsed ahead takes a few MiB.
+  size_t read_ahead_chunk_count = usable_bytes / (24 * kMiB);
   uint64_t window_bytes = std::min<uint64_t>(max_run_bytes / 2, 8 * kMiB);
   // Each thread holds the blocks of one part if they come from the BlockStore, and one more part is
   // being collected.

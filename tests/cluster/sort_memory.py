@@ -2,6 +2,8 @@
 
 import subprocess
 import sys
+import time
+from pathlib import Path
 
 import pyarrow.parquet as pq
 from local_cluster import BINARY, TIMEOUT_SECONDS
@@ -22,6 +24,21 @@ def measure_peak_mib(
     command += ["--memory", f"{MEMORY_MIB}MiB", "--temp-dir", directory, *store_options]
     command = ["timeout", "--signal=KILL", str(timeout_seconds), *command]
     return int(subprocess.check_output([sys.executable, "-c", _MEASURE_CODE, *command])) // 1024
+
+
+def measure_anonymous_peak_mib(*arguments):
+    """Omits the pages of files, which the kernel can take back. Sampling may miss a short peak."""
+    peak_kib = 0
+    deadline = time.monotonic() + 5 * TIMEOUT_SECONDS
+    with subprocess.Popen([BINARY, *arguments], stdout=subprocess.DEVNULL) as process:
+        while process.poll() is None and time.monotonic() < deadline:
+            for line in Path(f"/proc/{process.pid}/status").read_text().splitlines():
+                if line.startswith("RssAnon:"):
+                    peak_kib = max(peak_kib, int(line.split()[1]))
+            time.sleep(0.01)
+        process.kill()
+    assert process.returncode == 0
+    return peak_kib // 1024
 
 
 def write_parquet(path, rows, repeat_count):

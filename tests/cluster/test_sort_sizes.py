@@ -7,7 +7,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from local_cluster import MIB, run_buftree
-from sort_memory import MEMORY_MIB, measure_peak_mib, write_parquet
+from sort_memory import MEMORY_MIB, measure_anonymous_peak_mib, measure_peak_mib, write_parquet
+
+
+def test_ordinary_rows_fit_the_memory(tmp_path):
+    generator = np.random.default_rng(1)
+    rows = pa.table({f"c{index}": generator.integers(1 << 16, size=500_000) for index in range(8)})
+    write_parquet(tmp_path / "input", rows, 16)
+    assert measure_peak_mib(tmp_path, "c0,c1") <= MEMORY_MIB
 
 
 def test_large_rows_with_adjacent_keys_fit_the_memory(tmp_path):
@@ -27,6 +34,51 @@ def test_keys_with_a_long_common_prefix_fit_the_memory(tmp_path):
     assert measure_peak_mib(tmp_path, "key") < 1.5 * MEMORY_MIB
     ranks = pq.read_table(tmp_path / "sorted", columns=["rank"])["rank"]
     assert np.array_equal(ranks, np.repeat(range(2000), 80))
+
+
+def test_keys_with_a_long_common_prefix_fit_the_memory_with_a_cluster(cluster, tmp_path):
+    # Short keys, a large group of keys that share 960 bytes, and small groups.
+    keys = [f"{index:04}" for index in range(200)]
+    keys += [f"a{index:2000}" for index in range(2000)]
+    keys += [f"b{index // 20:04}{index:2000}" for index in range(200)]
+    ranks = np.random.default_rng(1).permutation(len(keys))
+    with pq.ParquetWriter(
+        tmp_path / "input", pa.schema({"key": pa.string(), "position": pa.int64()})
+    ) as writer:
+        for index in range(50):
+            writer.write_table(
+                pa.table({"key": pa.array(keys).take(ranks), "position": 50 * ranks + index})
+            )
+    assert measure_peak_mib(tmp_path, "key", ("--cluster", cluster.directory)) < 1.5 * MEMORY_MIB
+    positions = pq.read_table(tmp_path / "sorted", columns=["position"])["position"]
+    assert np.array_equal(positions, np.arange(50 * len(keys)))
+
+
+@pytest.mark.parametrize(
+    ("open_writer", "compression"),
+    [(pa.ipc.new_file, "zstd"), (pa.ipc.new_file, None), (pa.ipc.new_stream, None)],
+)
+def test_one_large_record_batch_fits_the_memory(tmp_path, open_writer, compression):
+    keys = np.arange(10_000)[::-1]
+    rows = pa.record_batch({"key": keys, "body": [f"{key:16000}" for key in keys]})
+    options = pa.ipc.IpcWriteOptions(compression=compression)
+    with open_writer(tmp_path / "input", rows.schema, options=options) as writer:
+        writer.write_batch(rows)
+    arguments = ["sort", tmp_path / "input", "--key", "key", "--output", tmp_path / "sorted"]
+    arguments += ["--memory", f"{MEMORY_MIB}MiB", "--temp-dir", tmp_path, "--no-cluster"]
+    assert measure_anonymous_peak_mib(*arguments) <= MEMORY_MIB
+    (tmp_path / "input").unlink()
+    assert pq.read_table(tmp_path / "sorted") == pa.table(rows[::-1])
+
+
+def test_submit_does_not_hold_a_large_record_batch(cluster, client, table, tmp_path):
+    rows = pa.record_batch({"id": [1], "unused": ["x" * 400 * MIB]})
+    options = pa.ipc.IpcWriteOptions(compression="zstd")
+    with pa.ipc.new_file(tmp_path / "input", rows.schema, options=options) as writer:
+        writer.write_batch(rows)
+    client.create_table(table, rows.select(["id"]).schema, ["id"])
+    arguments = ["submit", table, tmp_path / "input", "--ignore-column", "unused"]
+    assert measure_anonymous_peak_mib(*arguments, "--cluster", cluster.directory) < 300
 
 
 def test_record_batches_of_one_row_fit_the_memory(tmp_path):

@@ -1,0 +1,12 @@
+# One large record batch of an Arrow file exceeded the memory
+
+- **Found by** an independent test of `sort`. `submit` had the same fault.
+- **Cause.** Arrow reads and decompresses a record batch whole. Its slices had 16,384 rows, whatever their size.
+- **Fix.** The IPC readers allocate from a `SpillingPool`, which beyond a limit maps temporary files, and removes their pages from
+  the resident set every 5 ms. That covers every type and codec, which a reader of row ranges would have to implement again.
+  Slices have about 4 MiB at the batch's mean row size.
+- **Cost.** Temporary space for the batch, compressed and uncompressed. A `TMPDIR` in memory saves nothing. For one batch of 10M rows
+  with `--memory 128MiB`, the peak fell from 371 to 102 MiB with zstd and from 331 to 102 without, at 3.1 to 4.1 s of CPU time,
+  against 2.8 to 3.6 before, in two runs each. Dictionaries, views and large strings within a nested column are still converted for the
+  whole batch at once.
+- **Tests.** `test_one_large_record_batch_fits_the_memory`, `test_submit_does_not_hold_a_large_record_batch` and `SpillingPoolTest`.
