@@ -12,13 +12,12 @@ from buftree._errors import InvalidInputError
 from buftree._export_reader import StickyErrorIterator
 from buftree._parts import collect_tables
 from buftree._schema import format_schema, parse_table_info
-from buftree._upload import copy_messages
+from buftree._upload import copy_messages, open_reader
 
 if TYPE_CHECKING:
     from buftree._client import Client
 
 _BATCH_BYTES = 16 << 20
-_SLICE_ROW_COUNT = 16_384
 
 
 @contextlib.contextmanager
@@ -34,11 +33,8 @@ def open_sort(
         field if pa.types.is_timestamp(field.type) else stored_field
         for field, stored_field in zip(rows.schema, stored, strict=True)
     )
-    if isinstance(rows, pa.Table):
-        input_batches = rows.to_reader(_SLICE_ROW_COUNT)
-    else:
-        # The reader may refill its buffers while record batches are collected.
-        input_batches = copy_messages(rows)
+    # A reader may refill its buffers while record batches are collected, and views have no size.
+    input_batches = copy_messages(open_reader(rows))
 
     def generate_batches() -> Iterator[pa.Table]:
         row_count = 0

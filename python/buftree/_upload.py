@@ -42,6 +42,17 @@ def _wrap_source_errors() -> Iterator[None]:
         raise SourceError(error) from None
 
 
+def open_reader(data: _ArrowData) -> pa.RecordBatchReader:
+    """Avoids Arrow's C interface, whose export crashes on a cast to views of short strings."""
+    if isinstance(data, pa.RecordBatchReader):
+        return data
+    if isinstance(data, pa.RecordBatch):
+        return pa.RecordBatchReader.from_batches(data.schema, [data])
+    if isinstance(data, pa.Table):
+        return data.to_reader()
+    return pa.RecordBatchReader.from_stream(data)
+
+
 class BatchSource:
     """Reads a Batch once per attempt."""
 
@@ -53,10 +64,7 @@ class BatchSource:
         self.is_consumed = False
 
     def open_reader(self) -> pa.RecordBatchReader:
-        data = self._batch() if callable(self._batch) else self._batch
-        if isinstance(data, pa.RecordBatchReader):
-            return data
-        return pa.RecordBatchReader.from_stream(data)
+        return open_reader(self._batch() if callable(self._batch) else self._batch)
 
     def mark_started(self) -> None:
         """Records that rows are about to be read."""
@@ -65,7 +73,7 @@ class BatchSource:
 
 def _copy_rows(rows: pa.Table | pa.RecordBatch) -> pa.Table:
     """Returns the messages of `rows` in new buffers."""
-    reader = pa.RecordBatchReader.from_stream(rows)
+    reader = open_reader(rows)
     return pa.Table.from_batches(copy_messages(reader), _get_message_schema(reader))
 
 

@@ -14,6 +14,7 @@
 #include <set>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "cli/commands.h"
@@ -205,7 +206,13 @@ class Submission {
     }
     Status status = session_->Finish();
     if (!status.ok()) status = AddFileName(status, files_[saved_count_].path);
-    if (IsUnknownOutcome(status)) {
+    if (session_->IsForgotten()) {
+      status = status.WithMessage(
+          status.message(),
+          "\nThe outcome is unknown. Do not repeat the command, which would apply the saved files "
+          "again. Check which of the others are applied, and submit the rest with a new "
+          "--session.");
+    } else if (IsUnknownOutcome(status)) {
       status =
           status.WithMessage(status.message(), "\nThe outcome is unknown. Repeat the command ",
                              "with --session ", session_->name(), ", which applies no file twice.");
@@ -218,6 +225,8 @@ class Submission {
   Result<InputFile> OpenFile(const BatchFile& batch_file, const TableSchema& table) {
     InputOptions options = options_.input;
     options.peer_files = peer_files_;
+    options.is_repeated =
+        std::cmp_less(&batch_file - files_.data(), session_->repeated_batch_count());
     options.ignores_partitions |= batch_file.ignores_partitions;
     ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(batch_file.path, std::move(options)));
     std::vector<std::string> names = table.GetArrowSchema()->field_names();

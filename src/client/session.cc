@@ -82,7 +82,9 @@ class PipelinedSession final : public Session {
     return error_;
   }
 
+  bool IsForgotten() const override { return is_forgotten_; }
   const std::string& name() const override { return options_.name; }
+  uint64_t repeated_batch_count() const override { return repeated_batch_count_; }
 
  private:
   struct Batch {
@@ -168,6 +170,7 @@ class PipelinedSession final : public Session {
     const Result<Attempt> attempt = StartAttempt(client_.gateways(), options_.name);
     lock.lock();
     if (attempt.ok() && attempt->next_counter < head.counter) {
+      is_forgotten_ = true;
       // The head would wait forever for its predecessors.
       return MakeUnknownOutcome(
           "session '", options_.name, "' no longer has its ", head.counter,
@@ -220,6 +223,7 @@ class PipelinedSession final : public Session {
   uint64_t next_counter_ = 0;
   Status error_;
   bool is_finished_ = false;
+  bool is_forgotten_ = false;
   // A new thread per batch would start with an empty allocator cache.
   const std::shared_ptr<arrow::internal::ThreadPool> threads_ =
       arrow::internal::ThreadPool::Make(static_cast<int>(options_.max_pending_batch_count))

@@ -52,7 +52,14 @@ class Session {
   // Waits for every outcome, and returns the first error. No batch may be submitted afterwards.
   virtual Status Finish() = 0;
 
+  // Returns whether the cluster has forgotten acknowledged batches, so that a repetition under this
+  // name would apply them again. REQUIRES: Finish has returned.
+  virtual bool IsForgotten() const = 0;
+
   virtual const std::string& name() const = 0;
+
+  // The number of batches that were saved under this name before it was opened.
+  virtual uint64_t repeated_batch_count() const = 0;
 };
 
 }  // namespace buftree

@@ -48,8 +48,7 @@ struct FileBlock {
   int64_t row_count = 0;
   // Of a CSV file.
   char delimiter = 0;
-  // Whether a CSV file has quotes around every name and value. If it also has a column that does
-  // not hold strings, its writer cannot spell null but as "".
+  // Whether a CSV file has quotes around every name, and around every value of this block.
   bool quotes_every_field = false;
   // The text of the rows of a JSON Lines file. Valid for as long as the block's FileChunk.
   std::string_view json_lines;

@@ -65,8 +65,6 @@ class RowParser {
   }
 
   char delimiter() const { return header_.delimiter; }
-  // The first rows can clear FileBlock::quotes_every_field for all later ones.
-  bool has_parsed_rows() const { return has_parsed_rows_; }
 
  private:
   // A row whose field count differs from the header's.
@@ -219,13 +217,11 @@ class RowParser {
     }
     block.quotes_every_field = quotes_every_field_;
     row_count_ += block.row_count;
-    has_parsed_rows_ |= block.row_count > 0;
     return block;
   }
 
   HeaderCandidate header_;
   int64_t row_count_ = 0;
-  bool has_parsed_rows_ = false;
   bool quotes_every_field_;
   // Whether the text that is being parsed is the result of EscapeNulBytes.
   bool has_escapes_ = false;
@@ -244,8 +240,6 @@ class CsvReader final : public BlockReader {
     ARROW_ASSIGN_OR_RAISE(const size_t size, BufferWholeRows());
     const auto text = std::make_shared<const std::string>(buffer_.text().substr(0, size));
     buffer_.Consume(size);
-    // An error is reported when the chunk is called.
-    if (!parser_.has_parsed_rows()) ARROW_UNUSED(parser_.ParseRows(*text, 0));
     return [parser = parser_, text](int64_t first_row_index) {
       return RowParser(parser).ParseRows(*text, first_row_index);
     };

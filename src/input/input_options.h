@@ -30,6 +30,9 @@ struct InputOptions {
   bool ignores_partitions = false;
   // All files of the command (client/input_survey.h), or null if it has only one.
   std::shared_ptr<PeerFiles> peer_files;
+  // Whether an earlier run of the command has read the file, perhaps with fewer peer files. It is
+  // then read as that run did, even if the added files would make it ambiguous.
+  bool is_repeated = false;
   // Holds the record batches of Arrow IPC files, and outlives them. By default, a SpillingPool.
   arrow::MemoryPool* ipc_pool = nullptr;
 };

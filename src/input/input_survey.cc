@@ -15,8 +15,10 @@ namespace {
 struct ShownSeparators {
   bool has_point = false;
   bool has_comma = false;
+  DecimalSeparator first_separator = DecimalSeparator::kUnspecified;
 
   void Add(DecimalSeparator separator) {
+    if (first_separator == DecimalSeparator::kUnspecified) first_separator = separator;
     has_point |= separator == DecimalSeparator::kPoint;
     has_comma |= separator == DecimalSeparator::kComma;
   }
@@ -38,6 +40,7 @@ struct ColumnSummary {
 struct FileSummary {
   std::map<std::string, ColumnSummary, std::less<>> columns;
   bool has_fixed_columns = true;
+  bool quotes_every_field = true;
   bool has_semicolons = false;
   // A date such as 31.01.2024, or an amount in euros.
   bool has_european_values = false;
@@ -81,6 +84,7 @@ FileSummary SummarizeFile(const InputFile& file, const std::vector<std::string>&
       if (!chunk) break;
       ARROW_ASSIGN_OR_RAISE(const std::vector<FileBlock> blocks, chunk(0));
       for (const FileBlock& block : blocks) {
+        summary.quotes_every_field &= block.quotes_every_field;
         summary.has_semicolons |= block.delimiter == ';';
         for (const FileColumn& column : block.columns) AddColumn(column, summary);
       }
@@ -159,8 +163,13 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
     for (const auto& [name, separators] :
          peer_files->GetColumns(file_.options(), expected_names_)) {
       if (!FindColumnName(name, {column_name})) continue;
-      shown.has_point |= separators[suggests_comma ? 1 : 0].has_point;
-      shown.has_comma |= separators[suggests_comma ? 1 : 0].has_comma;
+      const ShownSeparators& peers = separators[suggests_comma ? 1 : 0];
+      if (options().is_repeated) {
+        shown.Add(peers.first_separator);
+        continue;
+      }
+      shown.has_point |= peers.has_point;
+      shown.has_comma |= peers.has_comma;
     }
     return shown;
   };
@@ -168,8 +177,9 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
   const auto is_point_doubtful = [&](const FileSummary& file) {
     const ShownSeparators shown = collect_separators(file);
     return shown.has_comma || file.has_european_values ||
-           (file.has_semicolons && !shown.has_point) || collect_peer_separators(false).has_comma ||
-           collect_peer_separators(true).has_comma;
+           (file.has_semicolons && !shown.has_point) ||
+           (!options().is_repeated &&
+            (collect_peer_separators(false).has_comma || collect_peer_separators(true).has_comma));
   };
   const FileSummary file = SummarizeFile(file_, expected_names_, [&](const FileSummary& summary) {
     return !summary.columns.contains(column_name) ||
@@ -186,6 +196,15 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
     return SeparatorEvidence::kComma;
   }
   return is_point_doubtful(file) ? SeparatorEvidence::kInconclusive : SeparatorEvidence::kNoComma;
+}
+
+bool InputSurvey::QuotesEveryField() {
+  const std::scoped_lock lock(mutex_);
+  if (!quotes_every_field_) {
+    quotes_every_field_ =
+        SummarizeFile(file_, expected_names_, &FileSummary::quotes_every_field).quotes_every_field;
+  }
+  return *quotes_every_field_;
 }
 
 std::optional<std::string> InputSurvey::ResolveColumnName(std::string_view name) {

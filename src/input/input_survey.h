@@ -28,6 +28,9 @@ class InputSurvey {
   // docs/cli.md has the rules.
   SeparatorEvidence FindDecimalSeparator(const std::string& column_name);
 
+  // Returns whether FileBlock::quotes_every_field holds for all blocks of the file.
+  bool QuotesEveryField();
+
   // As the free function, knowing the columns of the whole input.
   std::optional<std::string> ResolveColumnName(std::string_view name);
 
@@ -45,6 +48,7 @@ class InputSurvey {
   std::mutex mutex_;
   std::map<std::string, SeparatorEvidence> separator_cache_;
   std::map<std::string, bool> has_column_cache_;
+  std::optional<bool> quotes_every_field_;
 };
 
 }  // namespace buftree

@@ -153,6 +153,11 @@ Result<ArrayPointer> ReplaceNullsWithInsert(const arrow::StringArray& ops) {
   return builder.Finish();
 }
 
+bool HasEmptyString(const arrow::StringArray& strings) {
+  return std::any_of(strings.begin(), strings.end(),
+                     [](std::optional<std::string_view> text) { return text == ""; });
+}
+
 Result<ArrayPointer> ReplaceEmptyStringsWithNulls(const arrow::StringArray& strings) {
   arrow::StringBuilder builder;
   ARROW_RETURN_NOT_OK(builder.Reserve(strings.length()));
@@ -234,7 +239,8 @@ class RowReader final : public arrow::RecordBatchReader {
     ARROW_ASSIGN_OR_RAISE(const auto columns, MatchColumns(block));
     if (schema_ == nullptr) ARROW_RETURN_NOT_OK(ChooseOutputFields(columns));
     if (block.row_count == 0) return nullptr;
-    const bool spells_null_with_quotes =
+    // The writer of a file that quotes even its numbers cannot spell null but as "".
+    const bool may_spell_null_with_quotes =
         block.quotes_every_field && std::ranges::any_of(output_indices_, [&](size_t index) {
           return columns[index] != nullptr && !HoldsBytes(*layout_.fields[index]);
         });
@@ -247,7 +253,10 @@ class RowReader final : public arrow::RecordBatchReader {
         ARROW_ASSIGN_OR_RAISE(values, arrow::MakeArrayOfNull(field->type(), block.row_count));
       } else {
         FileColumn column = *columns[index];
-        if (spells_null_with_quotes && HoldsBytes(*field) && column.source == ColumnSource::kText) {
+        if (may_spell_null_with_quotes && HoldsBytes(*field) &&
+            column.source == ColumnSource::kText &&
+            HasEmptyString(static_cast<arrow::StringArray&>(*column.values)) &&
+            survey_->QuotesEveryField()) {
           ARROW_ASSIGN_OR_RAISE(
               column.values,
               ReplaceEmptyStringsWithNulls(static_cast<arrow::StringArray&>(*column.values)));

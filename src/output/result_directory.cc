@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <format>
 #include <functional>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/exception.h>
 #include <parquet/file_reader.h>
+#include <parquet/schema.h>
 
+#include "os/files.h"
 #include "os/local_file.h"
 #include "os/machine.h"
 #include "output/part_writer.h"
@@ -92,7 +96,12 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
     return writer_threads_->Spawn(std::move(writer));
   }
   if (!outcome.IsInvalid() || !options_.accepts_existing_files || !HasResultFile(sequence)) {
-    first_batch_error_ &= outcome.WithMessage("sequence ", sequence, ": ", outcome.message());
+    const bool has_other_file =
+        outcome.IsInvalid() && options_.accepts_existing_files && PathExists(GetPath(sequence));
+    first_batch_error_ &= outcome.WithMessage(
+        "sequence ", sequence, ": ", outcome.message(),
+        has_other_file ? "; the existing file is damaged, or has another table or other columns"
+                       : "");
     return Status::OK();
   }
   ++file_count_;
@@ -101,8 +110,13 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
 
 bool ResultDirectory::HasResultFile(uint64_t sequence) const {
   try {
-    const auto metadata =
-        parquet::ParquetFileReader::OpenFile(GetPath(sequence))->metadata()->key_value_metadata();
+    const auto footer = parquet::ParquetFileReader::OpenFile(GetPath(sequence))->metadata();
+    std::vector<std::string> column_names;
+    for (int index = 0; index < footer->num_columns(); ++index) {
+      column_names.push_back(footer->schema()->Column(index)->name());
+    }
+    if (column_names != file_schema_->field_names()) return false;
+    const auto& metadata = footer->key_value_metadata();
     // The files of versions before 0.3.0 have no id.
     return metadata == nullptr || metadata->Get(kTableIdKey).ValueOr(table_id_) == table_id_;
   } catch (const parquet::ParquetException&) {

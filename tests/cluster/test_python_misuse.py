@@ -119,6 +119,24 @@ def test_dictionaries_of_views_are_accepted(client: buftree.Client, scores: str)
     assert read_export(client, scores)["name"].to_pylist() == ["a" * 20, None]
 
 
+@pytest.mark.parametrize("batch", ["rows", "rows.to_batches()[0]", "iter([rows])"])
+def test_cast_to_views_of_short_strings_is_accepted(
+    cluster: LocalCluster, client: buftree.Client, scores: str, batch: str
+) -> None:
+    method = "submit_many" if batch.startswith("iter") else "submit"
+    code = f"""
+import sys, buftree, pyarrow as pa
+schema = pa.schema(dict(id=pa.int64(), name=pa.string_view()))
+rows = pa.table(dict(id=[1, 2], name=["DE", None])).cast(schema)
+with buftree.connect(sys.argv[1]) as client:
+    client.{method}(sys.argv[2], {batch})
+    assert client.sort(rows, ["name"])["id"].to_pylist() == [1, 2]
+"""
+    command = [sys.executable, "-c", code, cluster.directory, scores]
+    subprocess.run(command, cwd=REPOSITORY / "python", check=True, timeout=TIMEOUT_SECONDS)
+    assert read_export(client, scores)["name"].to_pylist() == ["DE", None]
+
+
 def test_sequences_may_be_many_numpy_integers(client: buftree.Client, scores: str) -> None:
     sequence = np.uint64(client.submit(scores, pa.table({"op": ["lookup"], "id": [1]})).sequence)
     assert client.read_result(scores, sequence).num_rows == 0

@@ -59,3 +59,16 @@ def test_result_file_of_another_table_is_not_accepted(
     assert pq.read_table(path).num_rows == 100
     next((tmp_path / "other").iterdir()).replace(path)
     assert "results are missing" in cluster.run(*arguments, expected_exit_code=1).stderr
+
+
+def test_result_file_with_other_columns_is_not_accepted(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, pa.schema(dict.fromkeys(["id", "a", "b"], pa.int64())), ["id"])
+    path = tmp_path / "queries.csv"
+    path.write_text("op\nrange\n")
+    arguments = ["submit", table, path, "--results", tmp_path / "results", "--session", table]
+    for _ in range(2):
+        cluster.run(*arguments, "--columns", "a")
+    for options in (["--columns", "b"], []):
+        assert "other columns" in cluster.run(*arguments, *options, expected_exit_code=1).stderr

@@ -99,6 +99,18 @@ TEST_F(WholeInputTest, RefusesStrayQuotesAroundRowsThatEndWithCommas) {
   }
 }
 
+TEST_F(WholeInputTest, QuotedEmptyStringHasOneMeaningInTheWholeFile) {
+  constexpr int64_t kRowCount = 300'000;
+  std::string text = R"("id","name")";
+  for (int64_t row = 0; row < kRowCount; ++row) text += "\n\"1\",\"\"";
+  const auto count_nulls = [&](const std::string& contents) {
+    return ReadTable(contents).ValueOrDie()->GetColumnByName("name")->null_count();
+  };
+  EXPECT_EQ(count_nulls(text), kRowCount);
+  EXPECT_EQ(count_nulls(text + "\n\"2\",\n"), 1);
+  EXPECT_EQ(count_nulls(text.insert(text.find('\n'), "\n\"2\",")), 1);
+}
+
 TEST_F(WholeInputTest, RefusesATableAboveAWiderHeader) {
   for (const char* first_table :
        {"op,id\ndelete,1\n", "op,id\ndelete,1\n\n", "op;id\ndelete;1\n", "id\n1\n2\n",

@@ -1,0 +1,70 @@
+"""Repetitions of `submit --session`."""
+
+import os
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, parse_json_lines
+from model import read_export
+from plain_flight import PlainClient
+
+import buftree
+
+
+@pytest.mark.parametrize(
+    ("saved_texts", "appended_text", "expected_rates"),
+    [
+        (["id,rate\n1,1.125\n"], "id;rate\n3;0,5\n", ["1.125", "0.5"]),
+        (["id;rate\n1;1.125\n", "id;rate\n2;2,5\n"], "id;rate\n3;0.5\n", ["1125", "2.5", "0.5"]),
+    ],
+)
+def test_appended_file_does_not_make_a_saved_one_ambiguous(
+    cluster: LocalCluster,
+    client: buftree.Client,
+    table: str,
+    tmp_path: Path,
+    saved_texts: list[str],
+    appended_text: str,
+    expected_rates: list[str],
+) -> None:
+    client.create_table(table, pa.schema({"id": pa.int64(), "rate": pa.decimal128(12, 3)}), ["id"])
+    paths = []
+    for index, text in enumerate([*saved_texts, appended_text]):
+        paths.append(tmp_path / f"{index}.csv")
+        paths[-1].write_text(text)
+    assert "ambiguous" in cluster.run("submit", table, *paths, expected_exit_code=2).stderr
+    saved, repeated, repeated_again = (
+        parse_json_lines(cluster.run("submit", table, *files, "--session", table).stdout)
+        for files in (paths[:-1], paths, paths)
+    )
+    assert repeated[:-1] == saved
+    assert repeated_again == repeated
+    assert read_export(client, table)["rate"].to_pylist() == list(map(Decimal, expected_rates))
+
+
+def test_repetition_of_a_forgotten_session_is_not_advised(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, pa.schema({"id": pa.int64()}), ["id"])
+    first_path, pipe_path = tmp_path / "first.csv", tmp_path / "second.csv"
+    first_path.write_text("id\n1\n")
+    os.mkfifo(pipe_path)
+    command = [BINARY, "submit", table, first_path, pipe_path, "--session", table]
+    command += ["--cluster", cluster.directory]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            assert "sequence" in process.stdout.readline()
+            plain = PlainClient(cluster.get_gateway_addresses()[0])
+            plain.call_action("close_session", session=table)
+            pipe_path.write_text("id\n2\n")
+            _, errors = process.communicate(timeout=TIMEOUT_SECONDS)
+        finally:
+            process.kill()
+    assert process.returncode == 4
+    assert "Do not repeat" in errors
+    assert "applies no file twice" not in errors
