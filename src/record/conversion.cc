@@ -135,6 +135,28 @@ Result<ArrayPointer> PrintFloats(const arrow::Array& column, int scale) {
   return builder.Finish();
 }
 
+// Prints a float in its shortest form, unless that could be another integer: the float32 4294967296
+// is not 4294967300.
+template <typename FloatArray>
+Result<ArrayPointer> ConvertFloatsToDecimals(const arrow::Array& column, const TypePointer& type) {
+  using Float = FloatArray::value_type;
+  const auto is_large = [](std::optional<Float> value) {
+    return value && std::abs(*value) > std::ldexp(Float{1}, std::numeric_limits<Float>::digits);
+  };
+  const auto& values = static_cast<const FloatArray&>(column);
+  if (std::none_of(values.begin(), values.end(), is_large)) {
+    return ConvertThroughText(column, type);
+  }
+  arrow::StringBuilder builder;
+  for (const std::optional<Float> value : values) {
+    ARROW_RETURN_NOT_OK(!value ? builder.AppendNull()
+                               : builder.Append(is_large(value) ? std::format("{:.0f}", *value)
+                                                                : std::format("{}", *value)));
+  }
+  ARROW_ASSIGN_OR_RAISE(const ArrayPointer text, builder.Finish());
+  return ConvertByteStrings(*text, type);
+}
+
 Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointer& type) {
   if (column.type_id() == arrow::Type::HALF_FLOAT) {
     ARROW_ASSIGN_OR_RAISE(const ArrayPointer widened, Cast(column, arrow::float64()));
@@ -146,6 +168,12 @@ Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointe
   if (is_from_decimal && is_to_decimal && GetScale(*column.type()) == GetScale(*type)) {
     ARROW_RETURN_NOT_OK(ValidateDecimals(column));
     return CastReversibly(column, type);
+  }
+  if (column.type_id() == arrow::Type::FLOAT) {
+    return ConvertFloatsToDecimals<arrow::FloatArray>(column, type);
+  }
+  if (column.type_id() == arrow::Type::DOUBLE) {
+    return ConvertFloatsToDecimals<arrow::DoubleArray>(column, type);
   }
   ARROW_ASSIGN_OR_RAISE(ArrayPointer converted, ConvertThroughText(column, type));
   if (arrow::is_floating(type->id())) {

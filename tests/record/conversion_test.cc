@@ -79,6 +79,14 @@ TEST(ConversionTest, ConvertsDecimals) {
   EXPECT_THAT(ConvertColumn(excess, excess->type(), "c").status(), IsInvalidWith("value 1000.00"));
 }
 
+TEST(ConversionTest, AWholeFloatBecomesTheSameDecimal) {
+  ExpectConversion(arrow::float32(), "[4294967296, -123456792, 19.99, 1e-5, null]", "decimal(20,5)",
+                   R"(["4294967296.00000", "-123456792.00000", "19.99000", "0.00001", null])");
+  ExpectConversion(arrow::float64(), "[1152921504606846976]", "decimal(20,0)",
+                   R"(["1152921504606846976"])");
+  ExpectLosses(arrow::float32(), "[4294967296, Inf]", "decimal(9,0)");
+}
+
 TEST(ConversionTest, ADecimalBecomesOnlyAFloatWithItsDigits) {
   ExpectConversion(arrow::decimal128(38, 18), R"(["0.100000000000000000"])", "float32", "[0.1]");
   ExpectConversion(arrow::decimal128(11, 2), R"(["123456792.00", "12345.67", null])", "float32",
