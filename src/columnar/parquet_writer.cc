@@ -71,10 +71,25 @@ PropertiesPointer MakeWriterProperties(const arrow::Schema& schema, const Parque
   return builder.build();
 }
 
+// Also checks the children's values that lie outside a slice.
+Status CheckNestedSecondsFitMilliseconds(const arrow::ArrayData& column, const std::string& name) {
+  for (const auto& child : column.child_data) {
+    const int64_t index = FindOverflowingTimestamp(*arrow::MakeArray(child));
+    if (index < child->length) {
+      return Status::Invalid("column '", name, "': ", child->GetValues<int64_t>(1)[index],
+                             " seconds overflow Parquet's milliseconds");
+    }
+    ARROW_RETURN_NOT_OK(CheckNestedSecondsFitMilliseconds(*child, name));
+  }
+  return Status::OK();
+}
+
 // Neither encoder checks this when it converts them.
 Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows,
                                    const std::vector<int>& key_indices) {
   for (int index = 0; index < rows.num_columns(); ++index) {
+    ARROW_RETURN_NOT_OK(
+        CheckNestedSecondsFitMilliseconds(*rows.column_data(index), rows.column_name(index)));
     const int64_t row = FindOverflowingTimestamp(*rows.column(index));
     if (row == rows.num_rows()) continue;
     std::string key;

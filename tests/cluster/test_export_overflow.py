@@ -56,3 +56,21 @@ def test_write_parquet_names_the_overflowing_row(gateway, table, tmp_path):
     ):
         export.write_parquet(tmp_path / "export")
     assert not (tmp_path / "export" / "_manifest.json").exists()
+
+
+@pytest.mark.parametrize(
+    ("data_type", "wrap_value"),
+    [
+        (pa.list_(pa.timestamp("s")), lambda value: [value]),
+        (pa.struct({"times": pa.list_(pa.timestamp("s"))}), lambda value: {"times": [value]}),
+        (pa.map_(pa.string(), pa.timestamp("s")), lambda value: [("a", value)]),
+    ],
+)
+def test_sort_refuses_nested_seconds_that_overflow(tmp_path, data_type, wrap_value):
+    for seconds, exit_code in ((1_706_659_200, 0), (1_706_659_200 * 10**9, 1)):
+        rows = pa.table({"id": [1, 2], "nested": pa.array([None, wrap_value(seconds)], data_type)})
+        with pa.ipc.new_file(tmp_path / "input", rows.schema) as writer:
+            writer.write_table(rows)
+        arguments = ("sort", tmp_path / "input", "--key", "id", "--output", tmp_path / str(seconds))
+        process = run_buftree(*arguments, expected_exit_code=exit_code)
+    assert f"{seconds} seconds overflow" in process.stderr
