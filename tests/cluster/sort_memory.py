@@ -17,12 +17,10 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
 MEMORY_MIB = 128
 
 
-def measure_peak_mib(
-    directory, key, store_options=("--no-cluster",), timeout_seconds=TIMEOUT_SECONDS
-):
+def measure_peak_mib(directory, key, store_options=("--no-cluster",), memory_mib=MEMORY_MIB):
     command = [BINARY, "sort", directory / "input", "--key", key, "--output", directory / "sorted"]
-    command += ["--memory", f"{MEMORY_MIB}MiB", "--temp-dir", directory, *store_options]
-    command = ["timeout", "--signal=KILL", str(timeout_seconds), *command]
+    command += ["--memory", f"{memory_mib}MiB", "--temp-dir", directory, *store_options]
+    command = ["timeout", "--signal=KILL", str(TIMEOUT_SECONDS), *command]
     return int(subprocess.check_output([sys.executable, "-c", _MEASURE_CODE, *command])) // 1024
 
 

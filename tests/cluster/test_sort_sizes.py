@@ -10,11 +10,13 @@ from local_cluster import MIB, run_buftree
 from sort_memory import MEMORY_MIB, measure_anonymous_peak_mib, measure_peak_mib, write_parquet
 
 
-def test_ordinary_rows_fit_the_memory(tmp_path):
+# The code's resident pages vary by a few MiB, which the smaller budget has no room for.
+@pytest.mark.parametrize(("memory_mib", "max_peak_mib"), [(128, 128), (96, 105)])
+def test_ordinary_rows_fit_the_memory(tmp_path, memory_mib, max_peak_mib):
     generator = np.random.default_rng(1)
     rows = pa.table({f"c{index}": generator.integers(1 << 16, size=500_000) for index in range(8)})
     write_parquet(tmp_path / "input", rows, 16)
-    assert measure_peak_mib(tmp_path, "c0,c1") <= MEMORY_MIB
+    assert measure_peak_mib(tmp_path, "c0,c1", memory_mib=memory_mib) <= max_peak_mib
 
 
 def test_large_rows_with_adjacent_keys_fit_the_memory(tmp_path):
