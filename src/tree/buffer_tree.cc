@@ -51,7 +51,7 @@ class BufferTreeImpl final : public BufferTree {
         scanner_(context_, store_, false),
         repair_scanner_(context_, store_, true),
         dispatcher_(context_, store_, merger_, queries_, sweeper_),
-        scrubber_(context_, store_, contents.checkpoint.needs_verification),
+        scrubber_(context_, store_, checkpointer_, contents.checkpoint.needs_verification),
         scope_(runtime) {
     scope_.Spawn(RunTicks());
     scope_.Spawn(RunGenerationLimiter(context_, store_, merger_));

@@ -50,6 +50,11 @@ void Checkpointer::RequestCheckpoint() {
   context_.changed.NotifyAll();
 }
 
+void Checkpointer::RequestSnapshot() {
+  is_snapshot_requested_ = true;
+  context_.changed.NotifyAll();
+}
+
 void Checkpointer::RecordUpdates() {
   MarkDirty();
   if (IsMemoryFull()) context_.NotifyChange();
@@ -96,7 +101,7 @@ bool Checkpointer::IsFlushDue() const {
 
 bool Checkpointer::IsCommitDue() const {
   return satisfied_flush_count_ == required_flush_count_ &&
-         (has_uncommitted_flush_ || is_manifest_damaged_ ||
+         (has_uncommitted_flush_ || is_snapshot_requested_ ||
           !store_.uncommitted().removed_extents.empty());
 }
 
@@ -228,7 +233,7 @@ Task<> Checkpointer::VerifyManifest() {
   Duration delay = context_.options.scrub_interval;
   if (IsCorruption(status)) {
     spdlog::error("{}; writing the manifest again", status.message());
-    is_manifest_damaged_ = true;
+    RequestSnapshot();
     ++manifest_damage_count_;
     delay = std::min(delay, kRepeatedVerificationDelay);
   } else if (!status.ok()) {
@@ -244,7 +249,7 @@ Task<> Checkpointer::CommitEdits() {
                               context_.has_unverified_blocks || !store_.damaged_ranges().IsEmpty()};
   // The index in memory is somewhat larger than a snapshot of it.
   std::optional<std::tuple<RunMap, Generations, SetAsideRuns>> snapshot;
-  if (std::exchange(is_manifest_damaged_, false) ||
+  if (std::exchange(is_snapshot_requested_, false) ||
       manifest_bytes_ > (2 * context_.data_file->index_bytes()) + context_.limits.extent_bytes) {
     snapshot.emplace(store_.runs(), store_.generations(), store_.set_aside_runs());
   }

@@ -25,6 +25,8 @@ class Checkpointer {
 
   void SetState(std::string state);
   void RequestCheckpoint();
+  // Has the next commit replace the manifest, unless the disk is full.
+  void RequestSnapshot();
   const std::string& GetDurableState() const { return durable_state_; }
 
   // Each follows the corresponding change of the store.
@@ -81,7 +83,7 @@ class Checkpointer {
   bool has_uncommitted_flush_ = false;
   uint64_t manifest_bytes_;
   Time verification_time_;
-  bool is_manifest_damaged_ = false;
+  bool is_snapshot_requested_ = false;
   uint64_t manifest_damage_count_ = 0;
 
   TaskScope scope_;

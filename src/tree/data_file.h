@@ -21,6 +21,15 @@ namespace buftree::tree {
 // attempted twice.
 Status ReadStoredBytes(File& file, uint64_t offset, std::span<char> output, IoTag tag);
 
+// The recording of the granules' checksums of the extents that have no write number.
+enum class ChecksumMigration : uint8_t {
+  kComplete,
+  // The checksums are not stored yet, because the data file may still prove to be outdated.
+  kRunning,
+  // It may be outdated, so all those extents are damaged until the next start.
+  kFailed,
+};
+
 // The sparse file that holds all blocks, and the allocator of its pages. A page is reference
 // counted; once it has no reference, ReclaimPages returns it to the file system and permits its
 // reuse. Thread-safe.
@@ -48,6 +57,14 @@ class DataFile {
   // The size of the file at FinishRecovery.
   uint64_t recovered_bytes() const { return recovered_bytes_; }
 
+  ChecksumMigration checksum_migration() const { return checksum_migration_; }
+  void BeginChecksumMigration() { checksum_migration_ = ChecksumMigration::kRunning; }
+  // Returns false, and changes nothing, unless the migration is running.
+  bool EndChecksumMigration(ChecksumMigration outcome) {
+    auto expected = ChecksumMigration::kRunning;
+    return checksum_migration_.compare_exchange_strong(expected, outcome);
+  }
+
   bool HasReleasedPages() const;
 
   // Blocks. After an error the remaining pages stay released. One call at a time.
@@ -71,6 +88,7 @@ class DataFile {
   const std::shared_ptr<File> file_;
   std::atomic<size_t> index_bytes_ = 0;
   std::atomic<uint64_t> write_number_ = 0;
+  std::atomic<ChecksumMigration> checksum_migration_ = ChecksumMigration::kComplete;
   uint64_t recovered_bytes_ = 0;
 
   mutable std::mutex mutex_;

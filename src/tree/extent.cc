@@ -109,7 +109,8 @@ Extent::~Extent() {
 
 size_t Extent::GetIndexBytes() const {
   return sizeof(Extent) + kExtentOverheadBytes + range().lower.size() + range().upper.size() +
-         (index_.granules.size() * sizeof(Granule)) + index_.keys.size();
+         (index_.granules.size() * sizeof(Granule)) + index_.keys.size() +
+         index_.GetGranuleChecksums().size_bytes();
 }
 
 ExtentPtr Extent::Clip(const KeyRange& bounds) const {
@@ -122,6 +123,9 @@ ExtentPtr Extent::Clip(const KeyRange& bounds) const {
       .granules = {std::from_range, std::span(index_.granules).subspan(first, end - first)},
       .keys = index_.keys.substr(key_begin, index_.granules[end - 1].key_end - key_begin),
       .write_number = index_.write_number};
+  if (index_.granule_checksums != nullptr) {
+    clipped.granule_checksums = {index_.granule_checksums, &index_.GetGranuleChecksums()[first]};
+  }
   for (Granule& granule : clipped.granules) {
     granule.end_offset -= begin_offset;
     granule.key_end -= key_begin;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -53,6 +54,13 @@ struct ExtentIndex {
   // The mask of the blocks' checksums, so that earlier contents of the same pages fail
   // verification. Later writes have higher numbers. 0 for a resident extent.
   uint64_t write_number = 0;
+  // Only for an extent on disk without a write number: an array with each granule's checksum, or
+  // with 0 until it is recorded. The parts of a clipped extent share it.
+  std::shared_ptr<std::atomic<uint32_t>> granule_checksums;
+
+  std::span<std::atomic<uint32_t>> GetGranuleChecksums() const {
+    return {granule_checksums.get(), granule_checksums != nullptr ? granules.size() : 0};
+  }
 
   std::string_view GetLowerKey(size_t index) const {
     if (index == 0) return range.lower;
@@ -103,6 +111,8 @@ class Extent {
   uint64_t offset() const { return offset_; }
 
   bool IsResident() const { return file_ == nullptr; }
+  // REQUIRES: !IsResident().
+  DataFile& file() const { return *file_; }
   size_t GetIndexBytes() const;
   // Returns the size of the pages that the extent touches.
   size_t GetPageBytes() const {

@@ -78,6 +78,9 @@ void StoreExtent(const Extent& extent, stored::Extent& output) {
                                        index.granules.size() * sizeof(Granule)));
   output.set_keys(index.keys);
   output.set_write_number(index.write_number);
+  if (extent.file().checksum_migration() != ChecksumMigration::kComplete) return;
+  for (const uint32_t checksum : index.GetGranuleChecksums())
+    output.add_granule_checksums(checksum);
 }
 
 Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFile> data_file) {
@@ -92,6 +95,14 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
   index.summary.bytes = index.GetBeginOffset(index.granules.size());
   if (!index.IsValid() || input.offset() > INT64_MAX) {
     return MakeCorruption(kManifestName, " has an invalid extent at offset ", input.offset());
+  }
+  if (index.write_number == 0) {
+    const auto checksums =
+        std::make_shared<std::vector<std::atomic<uint32_t>>>(index.granules.size());
+    index.granule_checksums = {checksums, checksums->data()};
+    for (auto [checksum, stored] : std::views::zip(*checksums, input.granule_checksums())) {
+      checksum = stored;
+    }
   }
   data_file->RaiseWriteNumber(index.write_number);
   return std::make_shared<const Extent>(std::move(index), std::move(data_file), input.offset());

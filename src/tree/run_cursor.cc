@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "tree/granule_verifier.h"
+
 namespace buftree::tree {
 namespace {
 
@@ -103,8 +105,14 @@ Status RunCursor::DecodeNextBlock() {
   if (block_offset_ >= window_offset_ + window_.size()) ARROW_RETURN_NOT_OK(ReadGranule());
   if (IsBorrowing()) ShrinkBuffer();
   const std::string_view bytes = window_.substr(block_offset_ - window_offset_);
+  const ExtentIndex& index = GetExtent().index();
+  // Without a write number, a block's own checksum also passes for earlier contents of its pages.
+  if (index.granule_checksums != nullptr && block_offset_ == index.GetBeginOffset(granule_index_)) {
+    const size_t granule_bytes = index.granules[granule_index_].end_offset - block_offset_;
+    ARROW_RETURN_NOT_OK(VerifyGranule(GetExtent(), granule_index_, bytes.substr(0, granule_bytes)));
+  }
   ARROW_ASSIGN_OR_RAISE(const size_t size, GetBlockSize(bytes));
-  ARROW_RETURN_NOT_OK(decoder_.DecodeKeys(bytes.substr(0, size), GetExtent().index().write_number));
+  ARROW_RETURN_NOT_OK(decoder_.DecodeKeys(bytes.substr(0, size), index.write_number));
   if (decoder_.GetEntryCount() == 0) return MakeCorruption("stored block has no entries");
   block_offset_ += size;
   return Status::OK();

@@ -9,7 +9,9 @@
 #include <tuple>
 #include <utility>
 
-#include "record/block.h"
+#include <spdlog/spdlog.h>
+
+#include "tree/granule_verifier.h"
 
 namespace buftree::tree {
 namespace {
@@ -21,20 +23,13 @@ constexpr Duration kMaxStepInterval = std::chrono::seconds(10);
 
 // The start verifies this many of the extents that were written last.
 constexpr size_t kCheckedExtentCount = 4;
+// Without write numbers, only their stamps suggest which those are.
+constexpr size_t kCheckedUnnumberedExtentCount = 16;
 
 struct Damage {
   RangeSet ranges;
   Status reason;
 };
-
-Status VerifyGranule(std::string_view bytes, uint64_t write_number) {
-  while (!bytes.empty()) {
-    ARROW_ASSIGN_OR_RAISE(const size_t size, GetBlockSize(bytes));
-    ARROW_RETURN_NOT_OK(VerifyBlock(bytes.substr(0, size), write_number));
-    bytes.remove_prefix(size);
-  }
-  return Status::OK();
-}
 
 Damage FindDamage(const Extent& extent, IoPriority priority) {
   const ExtentIndex& index = extent.index();
@@ -49,7 +44,7 @@ Damage FindDamage(const Extent& extent, IoPriority priority) {
     const Result<std::string_view> granule_bytes =
         bytes.ok() ? bytes->substr(begin, end - begin)
                    : extent.ReadFromDisk(begin, end, tag, buffer);
-    const Status status = granule_bytes.ok() ? VerifyGranule(*granule_bytes, index.write_number)
+    const Status status = granule_bytes.ok() ? VerifyGranule(extent, granule, *granule_bytes)
                                              : granule_bytes.status();
     if (status.ok()) continue;
     damage.ranges.Add(index.GetGranuleRange(granule));
@@ -71,7 +66,7 @@ Damage FindTruncation(const Extent& extent, uint64_t file_bytes) {
 }
 
 void RecordDamage(VersionStore& store, const Damage& damage, uint64_t drop_count) {
-  for (const KeyRange& range : damage.ranges) store.AddDamage(range, damage.reason, drop_count);
+  store.AddDamage(damage.ranges, damage.reason, drop_count);
 }
 
 // Returns the parts within `range` of the extents of all runs and generations.
@@ -84,6 +79,34 @@ ExtentList CollectExtents(const VersionStore& store, const KeyRange& range) {
   add_runs(store.runs());
   for (const Generation* generation : store.generations().Select(range)) add_runs(generation->runs);
   return extents;
+}
+
+ExtentList CollectSetAsideExtents(const VersionStore& store, const KeyRange& range) {
+  ExtentList extents;
+  for (const Run& run : store.set_aside_runs().runs()) {
+    extents.append_range(run.Clip(range).extents());
+  }
+  return extents;
+}
+
+bool LacksChecksums(const Extent& extent) {
+  return std::ranges::any_of(extent.index().GetGranuleChecksums(),
+                             [](uint32_t checksum) { return checksum == 0; });
+}
+
+// Returns whether there are extents without a write number, and the manifest had none of their
+// checksums.
+bool NeedsChecksumMigration(const VersionStore& store) {
+  ExtentList extents = CollectExtents(store, {});
+  extents.append_range(CollectSetAsideExtents(store, {}));
+  bool has_granules = false;
+  for (const ExtentPtr& extent : extents) {
+    for (const uint32_t checksum : extent->index().GetGranuleChecksums()) {
+      if (checksum != 0) return false;
+      has_granules = true;
+    }
+  }
+  return has_granules;
 }
 
 ExtentPtr FindExtent(const VersionStore& store, RunId run_id, size_t index) {
@@ -100,27 +123,77 @@ RunId FindNextRunId(const VersionStore& store, RunId run_id) {
 
 }  // namespace
 
-Scrubber::Scrubber(TreeContext& context, VersionStore& store, bool needs_verification)
-    : context_(context), store_(store), scope_(context.runtime) {
+Scrubber::Scrubber(TreeContext& context, VersionStore& store, Checkpointer& checkpointer,
+                   bool needs_verification)
+    : context_(context), store_(store), checkpointer_(checkpointer), scope_(context.runtime) {
+  if (NeedsChecksumMigration(store)) context.data_file->BeginChecksumMigration();
   CheckDataFile();
+  const ChecksumMigration migration = context.data_file->checksum_migration();
+  if (migration == ChecksumMigration::kFailed) MarkUnnumberedExtentsDamaged();
   if (needs_verification || !store.damaged_ranges().IsEmpty()) {
     unverified_ranges_.Add(KeyRange());
     context.has_unverified_blocks = is_initial_verification_ = true;
   }
   scope_.Spawn(VerifyPeriodically());
   scope_.Spawn(VerifyAfterDamage());
+  if (migration == ChecksumMigration::kRunning) scope_.Spawn(MigrateChecksums());
+}
+
+Task<> Scrubber::MigrateChecksums() {
+  DataFile& data_file = *context_.data_file;
+  const auto is_running = [&] {
+    return data_file.checksum_migration() == ChecksumMigration::kRunning;
+  };
+  for (std::string position; position != kEndKey && is_running();) {
+    const KeyRange range{position, store_.nodes().FindLeafParent(position).range.upper};
+    const uint64_t drop_count = store_.GetDropCount();
+    ExtentList extents = CollectSetAsideExtents(store_, range);
+    const size_t set_aside_count = extents.size();
+    extents.append_range(CollectExtents(store_, range));
+    for (; !extents.empty() && is_running(); extents.pop_back()) {
+      const Extent& extent = *extents.back();
+      if (!LacksChecksums(extent)) continue;
+      const Damage damage = co_await Offload(
+          context_.runtime, [&] { return FindDamage(extent, IoPriority::kBackground); });
+      if (extents.size() > set_aside_count) RecordDamage(store_, damage, drop_count);
+    }
+    position = range.upper;
+  }
+  if (data_file.EndChecksumMigration(ChecksumMigration::kComplete)) {
+    spdlog::info("the blocks from before version 0.3.0 are verified; storing their checksums");
+    checkpointer_.RequestSnapshot();
+  } else {
+    MarkUnnumberedExtentsDamaged();
+  }
+}
+
+void Scrubber::MarkUnnumberedExtentsDamaged() {
+  Damage damage{.reason = MakeCorruption("the data file may be older than the manifest, so no "
+                                         "block from before version 0.3.0 can be verified")};
+  for (const ExtentPtr& extent : CollectExtents(store_, {})) {
+    if (extent->index().write_number == 0) damage.ranges.Add(extent->range());
+  }
+  RecordDamage(store_, damage, store_.GetDropCount());
 }
 
 void Scrubber::CheckDataFile() {
   const uint64_t file_bytes = context_.data_file->recovered_bytes();
   ExtentList extents = CollectExtents(store_, {});
   for (const ExtentPtr& extent : extents) {
-    RecordDamage(store_, FindTruncation(*extent, file_bytes), store_.GetDropCount());
+    const Damage damage = FindTruncation(*extent, file_bytes);
+    if (damage.ranges.IsEmpty()) continue;
+    RecordDamage(store_, damage, store_.GetDropCount());
+    // An older file may be shorter.
+    context_.data_file->EndChecksumMigration(ChecksumMigration::kFailed);
   }
   // A data file that is older than the manifest lacks at least the newest extent.
-  std::ranges::stable_sort(extents, std::greater(),
-                           [](const ExtentPtr& extent) { return extent->index().write_number; });
-  for (const ExtentPtr& extent : extents | std::views::take(kCheckedExtentCount)) {
+  std::ranges::stable_sort(extents, std::greater(), [](const ExtentPtr& extent) {
+    return std::pair(extent->index().write_number, extent->summary().max_stamp);
+  });
+  const size_t count = context_.data_file->checksum_migration() == ChecksumMigration::kRunning
+                           ? kCheckedUnnumberedExtentCount
+                           : kCheckedExtentCount;
+  for (const ExtentPtr& extent : extents | std::views::take(count)) {
     RecordDamage(store_, FindDamage(*extent, IoPriority::kForeground), store_.GetDropCount());
   }
 }

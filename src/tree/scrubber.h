@@ -4,6 +4,7 @@
 
 #include "base/key_range.h"
 #include "base/task.h"
+#include "tree/checkpointer.h"
 #include "tree/tree_context.h"
 #include "tree/version_store.h"
 
@@ -11,18 +12,21 @@ namespace buftree::tree {
 
 // Verifies every stored block about once per scrub interval, and records damage. One fault often
 // affects many blocks, so after any damage it verifies all of them without a pause, in key order
-// from the damaged key.
+// from the damaged key. It also records the checksums of the extents that have no write number.
 class Scrubber {
  public:
   // Checks that the data file is neither truncated nor outdated. Blocks.
   // `needs_verification` is that of the recovered Checkpoint.
-  Scrubber(TreeContext& context, VersionStore& store, bool needs_verification);
+  Scrubber(TreeContext& context, VersionStore& store, Checkpointer& checkpointer,
+           bool needs_verification);
 
   // Returns the stored bytes that remain to be verified, or 0 while the damage is a single extent
   // that was found after the start.
   uint64_t EstimateUnverifiedBytes() const;
 
  private:
+  Task<> MigrateChecksums();
+  void MarkUnnumberedExtentsDamaged();
   void CheckDataFile();
   Task<> VerifyPeriodically();
   Task<> VerifyAfterDamage();
@@ -31,6 +35,7 @@ class Scrubber {
 
   TreeContext& context_;
   VersionStore& store_;
+  Checkpointer& checkpointer_;
   RangeSet unverified_ranges_;
   // The extents that the running verification has found damaged.
   size_t damaged_extent_count_ = 0;

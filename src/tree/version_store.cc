@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -17,6 +18,11 @@ namespace {
 // the next merge, so a limit of 1 would often skip it. Each generation costs a copy of the leaves.
 constexpr size_t kMaxGenerationDepth = 2;
 constexpr size_t kMaxRecentDropCount = 256;
+
+// REQUIRES: !ranges.IsEmpty().
+KeyRange GetHull(const RangeSet& ranges) {
+  return {ranges.begin()->lower, std::prev(ranges.end())->upper};
+}
 
 }  // namespace
 
@@ -143,10 +149,11 @@ void VersionStore::RestoreSetAsideVersions(const KeyRange& range) {
   }
 }
 
-void VersionStore::AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count) {
+void VersionStore::AddDamage(const RangeSet& failed_ranges, const Status& reason,
+                             uint64_t drop_count) {
   // The block may have been dropped meanwhile. If not, the next reader finds it again.
   if (drop_count_ - drop_count > recent_drops_.size()) return;
-  RangeSet ranges = RangeSet(range).Subtract(damaged_ranges_);
+  RangeSet ranges = failed_ranges.Subtract(damaged_ranges_);
   for (const KeyRange& dropped :
        recent_drops_ | std::views::reverse | std::views::take(drop_count_ - drop_count)) {
     ranges.Remove(dropped);
@@ -154,8 +161,8 @@ void VersionStore::AddDamage(const KeyRange& range, const Status& reason, uint64
   if (ranges.IsEmpty()) return;
   spdlog::error("a block of the tree is unreadable: {}", reason.message());
   damaged_ranges_.Add(ranges);
-  damaged_key_ = range.lower;
-  nodes_.Refresh(range);
+  damaged_key_ = failed_ranges.begin()->lower;
+  nodes_.Refresh(GetHull(failed_ranges));
   RecordChange();
 }
 

@@ -81,7 +81,10 @@ class VersionStore {
   void RestoreGenerations(const KeyRange& range);
 
   // Records a failed read of `range`, which started when GetDropCount() was `drop_count`.
-  void AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count);
+  void AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count) {
+    AddDamage(RangeSet(range), reason, drop_count);
+  }
+  void AddDamage(const RangeSet& failed_ranges, const Status& reason, uint64_t drop_count);
   // Returns the first key of the latest damage that was not known before, once.
   std::optional<std::string> TakeDamagedKey() { return std::exchange(damaged_key_, std::nullopt); }
   uint64_t GetDropCount() const { return drop_count_; }

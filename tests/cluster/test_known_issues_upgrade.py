@@ -4,19 +4,16 @@ import contextlib
 import fcntl
 import json
 import shutil
-import struct
 import tarfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
-import pyarrow.parquet as pq
 import pytest
 import release_fixture
 from bounded_cluster import BoundedCluster, convert_errors_to_assertions, open_bounded_cluster
 
-_PAGE_BYTES = 4096
 _SALVAGE_TIMEOUT_SECONDS = 12
 
 
@@ -40,44 +37,6 @@ def _extract_released_cluster(directory: Path) -> Iterator[BoundedCluster]:
         with tarfile.open(release_fixture.FIXTURE_DIRECTORY / "cluster-0.2.0.tar.xz") as archive:
             archive.extractall(cluster.directory, filter="tar")
         yield cluster
-
-
-def _replace_blocks(path: Path) -> int:
-    """Overwrites blocks with other valid ones of equal size, as a reused page can hold them."""
-    contents = bytearray(path.read_bytes())
-    first_blocks: dict[tuple[int, int], bytearray] = {}
-    offset = replaced_count = 0
-    while offset + 12 <= len(contents):
-        version, size, entry_count = struct.unpack_from("<III", contents, offset)
-        if version != 1:
-            offset += _PAGE_BYTES - offset % _PAGE_BYTES
-            continue
-        block = contents[offset : offset + size]
-        replacement = first_blocks.setdefault((size, entry_count), block)
-        replaced_count += replacement != block
-        contents[offset : offset + size] = replacement
-        offset += size
-    path.write_bytes(contents)
-    return replaced_count
-
-
-@pytest.mark.xfail(
-    reason="a block that 0.2.0 wrote passes its checksum at the offset of another such block, so "
-    "an outdated tree-data can pass for current",
-    raises=AssertionError,
-)
-def test_released_block_at_another_offset_is_not_served(tmp_path: Path) -> None:
-    model = release_fixture.create_models()["payments"]
-    for batch in release_fixture.create_tree_batches() + release_fixture.create_log_batches():
-        if batch.table == "payments":
-            model.apply_batch(batch.operations)
-    with _extract_released_cluster(tmp_path) as cluster:
-        assert _replace_blocks(cluster.directory / "node0" / "tree-data") > 0
-        cluster.run_command("cluster", "start")
-        cluster.run_command("export", "payments", "--output", tmp_path / "export")
-        keys = pq.read_table(tmp_path / "export", columns=model.key)
-        assert keys.num_rows == len(model.get_records())
-        assert keys.group_by(model.key).aggregate([]).num_rows == keys.num_rows, "repeated keys"
 
 
 def _write_checkpoints(cluster: BoundedCluster) -> None:

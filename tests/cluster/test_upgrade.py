@@ -4,8 +4,10 @@ import fcntl
 import json
 import re
 import shutil
+import struct
 import tarfile
 from collections.abc import Iterator
+from pathlib import Path
 
 import loaded_fixture
 import pytest
@@ -14,6 +16,8 @@ from local_cluster import LocalCluster
 from model import Model, assert_rows_equal, read_export
 
 import buftree
+
+_PAGE_BYTES = 4096
 
 
 @pytest.fixture
@@ -110,3 +114,40 @@ def test_directory_written_under_load_opens_whole(
                 assert_rows_equal(results[item.sequence], expected_rows)
         _check_exports(client, {table: model})
     _assert_no_node_was_reset(cluster)
+
+
+def _replace_blocks(path: Path) -> int:
+    """Overwrites blocks with other valid ones of equal size, as a reused page can hold them."""
+    contents = bytearray(path.read_bytes())
+    first_blocks: dict[tuple[int, int], bytearray] = {}
+    offset = replaced_count = 0
+    while offset + 12 <= len(contents):
+        version, size, entry_count = struct.unpack_from("<III", contents, offset)
+        if version != 1:
+            offset += _PAGE_BYTES - offset % _PAGE_BYTES
+            continue
+        block = contents[offset : offset + size]
+        replacement = first_blocks.setdefault((size, entry_count), block)
+        replaced_count += replacement != block
+        contents[offset : offset + size] = replacement
+        offset += size
+    path.write_bytes(contents)
+    return replaced_count
+
+
+def _create_final_models() -> dict[str, Model]:
+    models = release_fixture.create_models()
+    for batch in release_fixture.create_tree_batches() + release_fixture.create_log_batches():
+        models[batch.table].apply_batch(batch.operations)
+    return models
+
+
+def test_released_block_at_another_offset_is_not_served(
+    port_lock: None, private_cluster: LocalCluster
+) -> None:
+    cluster = private_cluster
+    _extract_archive("cluster-0.2.0", cluster)
+    assert _replace_blocks(cluster.directory / "node0" / "tree-data") > 0
+    cluster.start(release_fixture.NODE_COUNT)
+    with buftree.connect(cluster.directory) as client:
+        _check_exports(client, _create_final_models())

@@ -1,0 +1,136 @@
+// Extents of 0.1.0 and 0.2.0 have no write number, so their blocks' checksums hold at any offset.
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include <gtest/gtest.h>
+
+#include "tree/manifest.h"
+#include "tree/run_writer.h"
+#include "tree/tree_harness.h"
+
+namespace buftree {
+namespace {
+
+// Far more extents than the start verifies.
+constexpr uint64_t kRecordCount = 8000;
+constexpr size_t kValueBytes = 100;
+constexpr size_t kExtentBytes = 16 * kKiB;
+
+class UnnumberedExtentTest : public testing::Test {
+ protected:
+  UnnumberedExtentTest() {
+    Kill();
+    old_contents_ = WriteLeaves();
+    contents_ = WriteLeaves();
+  }
+
+  void Kill() {
+    harness_.Kill();
+    harness_.file_system.CrashProcess();
+  }
+
+  // Replaces the tree with leaves that have new values, as 0.2.0 wrote them. Each call gives the
+  // same index. Returns the contents of the data file.
+  std::string WriteLeaves() {
+    tree::RunWriter writer({.block_bytes = 2 * kKiB, .extent_bytes = kExtentBytes});
+    for (uint64_t number = 0; number < kRecordCount; ++number) {
+      const std::string value = harness_.MakeValue(kValueBytes);
+      harness_.model.Write(MakeKey(number), harness_.next_stamp++, value);
+      writer.Append({MakeKey(number), value, 0, EntryKind::kInsert});
+    }
+    writer.Finish();
+    tree::Manifest manifest(harness_.file_system);
+    const std::shared_ptr<tree::DataFile> file = manifest.Recover()->data_file;
+    std::string contents;
+    tree::ExtentList extents;
+    for (tree::EncodedExtent& extent : writer.TakeExtents()) {
+      extents.push_back(
+          std::make_shared<tree::Extent>(std::move(extent.index), file, contents.size()));
+      extent.contents.resize(kExtentBytes);
+      contents += extent.contents;
+    }
+    EXPECT_EQ(manifest.WriteSnapshot({{tree::kLeafRunId, tree::Run(extents)}}, {}, {}, {}),
+              Status::OK());
+    WriteData(0, contents);
+    return contents;
+  }
+
+  void WriteData(uint64_t offset, std::string_view bytes) {
+    const AlignedBuffer buffer(bytes.size());
+    bytes.copy(buffer.data(), bytes.size());
+    const auto file = *harness_.file_system.OpenFile("tree-data");
+    EXPECT_EQ(file->Write(offset, buffer.span(), IoPriority::kLog), Status::OK());
+  }
+
+  void OpenAndMigrate() {
+    ASSERT_EQ(harness_.OpenTree(), Status::OK());
+    harness_.simulator.RunFor(std::chrono::seconds(10));
+  }
+
+  bool IsReadRefused(uint64_t number) {
+    const KeyRange range{MakeKey(number), MakeKey(number + 1)};
+    return IsCorruption(harness_.ScanEntries({range, harness_.next_stamp}).status());
+  }
+
+  TreeHarness harness_{1, MakeOptions(kMiB)};
+  std::string old_contents_;
+  std::string contents_;
+};
+
+TEST_F(UnnumberedExtentTest, ClippedExtentsStayReadableAcrossRestarts) {
+  for (uint64_t number = 1003; number < kRecordCount; number += 2000) {
+    ASSERT_EQ(harness_.OpenTree(), Status::OK());
+    harness_.DropRange({MakeKey(number), MakeKey(number + 30)});
+    harness_.Checkpoint(std::to_string(number));
+    harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+    EXPECT_TRUE(harness_.tree().GetDamagedRanges().IsEmpty());
+    Kill();
+  }
+}
+
+TEST_F(UnnumberedExtentTest, OutdatedFileWithTheSameIndexIsRefusedAfterTheMigration) {
+  OpenAndMigrate();
+  Kill();
+  WriteData(0, old_contents_);
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  EXPECT_TRUE(IsReadRefused(kRecordCount - 1));
+  EXPECT_TRUE(IsReadRefused(0));
+}
+
+TEST_F(UnnumberedExtentTest, BlockOfOtherKeysIsRefusedBeforeTheMigrationReachesIt) {
+  const uint64_t offset = contents_.size() - (3 * kExtentBytes);
+  WriteData(offset, contents_.substr(offset - kExtentBytes, kExtentBytes));
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  EXPECT_TRUE(IsCorruption(
+      harness_.ScanEntries({{MakeKey(kRecordCount - 500)}, harness_.next_stamp}).status()));
+}
+
+TEST_F(UnnumberedExtentTest, OneMissingExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
+  WriteData(0, old_contents_);
+  WriteData(contents_.size() / kExtentBytes / 2 * kExtentBytes, std::string(kExtentBytes, '\0'));
+  OpenAndMigrate();
+  EXPECT_TRUE(IsReadRefused(0));
+  EXPECT_TRUE(IsReadRefused(kRecordCount - 1));
+  harness_.Checkpoint("refused");
+
+  Kill();
+  WriteData(0, contents_);
+  OpenAndMigrate();
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
+TEST_F(UnnumberedExtentTest, FlippedBitDamagesOnlyItsGranule) {
+  harness_.file_system.FlipBit("tree-data", 100);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    OpenAndMigrate();
+    EXPECT_TRUE(IsReadRefused(0));
+    harness_.ExpectScanMatchesModel({MakeKey(100)}, harness_.next_stamp);
+    Kill();
+  }
+}
+
+}  // namespace
+}  // namespace buftree
