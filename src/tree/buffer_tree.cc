@@ -53,6 +53,12 @@ class BufferTreeImpl final : public BufferTree {
         dispatcher_(context_, store_, merger_, queries_, sweeper_),
         scrubber_(context_, store_, checkpointer_, contents.checkpoint.needs_verification),
         scope_(runtime) {
+    // The first write may extend a truncated data file, which the next start would not notice.
+    if (!store_.damaged_ranges().IsEmpty() && !contents.checkpoint.needs_verification) {
+      if (const Status status = checkpointer_.CommitInitialDamage(); !status.ok()) {
+        runtime.Crash(status);
+      }
+    }
     scope_.Spawn(RunTicks());
     scope_.Spawn(RunGenerationLimiter(context_, store_, merger_));
   }
@@ -107,6 +113,7 @@ class BufferTreeImpl final : public BufferTree {
   void RestoreSetAsideVersions(const KeyRange& range) override {
     merger_.CancelMerges(range);
     store_.RestoreSetAsideVersions(range);
+    scrubber_.RequestVerification(range);
   }
 
   bool HasSetAsideVersions() const override { return !store_.set_aside_runs().runs().empty(); }

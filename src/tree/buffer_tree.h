@@ -186,7 +186,7 @@ class BufferTree {
   // until they are released. Nothing reads them. Versions in memory stay in the tree.
   virtual void SetRangeAside(const KeyRange& range) = 0;
   virtual void ReleaseSetAsideVersions(const KeyRange& range) = 0;
-  // Adds them to the tree again. They may revive records whose tombstones have been purged.
+  // Adds them to the tree again, and has them verified. They may revive records whose tombstones have been purged.
   // REQUIRES: `range` is within the `incomplete_ranges` of SetCompleteStamp.
   virtual void RestoreSetAsideVersions(const KeyRange& range) = 0;
   virtual bool HasSetAsideVersions() const = 0;

@@ -55,6 +55,14 @@ void Checkpointer::RequestSnapshot() {
   context_.changed.NotifyAll();
 }
 
+Status Checkpointer::CommitInitialDamage() {
+  const Status status =
+      manifest_.Append({}, {durable_state_, store_.horizon(), /*needs_verification=*/true});
+  manifest_bytes_ = manifest_.GetSize();
+  // Extents leave room for the manifest, so none is written on such a disk before it has space.
+  return IsDiskFull(status) ? Status::OK() : status;
+}
+
 void Checkpointer::RecordUpdates() {
   MarkDirty();
   if (IsMemoryFull()) context_.NotifyChange();

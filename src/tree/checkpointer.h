@@ -27,6 +27,9 @@ class Checkpointer {
   void RequestCheckpoint();
   // Has the next commit replace the manifest, unless the disk is full.
   void RequestSnapshot();
+  // Commits that the next start must verify all blocks. Blocks.
+  // REQUIRES: the tree has just been opened, so no other commit has begun.
+  Status CommitInitialDamage();
   const std::string& GetDurableState() const { return durable_state_; }
 
   // Each follows the corresponding change of the store.

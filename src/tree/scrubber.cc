@@ -130,13 +130,17 @@ Scrubber::Scrubber(TreeContext& context, VersionStore& store, Checkpointer& chec
   CheckDataFile();
   const ChecksumMigration migration = context.data_file->checksum_migration();
   if (migration == ChecksumMigration::kFailed) MarkUnnumberedExtentsDamaged();
-  if (needs_verification || !store.damaged_ranges().IsEmpty()) {
-    unverified_ranges_.Add(KeyRange());
-    context.has_unverified_blocks = is_initial_verification_ = true;
-  }
+  if (needs_verification || !store.damaged_ranges().IsEmpty()) RequestVerification({});
   scope_.Spawn(VerifyPeriodically());
   scope_.Spawn(VerifyAfterDamage());
   if (migration == ChecksumMigration::kRunning) scope_.Spawn(MigrateChecksums());
+}
+
+void Scrubber::RequestVerification(const KeyRange& range) {
+  unverified_ranges_.Add(range);
+  ++request_count_;
+  context_.has_unverified_blocks = is_verification_requested_ = true;
+  context_.NotifyChange();
 }
 
 Task<> Scrubber::MigrateChecksums() {
@@ -199,7 +203,7 @@ void Scrubber::CheckDataFile() {
 }
 
 uint64_t Scrubber::EstimateUnverifiedBytes() const {
-  if (!is_initial_verification_ && damaged_extent_count_ <= 1) return 0;
+  if (!is_verification_requested_ && damaged_extent_count_ <= 1) return 0;
   uint64_t byte_count = 0;
   for (const KeyRange& range : unverified_ranges_) byte_count += store_.EstimateBytes(range);
   return byte_count;
@@ -254,13 +258,16 @@ Task<> Scrubber::VerifyAfterDamage() {
     const RangeSet later_ranges = unverified_ranges_.Intersect(RangeSet({position}));
     KeyRange range = *(later_ranges.IsEmpty() ? unverified_ranges_ : later_ranges).begin();
     range = range.Intersect(store_.nodes().FindLeafParent(range.lower).range);
+    const uint64_t request_count = request_count_;
     // Queries wait for the repair of the keys that follow damaged ones.
     is_near_damage = co_await VerifyRange(
         range, is_near_damage ? IoPriority::kForeground : IoPriority::kBackground);
+    // A request may concern extents that were added meanwhile.
+    if (request_count != request_count_) continue;
     unverified_ranges_.Remove(range);
     position = range.upper;
     if (unverified_ranges_.IsEmpty()) {
-      context_.has_unverified_blocks = is_initial_verification_ = false;
+      context_.has_unverified_blocks = is_verification_requested_ = false;
       damaged_extent_count_ = 0;
     }
   }

@@ -20,8 +20,11 @@ class Scrubber {
   Scrubber(TreeContext& context, VersionStore& store, Checkpointer& checkpointer,
            bool needs_verification);
 
-  // Returns the stored bytes that remain to be verified, or 0 while the damage is a single extent
-  // that was found after the start.
+  // Verifies the blocks of `range` without a pause, as after damage at the start.
+  void RequestVerification(const KeyRange& range);
+
+  // Returns the stored bytes that remain to be verified, or 0 while the only cause is a single
+  // damaged extent that was found after the start.
   uint64_t EstimateUnverifiedBytes() const;
 
  private:
@@ -37,9 +40,10 @@ class Scrubber {
   VersionStore& store_;
   Checkpointer& checkpointer_;
   RangeSet unverified_ranges_;
+  uint64_t request_count_ = 0;
   // The extents that the running verification has found damaged.
   size_t damaged_extent_count_ = 0;
-  bool is_initial_verification_ = false;
+  bool is_verification_requested_ = false;
   TaskScope scope_;
 };
 

@@ -108,6 +108,42 @@ TEST_F(ScrubTest, RestartFindsUnrepairedDamageAgain) {
   ExpectAllDamageIsKnown();
 }
 
+TEST_F(ScrubTest, CrashBeforeTheFirstCommitDoesNotHideATruncation) {
+  // The newest extents reuse the first pages, so they are intact.
+  harness_.DropRange({"", MakeKey(kRecordCount / 2)});
+  harness_.Checkpoint("dropped");
+  harness_.Settle();
+  harness_.WriteRecords(0, kRecordCount / 20, kValueBytes);
+  harness_.Checkpoint("reused");
+  Kill();
+  const AlignedBuffer contents = ReadDataFile();
+  const size_t truncated_size = RoundUpToIoAlignment(contents.size() * 7 / 8);
+  ReplaceDataFile(contents.span().first(truncated_size));
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  ASSERT_FALSE(harness_.tree().GetDamagedRanges().IsEmpty());
+  Kill();
+
+  // An extent that was written behind the former end, but not committed.
+  const auto file = *harness_.file_system.OpenFile("tree-data");
+  ASSERT_EQ(file->Write(contents.size(), contents.span().first(kIoAlignment), IoPriority::kLog),
+            Status::OK());
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  EXPECT_GT(harness_.tree().GetStatistics().unverified_bytes, 0);
+  harness_.simulator.RunFor(seconds(10));
+  ExpectAllDamageIsKnown();
+}
+
+TEST_F(ScrubTest, RestoredVersionsAreVerified) {
+  harness_.tree().SetRangeAside({});
+  harness_.Checkpoint("set aside");
+  const auto file = *harness_.file_system.OpenFile("tree-data");
+  ASSERT_EQ(file->PunchHole(0, RoundUpToIoAlignment(*file->GetSize() / 2)), Status::OK());
+  harness_.tree().RestoreSetAsideVersions({});
+  EXPECT_GT(harness_.tree().GetStatistics().unverified_bytes, 0);
+  harness_.simulator.RunFor(seconds(10));
+  ExpectAllDamageIsKnown();
+}
+
 TEST_F(ScrubTest, FirstDamageHasAllOtherDamageFound) {
   const auto file = *harness_.file_system.OpenFile("tree-data");
   ASSERT_EQ(file->PunchHole(0, RoundUpToIoAlignment(*file->GetSize() / 2)), Status::OK());
