@@ -99,7 +99,11 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
       std::max(granule_bytes, context.data_file->GetUsedBytes() * 32 / limits.index_bytes);
   // Long keys need more. Beyond 7/8 of the budget, each further eighth doubles the granule size.
   const size_t eighths = 8 * context.data_file->index_bytes() / limits.index_bytes;
+  size_t max_shared_entry_bytes = 0;
   if (eighths >= 7) {
+    // A cursor then holds one such entry in place of a block, but the index stops growing with
+    // each.
+    max_shared_entry_bytes = 8 * limits.run_block_bytes;
     granule_bytes = std::max(granule_bytes, block_bytes / 4) << std::min<size_t>(eighths - 6, 16);
   }
   size_t max_granule_bytes = 2 * limits.seek_bytes;
@@ -114,7 +118,8 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
   return {.block_bytes = block_bytes,
           .granule_bytes = std::min(granule_bytes, max_granule_bytes),
           .extent_bytes = limits.extent_bytes,
-          .shortens_bounds = true};
+          .shortens_bounds = true,
+          .max_shared_entry_bytes = max_shared_entry_bytes};
 }
 
 }  // namespace buftree::tree

@@ -13,6 +13,22 @@ namespace {
 // Resident extents are small, so that a flush releases memory as it advances.
 constexpr size_t kBlocksPerResidentExtent = 4;
 
+// The index has one further byte of an oversized entry's key for this many bytes of the entry.
+constexpr size_t kEntryBytesPerKeyByte = 4 * kKiB;
+constexpr size_t kMinExtraKeyBytes = 8;
+
+// Returns a prefix of the entry's key that is greater than `previous_key`. A cursor loads the entry
+// once its reader has reached that prefix, so an oversized entry has more than the shortest one.
+std::string ChooseSeparator(std::string_view previous_key, const Entry& entry, bool is_oversized) {
+  std::string separator = FindShortestSeparator(previous_key, entry.key);
+  if (is_oversized) {
+    separator +=
+        entry.key.substr(separator.size(),
+                         std::max(kMinExtraKeyBytes, GetPackedSize(entry) / kEntryBytesPerKeyByte));
+  }
+  return separator;
+}
+
 struct SortItem {
   KeyPrefix prefix;
   const char* entry;
@@ -78,25 +94,26 @@ RunWriter::RunWriter(const RunLayout& layout) : layout_(layout) {}
 
 void RunWriter::MakeRoom(const Entry& entry) {
   // A block may grow to twice its size to keep the versions of a key together. An entry that is
-  // larger still gets its own granule, which a cursor loads only when the entry is next.
+  // larger still may get its own granule, which a cursor loads only when the entry is next.
   const size_t max_block_bytes = 2 * layout_.block_bytes;
   const size_t size = GetPackedSize(entry);
-  const bool is_oversized = size > max_block_bytes;
+  const size_t max_shared_bytes = std::max(max_block_bytes, layout_.max_shared_entry_bytes);
+  const bool is_oversized = size > max_shared_bytes;
   bool starts_granule = true;
   std::string separator;
   bool continues_key = false;
   if (block_size_ != 0) {
     continues_key = entry.key == GetLastKey();
     if (continues_key && block_size_ + size <= max_block_bytes) return;
-    const bool was_oversized = block_size_ > max_block_bytes;
+    const bool was_oversized = block_size_ > max_shared_bytes;
     const size_t previous_size = extent_.contents.size();
     FinishBlock();
     const size_t extent_size = extent_.contents.size();
     // The next block is assumed to be little larger than this one, which fills the last page.
     if (extent_size + ((extent_size - previous_size) * 9 / 8) > layout_.extent_bytes) {
       FinishExtent(continues_key);
-      if (layout_.shortens_bounds && !continues_key && !is_oversized) {
-        separator = FindShortestSeparator(GetLastKey(), entry.key);
+      if (layout_.shortens_bounds && !continues_key) {
+        separator = ChooseSeparator(GetLastKey(), entry, is_oversized);
         std::string(separator).swap(extents_.back().index.range.upper);
       }
     } else if (!is_oversized && !was_oversized) {
@@ -115,10 +132,10 @@ void RunWriter::StartGranule(const Entry& entry, bool continues_key, bool is_ove
   if (index.granules.empty()) {
     index.range.lower = entry.key;
     extent_.contents.reserve(layout_.extent_bytes + (2 * layout_.block_bytes));
-  } else if (continues_key || is_oversized) {
+  } else if (continues_key) {
     index.keys += entry.key;
   } else {
-    index.keys += FindShortestSeparator(GetLastKey(), entry.key);
+    index.keys += ChooseSeparator(GetLastKey(), entry, is_oversized);
   }
   index.granules.push_back(
       {entry.stamp, 0, static_cast<uint32_t>(index.keys.size()), continues_key});

@@ -20,6 +20,8 @@ struct RunLayout {
   size_t extent_bytes = 0;   // Compressed.
   // Whether neighboring extents meet at a short separator, instead of ending at their own keys.
   bool shortens_bounds = false;
+  // A packed entry above both this size and twice `block_bytes` gets its own granule.
+  size_t max_shared_entry_bytes = 0;
 };
 
 // An extent that has no location yet.

@@ -28,23 +28,6 @@ def _assert_nodes_within_memory(cluster: LocalCluster) -> None:
 
 
 @pytest.mark.xfail(
-    reason="the index keeps the whole key of each record above 32 KiB, and outgrows --memory",
-    raises=AssertionError,
-)
-def test_long_keys_of_large_records_stay_within_memory(unmonitored_cluster: LocalCluster) -> None:
-    unmonitored_cluster.start(1, "--replication-factor", 1, "--memory", f"{_MEMORY_MIB}MiB")
-    random = np.random.default_rng(1)
-    values = pa.array([b"x" * 33_000] * 100)
-    with buftree.connect(unmonitored_cluster.directory, retry_timeout=TIMEOUT_SECONDS) as client:
-        client.create_table("documents", pa.schema({"k": pa.binary(), "v": pa.binary()}), ["k"])
-        for _ in range(40):
-            keys = ([random.bytes(1000) for _ in values] for _ in range(10))
-            batches = (pa.table({"k": batch_keys, "v": values}) for batch_keys in keys)
-            client.submit_many("documents", batches, max_in_flight=2)
-            _assert_nodes_within_memory(unmonitored_cluster)
-
-
-@pytest.mark.xfail(
     reason="with --memory 64MiB, records near 1 MiB take a node beyond its budget",
     raises=AssertionError,
 )
