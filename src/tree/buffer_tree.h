@@ -186,8 +186,8 @@ class BufferTree {
   // until they are released. Nothing reads them. Versions in memory stay in the tree.
   virtual void SetRangeAside(const KeyRange& range) = 0;
   virtual void ReleaseSetAsideVersions(const KeyRange& range) = 0;
-  // Adds them to the tree again, and has them verified. They may revive records whose tombstones have been purged.
-  // REQUIRES: `range` is within the `incomplete_ranges` of SetCompleteStamp.
+  // Adds them to the tree again, and has them verified. They may revive records whose tombstones
+  // have been purged. REQUIRES: `range` is within the `incomplete_ranges` of SetCompleteStamp.
   virtual void RestoreSetAsideVersions(const KeyRange& range) = 0;
   virtual bool HasSetAsideVersions() const = 0;
   virtual uint64_t EstimateSetAsideBytes(const KeyRange& range) const = 0;
@@ -275,7 +275,8 @@ class BufferTree {
   // Inspection.
 
   // Returns the keys of blocks that are unreadable or failed verification. Queries that need them
-  // stay unanswered and merges avoid them until DropRange covers them; all other work continues.
+  // stay unanswered and merges avoid them until DropRange covers them or they are readable again;
+  // all other work continues.
   virtual const RangeSet& GetDamagedRanges() const = 0;
   // Counts how often the scrub has found the manifest damaged, which is then written again.
   virtual uint64_t GetManifestDamageCount() const = 0;

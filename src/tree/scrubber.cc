@@ -20,6 +20,9 @@ namespace {
 constexpr RunId kGenerationsRunId = UINT64_MAX;
 constexpr int kStepsPerInterval = 64;
 constexpr Duration kMaxStepInterval = std::chrono::seconds(10);
+// The first delay leaves time to report the damage, so that another replica replaces the blocks.
+constexpr Duration kMinRetryDelay = std::chrono::seconds(5);
+constexpr Duration kMaxRetryDelay = std::chrono::minutes(2);
 
 // The start verifies this many of the extents that were written last.
 constexpr size_t kCheckedExtentCount = 4;
@@ -133,6 +136,7 @@ Scrubber::Scrubber(TreeContext& context, VersionStore& store, Checkpointer& chec
   if (needs_verification || !store.damaged_ranges().IsEmpty()) RequestVerification({});
   scope_.Spawn(VerifyPeriodically());
   scope_.Spawn(VerifyAfterDamage());
+  scope_.Spawn(RetryDamagedRanges());
   if (migration == ChecksumMigration::kRunning) scope_.Spawn(MigrateChecksums());
 }
 
@@ -269,6 +273,31 @@ Task<> Scrubber::VerifyAfterDamage() {
     if (unverified_ranges_.IsEmpty()) {
       context_.has_unverified_blocks = is_verification_requested_ = false;
       damaged_extent_count_ = 0;
+    }
+  }
+}
+
+Task<> Scrubber::RetryDamagedRanges() {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    if (store_.damaged_ranges().IsEmpty()) delay = kMinRetryDelay;
+    co_await context_.changed.WaitUntil([this] { return !store_.damaged_ranges().IsEmpty(); });
+    const RangeSet earlier_ranges = store_.damaged_ranges();
+    co_await Sleep(context_.runtime, delay);
+    for (const KeyRange& damaged_range : earlier_ranges.Intersect(store_.damaged_ranges())) {
+      for (KeyRange remaining_range = damaged_range; !remaining_range.IsEmpty();) {
+        const KeyRange range =
+            remaining_range.Intersect(store_.nodes().FindLeafParent(remaining_range.lower).range);
+        RangeSet readable_ranges(range);
+        for (ExtentList extents = CollectExtents(store_, range);
+             !extents.empty() && !readable_ranges.IsEmpty(); extents.pop_back()) {
+          const Damage damage = co_await Offload(context_.runtime, [&] {
+            return FindDamage(*extents.back(), IoPriority::kBackground);
+          });
+          readable_ranges = readable_ranges.Subtract(damage.ranges);
+        }
+        store_.RemoveDamage(readable_ranges);
+        remaining_range.lower = range.upper;
+      }
     }
   }
 }

@@ -12,7 +12,8 @@ namespace buftree::tree {
 
 // Verifies every stored block about once per scrub interval, and records damage. One fault often
 // affects many blocks, so after any damage it verifies all of them without a pause, in key order
-// from the damaged key. It also records the checksums of the extents that have no write number.
+// from the damaged key. It reads damaged blocks again at growing intervals, because a read error
+// may pass. It also records the checksums of the extents that have no write number.
 class Scrubber {
  public:
   // Checks that the data file is neither truncated nor outdated. Blocks.
@@ -33,6 +34,7 @@ class Scrubber {
   void CheckDataFile();
   Task<> VerifyPeriodically();
   Task<> VerifyAfterDamage();
+  Task<> RetryDamagedRanges();
   // Returns whether it has found damage.
   Task<bool> VerifyRange(KeyRange range, IoPriority priority);
 

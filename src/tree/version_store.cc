@@ -166,6 +166,14 @@ void VersionStore::AddDamage(const RangeSet& failed_ranges, const Status& reason
   RecordChange();
 }
 
+void VersionStore::RemoveDamage(const RangeSet& ranges) {
+  if (ranges.Intersect(damaged_ranges_).IsEmpty()) return;
+  spdlog::info("damaged blocks of the tree are readable again");
+  damaged_ranges_ = damaged_ranges_.Subtract(ranges);
+  nodes_.Refresh(GetHull(ranges));
+  RecordChange();
+}
+
 void VersionStore::RecordSweep(const KeyRange& range, const RangeSet& dense_ranges) {
   const auto replace_range = [&](const RangeSet& ranges) {
     RangeSet result = ranges.Subtract(RangeSet(range));

@@ -85,6 +85,8 @@ class VersionStore {
     AddDamage(RangeSet(range), reason, drop_count);
   }
   void AddDamage(const RangeSet& failed_ranges, const Status& reason, uint64_t drop_count);
+  // Records that every block of `ranges` has passed verification.
+  void RemoveDamage(const RangeSet& ranges);
   // Returns the first key of the latest damage that was not known before, once.
   std::optional<std::string> TakeDamagedKey() { return std::exchange(damaged_key_, std::nullopt); }
   uint64_t GetDropCount() const { return drop_count_; }

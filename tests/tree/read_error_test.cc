@@ -54,6 +54,21 @@ TEST_P(TreeReadErrorTest, ScanReportsCorruption) {
   EXPECT_FALSE(harness_.tree().GetDamagedRanges().IsEmpty());
 }
 
+TEST_P(TreeReadErrorTest, BlockedQueriesAreAnsweredOnceTheErrorHasPassed) {
+  ASSERT_TRUE(harness_.file_system.FailReadsOfRandomPage("tree-data"));
+  for (uint64_t number = 0; number < kRecordCount; ++number) harness_.Lookup(MakeKey(number));
+  harness_.ReadRange({});
+  harness_.SendRound();
+  harness_.simulator.RunFor(std::chrono::hours(1));
+  ASSERT_GT(harness_.GetOpenQueryCount(), 0);
+  ExpectDamageCoversOnlyTheFailingPage();
+
+  harness_.file_system.ClearReadFaults();
+  harness_.simulator.RunFor(std::chrono::minutes(3));
+  EXPECT_TRUE(harness_.tree().GetDamagedRanges().IsEmpty());
+  EXPECT_EQ(harness_.GetOpenQueryCount(), 0);
+}
+
 TEST_P(TreeReadErrorTest, SweepMarksOnlyTheUnreadableKeys) {
   ASSERT_TRUE(harness_.file_system.FailReadsOfRandomPage("tree-data"));
   for (uint64_t number = 0; number < kRecordCount; ++number) harness_.Lookup(MakeKey(number));
