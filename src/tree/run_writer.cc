@@ -16,6 +16,8 @@ constexpr size_t kBlocksPerResidentExtent = 4;
 // The index has one further byte of an oversized entry's key for this many bytes of the entry.
 constexpr size_t kEntryBytesPerKeyByte = 4 * kKiB;
 constexpr size_t kMinExtraKeyBytes = 8;
+// A key up to this size takes little of the index.
+constexpr size_t kMaxShortKeyBytes = 64;
 
 // Returns a prefix of the entry's key that is greater than `previous_key`. A cursor loads the entry
 // once its reader has reached that prefix, so an oversized entry has more than the shortest one.
@@ -92,20 +94,24 @@ std::vector<SortItem> SortEntries(std::string_view packed) {
 
 RunWriter::RunWriter(const RunLayout& layout) : layout_(layout) {}
 
+bool RunWriter::IsOversized(std::string_view key, size_t packed_bytes) const {
+  return packed_bytes > 2 * layout_.block_bytes &&
+         (key.size() <= kMaxShortKeyBytes || packed_bytes > layout_.max_shared_entry_bytes);
+}
+
 void RunWriter::MakeRoom(const Entry& entry) {
   // A block may grow to twice its size to keep the versions of a key together. An entry that is
   // larger still may get its own granule, which a cursor loads only when the entry is next.
   const size_t max_block_bytes = 2 * layout_.block_bytes;
   const size_t size = GetPackedSize(entry);
-  const size_t max_shared_bytes = std::max(max_block_bytes, layout_.max_shared_entry_bytes);
-  const bool is_oversized = size > max_shared_bytes;
+  const bool is_oversized = IsOversized(entry.key, size);
   bool starts_granule = true;
   std::string separator;
   bool continues_key = false;
   if (block_size_ != 0) {
     continues_key = entry.key == GetLastKey();
     if (continues_key && block_size_ + size <= max_block_bytes) return;
-    const bool was_oversized = block_size_ > max_shared_bytes;
+    const bool was_oversized = IsOversized(GetLastKey(), block_size_);
     const size_t previous_size = extent_.contents.size();
     FinishBlock();
     const size_t extent_size = extent_.contents.size();

@@ -20,7 +20,7 @@ struct RunLayout {
   size_t extent_bytes = 0;   // Compressed.
   // Whether neighboring extents meet at a short separator, instead of ending at their own keys.
   bool shortens_bounds = false;
-  // A packed entry above both this size and twice `block_bytes` gets its own granule.
+  // An entry with a long key gets its own granule only if it is larger than this, when packed.
   size_t max_shared_entry_bytes = 0;
 };
 
@@ -78,6 +78,8 @@ class RunWriter {
     return std::exchange(block_size_, block_size_ + size);
   }
 
+  // Returns whether an entry, or a block that ends with it, gets its own granule.
+  bool IsOversized(std::string_view key, size_t packed_bytes) const;
   void MakeRoom(const Entry& entry);
   void StartGranule(const Entry& entry, bool continues_key, bool is_oversized);
   void FinishBlock();
