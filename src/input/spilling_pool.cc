@@ -74,8 +74,8 @@ Result<uint8_t*> SpillingPool::MapTemporaryFile(int64_t size) const {
   ARROW_ASSIGN_OR_RAISE(const AnonymousFile file, AnonymousFile::Create(directory));
   const int descriptor = file.input->file_descriptor();
   // A write to a mapping could report a full disk only by SIGBUS. A size from a damaged file must
-  // not fill the disk before it fails.
-  errno = std::cmp_greater(size, std::filesystem::space(directory, error).available)
+  // not take the whole disk, even briefly.
+  errno = std::cmp_greater(size, std::filesystem::space(directory, error).available / 4 * 3)
               ? ENOSPC
               : posix_fallocate(descriptor, 0, size);
   if (errno != 0) return MakeSystemError("allocate space in", directory);

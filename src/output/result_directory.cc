@@ -112,6 +112,7 @@ bool ResultDirectory::HasResultFile(uint64_t sequence) const {
   try {
     const auto footer = parquet::ParquetFileReader::OpenFile(GetPath(sequence))->metadata();
     std::vector<std::string> column_names;
+    column_names.reserve(footer->num_columns());
     for (int index = 0; index < footer->num_columns(); ++index) {
       column_names.push_back(footer->schema()->Column(index)->name());
     }
