@@ -33,7 +33,7 @@ _PING_INTERVAL_MILLISECONDS = 2000
 _PING_TIMEOUT_MILLISECONDS = 3000
 _UNARY_TIMEOUT_SECONDS = 60
 _FAILED_GATEWAY_EXCLUSION_SECONDS = 30.0
-# How the errors of a gateway start that is cut off from the coordinators.
+# How the errors of a gateway start that is cut off from the coordinators or nodes.
 _CUT_OFF_PREFIXES = ("the gateway cannot use", "the gateway has not joined", "the gateway was cut")
 _MAX_RELEASE_TRY_COUNT = 4
 _MIN_BACKOFF_SECONDS = 0.01

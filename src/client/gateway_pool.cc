@@ -97,7 +97,7 @@ std::optional<Status> ParseGatewayError(std::string_view message) {
   return std::nullopt;
 }
 
-// Returns whether `error` is from a gateway that is cut off from the coordinators.
+// Returns whether `error` is from a gateway that is cut off from the coordinators or nodes.
 bool IsCutOffError(const Status& error) {
   const std::string& message = error.message();
   return message.starts_with("the gateway cannot use") ||

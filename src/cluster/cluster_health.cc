@@ -47,6 +47,9 @@ bool IsRequired(const json& process) {
 }
 
 std::string FindProblem(const json& process) {
+  if (IsProcessServing(process) && HasNonzeroCounter(process, "disconnected_node_count")) {
+    return "cannot exchange data with nodes that are up";
+  }
   if (!IsRequired(process)) return "";
   if (const std::string fault = process.value("disk_fault", "none"); fault != "none") {
     return fault + " disk";

@@ -29,6 +29,11 @@ constexpr Duration kAggregatorBypassDuration = std::chrono::seconds(3);
 // An aggregator refuses its members once its own calls have failed for this long.
 constexpr Duration kAggregatorFailureTimeout = std::chrono::milliseconds(500);
 
+// A probe of the link between a gateway and a node fails on silence, and waits for a busy peer.
+constexpr CallTimeouts kLinkProbeTimeouts = {.hedge = std::chrono::seconds(1),
+                                             .call = std::chrono::seconds(1),
+                                             .stall = 3 * kControlStallTimeout};
+
 // The bounds of the delay before a failed call is repeated.
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);

@@ -42,6 +42,7 @@ ClusterLink::ClusterLink(Rpc& rpc, GatewayOptions options)
       nonce_(rpc.runtime().GenerateRandom()),
       replica_(rpc, wire::ROLE_GATEWAY, options_.process.id),
       client_(rpc, replica_, options_.process.coordinator_addresses),
+      prober_(rpc, replica_.state(), options_.process.id),
       scope_(rpc.runtime()) {
   scope_.Spawn(FollowLog());
   scope_.Spawn(Register());
@@ -205,6 +206,7 @@ Task<> ClusterLink::SendReports() {
     *report.mutable_position() = state().GetPosition();
     AddProcessCounters(report, options_.process, rpc_.transport());
     AddCounter(report, "known_batch_count", state().batches.size());
+    AddCounter(report, "disconnected_node_count", prober_.CountDisconnectedNodes());
     std::ignore = co_await client_.Call(std::move(request));
     co_await Sleep(rpc_.runtime(), GetCounterInterval(state()));
   }

@@ -12,6 +12,7 @@
 #include "control/control_client.h"
 #include "control/control_replica.h"
 #include "gateway/gateway.h"
+#include "gateway/node_prober.h"
 #include "net/rpc.h"
 
 namespace buftree {
@@ -29,6 +30,7 @@ class ClusterLink {
   const GatewayOptions& options() const { return options_; }
   const ControlState& state() const { return replica_.state(); }
   Notifier& changed() { return replica_.changed(); }
+  NodeProber& prober() { return prober_; }
 
   // Returns once the local state includes everything that was acknowledged before the call.
   Task<Status> Refresh();
@@ -71,6 +73,7 @@ class ClusterLink {
   const uint64_t nonce_;
   ControlReplica replica_;
   ControlClient client_;
+  NodeProber prober_;
   uint64_t incarnation_ = 0;
   uint64_t next_id_ = 0;
   std::set<uint64_t> active_ids_;

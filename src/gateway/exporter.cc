@@ -92,6 +92,7 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
       chunk->remaining_range.upper = range.upper;
       co_return chunk;
     }
+    if (chunk.status().message().starts_with(kCutOffFromNodesMessage)) co_return chunk;
     co_await Sleep(rpc_.runtime(), kRetryDelay);
     // A replica that is busy, or is still applying the pinned batches, is no failure.
     if (IsRefusal(chunk.status())) {
@@ -99,8 +100,12 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
       co_return ExportChunk{MakeBytes(""), range};
     }
     if (rpc_.runtime().GetTime() > deadline) {
-      co_return MakeRefusal("no replica of an exported range can be read: ",
-                            chunk.status().message());
+      const bool is_cut_off =
+          chunk.status().IsIOError() &&
+          !state_.GetUnreachableKeys(pin.table_id()).Overlaps(range.lower, range.upper);
+      co_return MakeRefusal(
+          is_cut_off ? kCutOffFromNodesMessage : "",
+          "no replica of an exported range can be read: ", chunk.status().message());
     }
   }
 }
@@ -128,15 +133,32 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
   Snapshot snapshot{pin.end_stamp(), *round};
   if (interval.striping == nullptr) {
     snapshot.last_layout_id = state_.cluster.last_layout_id();
-    const std::optional<NodeId> replica = co_await router_.ChooseReplica(interval.range);
-    co_return co_await ReadStoredRange(rpc_, state_, snapshot, interval.range, kChunkBytes,
-                                       replica);
+    co_return co_await ReadUnstripedRange(snapshot, interval.range);
   }
 
   BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin.id(), interval));
   Result<ExportChunk> chunk = co_await merge->merger.ReadChunk(snapshot, kChunkBytes);
   merge->idle_since = rpc_.runtime().GetTime();
   if (merge->merger.remaining_range().IsEmpty()) merges_.erase(merge);
+  co_return chunk;
+}
+
+Task<Result<ExportChunk>> Exporter::ReadUnstripedRange(Snapshot snapshot, KeyRange range) {
+  NodeProber& prober = link_.prober();
+  std::vector<NodeId> nodes =
+      GetCompleteNodes(state_.directory->GetShard(state_.directory->FindShard(range.lower)));
+  std::erase_if(nodes, [&](NodeId node) { return state_.IsDown(node); });
+  // A read that waits holds memory of this gateway, for which other calls wait in turn.
+  if (!nodes.empty() &&
+      std::ranges::all_of(nodes, [&](NodeId node) { return prober.IsUnreachable(node); })) {
+    co_return MakeRefusal(kCutOffFromNodesMessage, "no replica of an exported range answers it");
+  }
+  const Time start_time = rpc_.runtime().GetTime();
+  const std::optional<NodeId> replica = co_await router_.ChooseReplica(range);
+  auto chunk = co_await ReadStoredRange(rpc_, state_, snapshot, range, kChunkBytes, replica);
+  if (chunk.status().IsIOError()) {
+    for (const NodeId node : nodes) prober.StartProbing(node, start_time);
+  }
   co_return chunk;
 }
 

@@ -45,6 +45,7 @@ class Exporter {
   Task<Status> RefreshOutdatedState(Duration max_age);
   // Makes one attempt to read from the first interval of `range` that is stored alike.
   Task<Result<ExportChunk>> ReadInterval(wire::ExportRecord pin, KeyRange range);
+  Task<Result<ExportChunk>> ReadUnstripedRange(Snapshot snapshot, KeyRange range);
   Result<std::list<Merge>::iterator> AcquireMerge(uint64_t export_id,
                                                   const Layout::Interval& interval);
   void RemoveMerges(Duration idle_time);

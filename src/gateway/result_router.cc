@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <utility>
 
 #include "control/transitions.h"
@@ -16,6 +17,11 @@ constexpr size_t kMaxStreamBytes = 2 * kMiB;
 constexpr Duration kQueueTimeout = std::chrono::milliseconds(250);
 // Without a control entry for this long, a gateway with streams checks that it is not cut off.
 constexpr Duration kLinkCheckInterval = std::chrono::seconds(3);
+constexpr Duration kNodeCheckInterval = std::chrono::seconds(1);
+
+Status MakeCutOffError() {
+  return MakeRefusal(kCutOffFromNodesMessage, "none can deliver results to it");
+}
 
 bool HasBatchEvents(const ResultEvents& events) {
   return !events.subscribed.empty() || !events.completed_sequences.empty() ||
@@ -30,6 +36,7 @@ ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
       changed_(rpc.runtime()),
       scope_(rpc.runtime()) {
   rpc.Serve<wire::DeliverResults>([this, &rpc](Message<wire::DeliverResults> request) {
+    last_delivery_time_ = rpc.runtime().GetTime();
     const auto accept_rows = [this, is_compressed = request.body.is_compressed()](StreamRows rows) {
       return AcceptRows(std::move(rows), is_compressed);
     };
@@ -37,9 +44,14 @@ ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
   });
   scope_.Spawn(WatchControlState());
   scope_.Spawn(EndStreamsWhileCutOff(rpc.runtime()));
+  scope_.Spawn(EndStreamsWithoutNodes(rpc.runtime()));
 }
 
 Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owner) {
+  if (std::max(last_delivery_time_, link_.prober().last_success_time()) < cut_off_time_ &&
+      link_.prober().CountDisconnectedNodes() > 0) {
+    co_return MakeCutOffError();
+  }
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
   streams_[stream_id] = std::make_shared<Stream>(table_id, owner);
   co_return stream_id;
@@ -174,6 +186,33 @@ Task<> ResultRouter::EndStreamsWhileCutOff(Runtime& runtime) {
     const Status status = co_await link_.Refresh();
     if (status.ok() || link_.state().cluster.index() != index) continue;
     for (const auto& [id, stream] : streams_) stream->link_error = status;
+  }
+}
+
+Task<> ResultRouter::EndStreamsWithoutNodes(Runtime& runtime) {
+  NodeProber& prober = link_.prober();
+  const auto is_waiting = [](const auto& stream) { return !stream->open_sequences.empty(); };
+  Time idle_time = runtime.GetTime();
+  Time probe_time = idle_time;
+  for (size_t node_index = link_.options().process.id;;) {
+    co_await Sleep(runtime, kNodeCheckInterval);
+    const Time now = runtime.GetTime();
+    const auto& nodes = link_.state().nodes;
+    if (nodes.empty() || std::ranges::none_of(std::views::values(streams_), is_waiting)) {
+      idle_time = now;
+      continue;
+    }
+    const Time contact_time = std::max(idle_time, last_delivery_time_);
+    if (std::max(contact_time, prober.last_success_time()) + kNodeCheckInterval > now) continue;
+    // Rows take a detour around one broken link, so other nodes are probed too after a failure.
+    if (prober.last_success_time() < std::exchange(probe_time, now)) ++node_index;
+    const auto offset = static_cast<ptrdiff_t>(node_index % nodes.size());
+    prober.StartProbing(std::next(nodes.begin(), offset)->first, now);
+    if (!prober.AreAllProbesFailingSince(contact_time)) continue;
+    for (const auto& stream : std::views::values(streams_) | std::views::filter(is_waiting)) {
+      stream->link_error = MakeCutOffError();
+    }
+    cut_off_time_ = now;
   }
 }
 

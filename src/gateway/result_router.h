@@ -52,12 +52,17 @@ class ResultRouter {
   Task<DeliveryOutcome> AcceptRows(StreamRows rows, bool is_compressed);
   // Completions arrive through the control log, so without it clients must use another gateway.
   Task<> EndStreamsWhileCutOff(Runtime& runtime);
+  // The same if no node can deliver rows. It probes the nodes while streams wait and get none.
+  Task<> EndStreamsWithoutNodes(Runtime& runtime);
   Task<> WatchControlState();
 
   ClusterLink& link_;
   // For all streams together: rows that are queued, and rows that wait to be queued.
   const size_t capacity_bytes_;
   size_t waiting_bytes_ = 0;
+  Time last_delivery_time_ = Time::min();
+  // When EndStreamsWithoutNodes last ended the streams.
+  Time cut_off_time_ = Time::min();
   std::map<uint64_t, std::shared_ptr<Stream>> streams_;
   Notifier changed_;
   TaskScope scope_;

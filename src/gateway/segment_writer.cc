@@ -46,7 +46,12 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
                ? kReserveTimeout
                : ClusterLink::kUnavailableTimeout;
   };
+  const uint32_t copy_count = link_.state().cluster.replication_factor();
   while (runtime.GetTime() - start_time < get_timeout()) {
+    if (IsCutOff()) {
+      co_return MakeRefusal(kCutOffFromNodesMessage, "cannot save the batch on ", copy_count,
+                            " hosts, because too few answer it");
+    }
     std::erase_if(write->copies, [&](const auto& copy) {
       const bool has_failed = copy->result && !copy->result->ok();
       if (has_failed) last_error = copy->result->status();
@@ -56,10 +61,26 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
     StartCopies(write);
     co_await write->changed.Wait(kRetryDelay);
     Holders holders = GetSyncedHolders(*write);
-    if (holders.size() == link_.state().cluster.replication_factor()) co_return holders;
+    if (holders.size() == copy_count) co_return holders;
   }
-  co_return MakeRefusal("cannot save the batch on ", link_.state().cluster.replication_factor(),
-                        " hosts: ", last_error.message());
+  co_return MakeRefusal("cannot save the batch on ", copy_count, " hosts: ", last_error.message());
+}
+
+bool SegmentWriter::IsCutOff() const {
+  if (link_.prober().CountDisconnectedNodes() == 0) return false;
+  const ControlState& state = link_.state();
+  std::vector<NodeId> holders;
+  bool has_unreachable_node = false;
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    if (!state.IsLasting(node) || state.SharesHost(node, holders)) continue;
+    if (link_.prober().IsUnreachable(node)) {
+      has_unreachable_node = true;
+      continue;
+    }
+    holders.push_back(node);
+    if (holders.size() == state.cluster.replication_factor()) return false;
+  }
+  return has_unreachable_node;
 }
 
 void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
@@ -197,6 +218,7 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
     copy->result = response.ok() ? Status::IOError("node ", copy->node, " has changed its address")
                                  : response.status();
     load.retry_time = now + kRetryDelay;
+    if (response.status().IsIOError()) link_.prober().StartProbing(copy->node, copy->start_time);
     if (IsReserveUsed(response.status())) write->retry_times[copy->node] = now + kReserveRetryDelay;
   }
   write->changed.NotifyAll();

@@ -55,6 +55,8 @@ class SegmentWriter {
     Time avoidance_end_time{};
   };
 
+  // Returns whether the nodes that this gateway cannot reach leave too few hosts for a segment.
+  bool IsCutOff() const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "control/control_timeouts.h"
+
 namespace buftree {
 namespace {
 
@@ -38,6 +40,21 @@ ResultRelay::ResultRelay(Rpc& rpc, LocalReplica& local)
     return ServeDeliveries(rpc_.runtime(), std::move(request),
                            [this](StreamRows rows) { return ForwardRows(std::move(rows)); });
   });
+  rpc.Serve<wire::ProbeNode>([this](const Message<wire::ProbeNode>& request) {
+    return ServeProbe(request.body.gateway());
+  });
+}
+
+Task<Reply<wire::ProbeNode>> ResultRelay::ServeProbe(uint32_t gateway_id) {
+  std::vector<std::string> addresses;
+  if (const auto gateway = state_.gateways.find(gateway_id); gateway != state_.gateways.end()) {
+    addresses.push_back(gateway->second.process().address());
+  }
+  const auto reply =
+      co_await rpc_.CallAny(std::move(addresses), wire::ProbeGateway(), kLinkProbeTimeouts);
+  Message<wire::ProbeNode::Response> response;
+  response.body.set_reaches_gateway(reply.ok());
+  co_return response;
 }
 
 Duration ResultRelay::GetCollectionTime() const {

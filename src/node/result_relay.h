@@ -36,6 +36,7 @@ class ResultRelay {
   std::vector<std::string> ChooseRelays(const wire::GatewayRecord& gateway,
                                         size_t failure_count) const;
   Task<DeliveryOutcome> ForwardRows(StreamRows rows);
+  Task<Reply<wire::ProbeNode>> ServeProbe(uint32_t gateway_id);
 
   Rpc& rpc_;
   LocalReplica& local_;

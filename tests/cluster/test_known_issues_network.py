@@ -82,18 +82,3 @@ def test_batch_is_refused_without_a_long_timeout(tmp_path: Path) -> None:
         )
         assert process, f"no answer within {_REFUSAL_TIMEOUT_SECONDS} s"
         assert process.returncode == _REFUSED_EXIT_CODE
-
-
-@pytest.mark.xfail(
-    reason="status is healthy while batches are refused, if nodes reach the coordinators but "
-    "cannot be reached",
-    raises=AssertionError,
-)
-def test_cluster_with_unreachable_nodes_is_not_healthy(tmp_path: Path) -> None:
-    with _open_partitioned_cluster(tmp_path) as cluster:
-        process = cluster.try_command(*_SUBMIT_ARGUMENTS, input_text="id\n2\n")
-        assert process, "the command timed out"
-        assert process.returncode == _REFUSED_EXIT_CODE
-        process = cluster.try_command("status")
-        assert process, "the command timed out"
-        assert "ready, healthy" not in process.stdout, "status is healthy"

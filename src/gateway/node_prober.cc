@@ -1,0 +1,77 @@
+#include "gateway/node_prober.h"
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+
+#include "control/calls.pb.h"
+#include "control/control_timeouts.h"
+
+namespace buftree {
+namespace {
+
+constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
+// Longer than the default node timeout, within which a node that has died becomes down.
+constexpr Duration kMinFailureDuration = std::chrono::seconds(7);
+// A pause of this gateway fails one probe, however long it lasts.
+constexpr int kMinFailureCount = 3;
+
+}  // namespace
+
+NodeProber::NodeProber(Rpc& rpc, const ControlState& state, uint32_t gateway_id)
+    : rpc_(rpc), state_(state), gateway_id_(gateway_id), scope_(rpc.runtime()) {
+  rpc.Serve<wire::ProbeGateway>([](Message<wire::ProbeGateway>) -> Task<Reply<wire::ProbeGateway>> {
+    co_return Message<wire::ProbeGateway::Response>();
+  });
+}
+
+void NodeProber::StartProbing(NodeId node, Time start_time) {
+  if (links_.try_emplace(node, Link{{start_time}, {start_time}}).second) {
+    scope_.Spawn(ProbeNode(node));
+  }
+}
+
+bool NodeProber::IsPersistent(const FailureRun& run) const {
+  return run.count >= kMinFailureCount &&
+         rpc_.runtime().GetTime() - run.start_time >= kMinFailureDuration;
+}
+
+bool NodeProber::IsUnreachable(NodeId node) const {
+  const auto link = links_.find(node);
+  return link != links_.end() && IsPersistent(link->second.timeouts);
+}
+
+size_t NodeProber::CountDisconnectedNodes() const {
+  return std::ranges::count_if(std::views::values(links_),
+                               [&](const Link& link) { return IsPersistent(link.failures); });
+}
+
+bool NodeProber::AreAllProbesFailingSince(Time time) const {
+  return std::max(time, last_success_time_) + kMinFailureDuration <= rpc_.runtime().GetTime() &&
+         CountDisconnectedNodes() > 0;
+}
+
+Task<> NodeProber::ProbeNode(NodeId node) {
+  Link& link = links_.at(node);
+  wire::ProbeNode request;
+  request.set_gateway(gateway_id_);
+  while (!state_.IsDown(node)) {
+    const auto response =
+        co_await rpc_.CallAny(state_.GetAddresses({&node, 1}), request, kLinkProbeTimeouts);
+    const Time now = rpc_.runtime().GetTime();
+    if (response.ok() && response->body.reaches_gateway()) {
+      last_success_time_ = now;
+      break;
+    }
+    ++link.failures.count;
+    if (response.ok()) {
+      link.timeouts = {now};
+    } else {
+      ++link.timeouts.count;
+    }
+    co_await Sleep(rpc_.runtime(), kProbeInterval);
+  }
+  links_.erase(node);
+}
+
+}  // namespace buftree

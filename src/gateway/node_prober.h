@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+
+#include "base/task.h"
+#include "control/control_state.h"
+#include "net/rpc.h"
+
+namespace buftree {
+
+// Clients avoid a gateway whose error starts with this.
+constexpr char kCutOffFromNodesMessage[] = "the gateway cannot use the nodes: ";
+
+// Finds the nodes that are not down in the control state, but with which this gateway cannot
+// exchange calls. It probes a node only on request, and then until a probe succeeds.
+class NodeProber {
+ public:
+  NodeProber(Rpc& rpc, const ControlState& state, uint32_t gateway_id);
+
+  // `start_time` is that of the failed call that gave the reason, or else the current time.
+  void StartProbing(NodeId node, Time start_time);
+
+  // Returns whether `node` has answered none of this gateway's probes for several seconds.
+  bool IsUnreachable(NodeId node) const;
+  // Returns the nodes that are unreachable, or that cannot call this gateway.
+  size_t CountDisconnectedNodes() const;
+  // Returns whether a node is disconnected, and several seconds have passed both since `time` and
+  // since the last probe of any node that succeeded.
+  bool AreAllProbesFailingSince(Time time) const;
+  Time last_success_time() const { return last_success_time_; }
+
+ private:
+  struct FailureRun {
+    Time start_time{};
+    int count = 0;
+  };
+
+  struct Link {
+    // Probes that failed in either direction, and those that the node did not answer.
+    FailureRun failures;
+    FailureRun timeouts;
+  };
+
+  bool IsPersistent(const FailureRun& run) const;
+  Task<> ProbeNode(NodeId node);
+
+  Rpc& rpc_;
+  const ControlState& state_;
+  const uint32_t gateway_id_;
+  // A node is present for as long as its ProbeNode task runs.
+  std::map<NodeId, Link> links_;
+  Time last_success_time_ = Time::min();
+  TaskScope scope_;
+};
+
+}  // namespace buftree

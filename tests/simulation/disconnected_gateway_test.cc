@@ -1,0 +1,118 @@
+// A gateway that reaches the coordinators, but not the nodes.
+
+#include "gateway/node_prober.h"
+#include "simulation/cluster_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+using testing::StartsWith;
+
+class DisconnectedGatewayTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    StartCluster();
+    SubmitUntilSaved(MakeInserts(0, kKeyCount));
+    table_name_ = CallGateway<std::vector<TableInfo>>(0, &Gateway::ListTables)->front().name;
+  }
+
+  template <typename T, typename Call>
+  Result<T> CallGateway(uint32_t id, Call call) {
+    return cluster_->RunTask(
+        cluster_->CallGateway<T>(cluster_->GetProcess(Role::kGateway, id), call, kTimeout));
+  }
+
+  void DisconnectNodes(const std::vector<uint32_t>& nodes) {
+    for (const uint32_t node : nodes) {
+      cluster_->network().Partition({cluster_->GetProcess(Role::kGateway, 0).address},
+                                    {GetNode(node).address});
+    }
+  }
+
+  // Returns the sequence number of a batch with one lookup.
+  Result<uint64_t> SubmitLookup(uint32_t gateway_id) {
+    return CallGateway<uint64_t>(gateway_id, [&](Gateway& gateway) -> Task<Result<uint64_t>> {
+      BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name_));
+      const std::string key = GetTableRange(upload.table.id).lower + WorkloadGenerator::MakeKey(1);
+      std::string packed;
+      AppendEntry({.key = key, .kind = EntryKind::kLookup}, packed);
+      BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, BuildSegment(packed, 0)));
+      co_return co_await gateway.CommitBatch(upload.id, {},
+                                             {.operation_count = 1, .has_queries = true});
+    });
+  }
+
+  // Subscribes through gateway 0, and reads until the batch is complete or the stream has ended.
+  Status ReadResults(uint64_t sequence) {
+    const auto read_results = [=](Gateway& gateway) -> Task<Status> {
+      BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetResultTable(sequence));
+      BUFTREE_CO_ASSIGN(const uint64_t id, co_await gateway.OpenResultStream(table.id, 0));
+      BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(id, std::vector(1, sequence)));
+      while (true) {
+        BUFTREE_CO_ASSIGN(const ResultEvents events, co_await gateway.ReadResults(id, seconds(1)));
+        if (!events.completed_sequences.empty()) co_return Status::OK();
+      }
+    };
+    return CallGateway<bool>(0,
+                             [&](Gateway& gateway) { return AdaptStatus(read_results(gateway)); })
+        .status();
+  }
+
+  void WaitForDisconnectedNodes(uint64_t node_count) {
+    WaitForStatus([&](const Json& status) {
+      const Json& gateway = status["processes"][cluster_->shape().node_count];
+      return gateway["counters"].value("disconnected_node_count", uint64_t{0}) == node_count;
+    });
+  }
+
+  std::string table_name_;
+};
+
+TEST_F(DisconnectedGatewayTest, RefusesBatchesAndIsReportedUntilThePartitionEnds) {
+  DisconnectNodes({0, 1, 2});
+  EXPECT_TRUE(IsRefusal(SubmitLookup(0).status()));
+  WaitForDisconnectedNodes(3);
+  EXPECT_THAT(SubmitLookup(0).status().message(), StartsWith(kCutOffFromNodesMessage));
+  EXPECT_TRUE(SubmitLookup(1).ok());
+  cluster_->network().Heal();
+  WaitForDisconnectedNodes(0);
+  EXPECT_TRUE(SubmitLookup(0).ok());
+}
+
+TEST_F(DisconnectedGatewayTest, EndsAStreamThatNoNodeCanReach) {
+  const uint64_t sequence = SubmitLookup(1).ValueOrDie();
+  DisconnectNodes({0, 1, 2, 3});
+  EXPECT_THAT(ReadResults(sequence).message(), StartsWith(kCutOffFromNodesMessage));
+  const auto open_stream = [](Gateway& gateway) { return gateway.OpenResultStream(1, 0); };
+  EXPECT_TRUE(IsRefusal(CallGateway<uint64_t>(0, open_stream).status()));
+  cluster_->network().Heal();
+  WaitForDisconnectedNodes(0);
+  EXPECT_EQ(ReadResults(sequence), Status::OK());
+}
+
+TEST_F(DisconnectedGatewayTest, RefusesToExport) {
+  DisconnectNodes({0, 1, 2, 3});
+  const auto chunk =
+      CallGateway<ExportChunk>(0, [&](Gateway& gateway) -> Task<Result<ExportChunk>> {
+        BUFTREE_CO_ASSIGN(const ExportInfo info,
+                          co_await gateway.BeginExport(table_name_, {}, {}, 0));
+        co_return co_await gateway.ReadExport(info.id, info.ranges.front());
+      });
+  EXPECT_THAT(chunk.status().message(), StartsWith(kCutOffFromNodesMessage));
+}
+
+TEST_F(DisconnectedGatewayTest, ServesDespiteOneBrokenLink) {
+  for (uint32_t node = 0; node < cluster_->shape().node_count; ++node) {
+    DisconnectNodes({node});
+    for (int count = 0; count < 4; ++count) {
+      EXPECT_EQ(ReadResults(SubmitLookup(0).ValueOrDie()), Status::OK());
+      RunFor(seconds(5));
+    }
+    cluster_->network().Heal();
+    WaitForDisconnectedNodes(0);
+  }
+}
+
+}  // namespace
+}  // namespace buftree
