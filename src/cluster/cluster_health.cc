@@ -233,6 +233,11 @@ Health AssessHealth(const json& status) {
     add_condition("not replicated", Severity::kWarning,
                   {"the replication factor is 1, so the loss of a node's disk loses data"});
   }
+  if (health.problems.empty() &&
+      status.at("available_host_count") == status.at("replication_factor")) {
+    add_condition("no spare host", Severity::kWarning,
+                  {"every batch needs all hosts, so it is refused while one is down or restarts"});
+  }
   return health;
 }
 

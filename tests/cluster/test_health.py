@@ -103,7 +103,7 @@ def test_too_few_hosts(private_cluster: LocalCluster, browser: webdriver.Chrome)
         views.wait_for_state("unavailable", "every batch is refused: it needs 2 hosts, and has 1")
         views.wait_for_metric("buftree_accepting_batches", "", 0)
         cluster.start(2)
-        views.wait_for_state("healthy")
+        views.wait_for_state("no spare host")
         views.wait_for_metric("buftree_accepting_batches", "", 1)
 
 
@@ -129,7 +129,7 @@ def test_full_disk(
             with pytest.raises(buftree.RefusedError, match="disk space"):
                 views.client.submit("numbers", _ROWS)
             ballast_path.unlink()
-            views.wait_for_state("healthy")
+            views.wait_for_state("no spare host")
         cluster.stop()
 
 
@@ -166,7 +166,7 @@ def test_a_takeover_and_then_no_coordinator(
     cluster = private_cluster
     cluster.start(2)
     with _open_views(cluster, browser) as views:
-        views.wait_for_state("healthy")
+        views.wait_for_state("no spare host")
         cluster.kill_processes(_get_coordinator_pids(cluster, "active"))
         views.wait_for_state("degraded", "down: coordinator")
         cluster.kill_processes(cluster.find_pids("coordinator"))
@@ -176,5 +176,5 @@ def test_a_takeover_and_then_no_coordinator(
         wait_for_text(browser, "#problems", r"has not answered for \d+ s")
         assert fetch_metrics(views.url) == {"buftree_up": {"": 0}}
         cluster.start(2)
-        views.wait_for_state("healthy")
+        views.wait_for_state("no spare host")
         wait_for_text(browser, "#age", "^$")

@@ -54,13 +54,3 @@ def test_results_do_not_wait_for_an_unreachable_segment_of_another_table(
         ]
         unanswered = concurrent.futures.wait(futures, _RESULT_TIMEOUT_SECONDS).not_done
     assert not unanswered
-
-
-@pytest.mark.xfail(
-    reason="status calls a cluster healthy that has only as many hosts as the replication factor, "
-    "although it refuses every batch while one of them is down",
-    raises=AssertionError,
-)
-def test_cluster_without_a_spare_host_is_not_healthy(private_cluster: LocalCluster) -> None:
-    private_cluster.start(2)
-    assert "ready, healthy" not in private_cluster.run("status", "--wait").stdout

@@ -84,7 +84,7 @@ def test_lost_node_is_removed_under_load(private_cluster: LocalCluster) -> None:
         shutil.rmtree(cluster.directory / "node1")
         cluster.run("drain-node", 1)
         cluster.run("remove-node", 1)
-        assert "ready, healthy" in cluster.run("status", "--wait").stdout
+        assert "no spare host" in cluster.run("status", "--wait").stdout
         assert _get_nodes(cluster, "state") == {0: "up", 2: "up"}
         # One of the two now has all data.
         cluster.kill_processes([_get_nodes(cluster, "pid")[0]])

@@ -10,7 +10,7 @@ namespace {
 TEST(ClusterHealthTest, NodeThatVerifiesADamagedDiskIsAProblem) {
   nlohmann::json status = nlohmann::json::parse(R"({
     "is_halted": false, "is_ready": true, "is_disk_space_low": false, "late_batch_count": 0,
-    "available_host_count": 2, "replication_factor": 2, "tables": [],
+    "available_host_count": 3, "replication_factor": 2, "tables": [],
     "processes": [{"role": "node", "id": 0, "host": "host0", "state": "up",
                    "counters": {"unverified_bytes": 0}}]
   })");
