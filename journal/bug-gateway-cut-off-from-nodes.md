@@ -9,7 +9,8 @@
 - **Fix.** After a failed call, and while its streams get no rows, a gateway probes nodes, and each node calls it back (`NodeProber`). After
   7 s of failures it refuses the work that needs those links, with an error for which both clients avoid it. It reports the number of such
   nodes, which makes the cluster degraded.
-- **Failed attempt.** At first an export only changed its error after the usual 10 s. Its waiting reads held the gateway's memory, so uploads
+- **Failed attempts.** Under a long `--node-timeout`, paused nodes ended the streams too, which `test_late_results_stay_late_after_a_takeover`
+  showed. Failures now count only while the node reports to the coordinator. At first an export only changed its error after the usual 10 s. Its waiting reads held the gateway's memory, so uploads
   behind them took 40 s. A read of replicas that are known to be unreachable now fails at once.
 - **Cost.** Two new calls. A gateway whose streams wait for rows makes one probe in 1 to 2 s. An idle cluster does not probe, so it notices
   a broken link only when it is used. Speed was not measured.

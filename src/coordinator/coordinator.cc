@@ -214,7 +214,12 @@ class CoordinatorProcess final : public Coordinator {
       *command.mutable_seen_position() = position;
       BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(std::move(command))).status());
     }
-    co_return Message<wire::SendReports::Response>();
+    Message<wire::SendReports::Response> response;
+    for (const NodeId node : request.body.probed_nodes()) {
+      if (monitor_.HasJustReported(node, runtime_.GetTime()))
+        response.body.add_reporting_nodes(node);
+    }
+    co_return response;
   }
 
   bool IsUnknownPosition(const wire::LogPosition& position) const {

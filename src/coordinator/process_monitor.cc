@@ -86,6 +86,11 @@ bool ProcessMonitor::IsReporting(wire::Role role, uint32_t id, Time now) const {
   return process != nullptr && now - process->report_time <= options_.node_timeout;
 }
 
+bool ProcessMonitor::HasJustReported(NodeId node, Time now) const {
+  const Process* process = FindProcess(wire::ROLE_NODE, node);
+  return process != nullptr && now - process->report_time <= kMinPauseDuration;
+}
+
 uint64_t ProcessMonitor::GetIncarnation(wire::Role role, uint32_t id) const {
   constexpr uint64_t kUnregistered = std::numeric_limits<uint64_t>::max();
   if (role == wire::ROLE_NODE) {

@@ -33,6 +33,8 @@ class ProcessMonitor {
   const wire::ProcessReport* FindReport(wire::Role role, uint32_t id) const;
   // Returns whether the process has reported within node_timeout.
   bool IsReporting(wire::Role role, uint32_t id, Time now) const;
+  // The same within a few heartbeats, however long node_timeout is.
+  bool HasJustReported(NodeId node, Time now) const;
 
   // Returns the round through which `node` has answered its queries and delivered the results.
   uint64_t GetDeliveredRound(NodeId node) const;

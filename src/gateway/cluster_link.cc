@@ -207,7 +207,14 @@ Task<> ClusterLink::SendReports() {
     AddProcessCounters(report, options_.process, rpc_.transport());
     AddCounter(report, "known_batch_count", state().batches.size());
     AddCounter(report, "disconnected_node_count", prober_.CountDisconnectedNodes());
-    std::ignore = co_await client_.Call(std::move(request));
+    const std::vector<NodeId> probed_nodes = prober_.ListProbedNodes();
+    request.mutable_probed_nodes()->Assign(probed_nodes.begin(), probed_nodes.end());
+    const auto response = co_await client_.Call(std::move(request));
+    for (const NodeId node : probed_nodes) {
+      if (!response.ok() || !std::ranges::contains(response->body.reporting_nodes(), node)) {
+        prober_.ForgetFailures(node);
+      }
+    }
     co_await Sleep(rpc_.runtime(), GetCounterInterval(state()));
   }
 }

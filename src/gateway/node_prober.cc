@@ -11,7 +11,7 @@ namespace buftree {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
-// Longer than the default node timeout, within which a node that has died becomes down.
+// Longer than the coordinator takes to notice that a node has stopped reporting.
 constexpr Duration kMinFailureDuration = std::chrono::seconds(7);
 // A pause of this gateway fails one probe, however long it lasts.
 constexpr int kMinFailureCount = 3;
@@ -29,6 +29,15 @@ void NodeProber::StartProbing(NodeId node, Time start_time) {
   if (links_.try_emplace(node, Link{{start_time}, {start_time}}).second) {
     scope_.Spawn(ProbeNode(node));
   }
+}
+
+std::vector<NodeId> NodeProber::ListProbedNodes() const {
+  return std::views::keys(links_) | std::ranges::to<std::vector>();
+}
+
+void NodeProber::ForgetFailures(NodeId node) {
+  const Time now = rpc_.runtime().GetTime();
+  if (const auto link = links_.find(node); link != links_.end()) link->second = {{now}, {now}};
 }
 
 bool NodeProber::IsPersistent(const FailureRun& run) const {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "base/task.h"
 #include "control/control_state.h"
@@ -13,14 +14,18 @@ namespace buftree {
 // Clients avoid a gateway whose error starts with this.
 constexpr char kCutOffFromNodesMessage[] = "the gateway cannot use the nodes: ";
 
-// Finds the nodes that are not down in the control state, but with which this gateway cannot
-// exchange calls. It probes a node only on request, and then until a probe succeeds.
+// Finds the nodes that report to the coordinator, but with which this gateway cannot exchange
+// calls. It probes a node only on request, and then until a probe succeeds.
 class NodeProber {
  public:
   NodeProber(Rpc& rpc, const ControlState& state, uint32_t gateway_id);
 
   // `start_time` is that of the failed call that gave the reason, or else the current time.
   void StartProbing(NodeId node, Time start_time);
+
+  std::vector<NodeId> ListProbedNodes() const;
+  // For a node that may be paused or dead, which no other gateway could use either.
+  void ForgetFailures(NodeId node);
 
   // Returns whether `node` has answered none of this gateway's probes for several seconds.
   bool IsUnreachable(NodeId node) const;

@@ -9,10 +9,40 @@ namespace {
 using std::chrono::seconds;
 using testing::StartsWith;
 
+// Returns the sequence number of a batch with one lookup.
+Task<Result<uint64_t>> CommitLookup(Gateway& gateway, std::string table_name) {
+  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(std::move(table_name)));
+  const std::string key = GetTableRange(upload.table.id).lower + WorkloadGenerator::MakeKey(1);
+  std::string packed;
+  AppendEntry({.key = key, .kind = EntryKind::kLookup}, packed);
+  BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, BuildSegment(packed, 0)));
+  co_return co_await gateway.CommitBatch(upload.id, {},
+                                         {.operation_count = 1, .has_queries = true});
+}
+
+// Reads until the batch is complete or the stream has ended.
+Task<Status> AwaitResults(Gateway& gateway, uint64_t sequence) {
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetResultTable(sequence));
+  BUFTREE_CO_ASSIGN(const uint64_t id, co_await gateway.OpenResultStream(table.id, 0));
+  BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(id, std::vector(1, sequence)));
+  while (true) {
+    BUFTREE_CO_ASSIGN(const ResultEvents events, co_await gateway.ReadResults(id, seconds(1)));
+    if (!events.completed_sequences.empty()) co_return Status::OK();
+  }
+}
+
+Task<Result<ExportChunk>> ReadFirstChunk(Gateway& gateway, std::string table_name) {
+  BUFTREE_CO_ASSIGN(const ExportInfo info,
+                    co_await gateway.BeginExport(std::move(table_name), {}, {}, 0));
+  co_return co_await gateway.ReadExport(info.id, info.ranges.front());
+}
+
 class DisconnectedGatewayTest : public ClusterFixture {
  protected:
   void SetUp() override {
-    StartCluster();
+    ClusterShape shape = MakeShape();
+    shape.coordinator.node_timeout = std::chrono::hours(1);
+    StartCluster(shape);
     SubmitUntilSaved(MakeInserts(0, kKeyCount));
     table_name_ = CallGateway<std::vector<TableInfo>>(0, &Gateway::ListTables)->front().name;
   }
@@ -30,33 +60,17 @@ class DisconnectedGatewayTest : public ClusterFixture {
     }
   }
 
-  // Returns the sequence number of a batch with one lookup.
   Result<uint64_t> SubmitLookup(uint32_t gateway_id) {
-    return CallGateway<uint64_t>(gateway_id, [&](Gateway& gateway) -> Task<Result<uint64_t>> {
-      BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name_));
-      const std::string key = GetTableRange(upload.table.id).lower + WorkloadGenerator::MakeKey(1);
-      std::string packed;
-      AppendEntry({.key = key, .kind = EntryKind::kLookup}, packed);
-      BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, BuildSegment(packed, 0)));
-      co_return co_await gateway.CommitBatch(upload.id, {},
-                                             {.operation_count = 1, .has_queries = true});
-    });
+    return CallGateway<uint64_t>(
+        gateway_id, [&](Gateway& gateway) { return CommitLookup(gateway, table_name_); });
   }
 
-  // Subscribes through gateway 0, and reads until the batch is complete or the stream has ended.
+  // Uses gateway 0.
   Status ReadResults(uint64_t sequence) {
-    const auto read_results = [=](Gateway& gateway) -> Task<Status> {
-      BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetResultTable(sequence));
-      BUFTREE_CO_ASSIGN(const uint64_t id, co_await gateway.OpenResultStream(table.id, 0));
-      BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(id, std::vector(1, sequence)));
-      while (true) {
-        BUFTREE_CO_ASSIGN(const ResultEvents events, co_await gateway.ReadResults(id, seconds(1)));
-        if (!events.completed_sequences.empty()) co_return Status::OK();
-      }
+    const auto call = [=](Gateway& gateway) {
+      return AdaptStatus(AwaitResults(gateway, sequence));
     };
-    return CallGateway<bool>(0,
-                             [&](Gateway& gateway) { return AdaptStatus(read_results(gateway)); })
-        .status();
+    return CallGateway<bool>(0, call).status();
   }
 
   void WaitForDisconnectedNodes(uint64_t node_count) {
@@ -91,14 +105,20 @@ TEST_F(DisconnectedGatewayTest, EndsAStreamThatNoNodeCanReach) {
   EXPECT_EQ(ReadResults(sequence), Status::OK());
 }
 
+TEST_F(DisconnectedGatewayTest, KeepsAStreamWhileTheNodesArePaused) {
+  const uint64_t sequence = SubmitLookup(1).ValueOrDie();
+  for (uint32_t node = 0; node < cluster_->shape().node_count; ++node) {
+    SimulatedRuntime* runtime = GetNode(node).runtime.get();
+    runtime->Pause();
+    cluster_->runtime().Schedule(seconds(40), [runtime] { runtime->Resume(); });
+  }
+  EXPECT_EQ(ReadResults(sequence), Status::OK());
+}
+
 TEST_F(DisconnectedGatewayTest, RefusesToExport) {
   DisconnectNodes({0, 1, 2, 3});
-  const auto chunk =
-      CallGateway<ExportChunk>(0, [&](Gateway& gateway) -> Task<Result<ExportChunk>> {
-        BUFTREE_CO_ASSIGN(const ExportInfo info,
-                          co_await gateway.BeginExport(table_name_, {}, {}, 0));
-        co_return co_await gateway.ReadExport(info.id, info.ranges.front());
-      });
+  const auto chunk = CallGateway<ExportChunk>(
+      0, [&](Gateway& gateway) { return ReadFirstChunk(gateway, table_name_); });
   EXPECT_THAT(chunk.status().message(), StartsWith(kCutOffFromNodesMessage));
 }
 
