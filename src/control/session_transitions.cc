@@ -208,6 +208,15 @@ Status ReserveSavedBatch(ControlState& state, wire::SessionRecord& session,
     EditSession(state, session, [&] { KeepLastBatches(session, session.sequences_size() - 1); });
     return Status::OK();
   }
+  // The session comes from another owner, whose quota may have been larger.
+  for (int count = session.sequences_size(); !is_counted && count > kMinRememberedCounters;) {
+    count = std::max(count / 2, kMinRememberedCounters);
+    const uint64_t kept_bytes =
+        EstimateSessionBytes(session) - kSavedBatchBytes * (session.sequences_size() - count);
+    if (!MakeRoomForSavedBatch(state, owner, kept_bytes)) continue;
+    EditSession(state, session, [&] { KeepLastBatches(session, count - 1); });
+    return Status::OK();
+  }
   return MakeRefusal(
       "the session quota of ", GetQuotas(state, owner).session_bytes, " bytes is used up by ",
       state.usage.GetUsage(owner).saved_sessions.names.size(),

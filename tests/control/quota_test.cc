@@ -168,6 +168,22 @@ TEST_F(QuotaTest, ALongSessionForgetsItsOldestBatchesAtTheQuota) {
   EXPECT_EQ(SubmitInSession(kReader, "job", kBatchCount - 1024).sequence(), kBatchCount - 1023);
 }
 
+TEST_F(QuotaTest, ATokenContinuesASessionThatIsLargerThanItsQuota) {
+  constexpr uint64_t kBatchCount = 6000;
+  for (uint64_t counter = 0; counter < kBatchCount; ++counter) {
+    ASSERT_EQ(SubmitInSession(0, "job", counter).sequence(), counter + 1);
+  }
+  std::set<uint64_t> owners;
+  for (uint64_t index = 1; index <= 25; ++index) owners.insert(2 * index);
+  SetTokens(owners);
+  const uint64_t quota_bytes = GetQuotas(state_, kWriter).session_bytes;
+  ASSERT_GT(state_.usage.CountSessionBytes(), quota_bytes);
+  ASSERT_EQ(GetStatus(SubmitInSession(kWriter, "job", kBatchCount)), Status::OK());
+  EXPECT_LE(state_.usage.CountSessionBytes(), quota_bytes);
+  EXPECT_TRUE(IsUnknownOutcome(GetStatus(SubmitInSession(kWriter, "job", 0))));
+  EXPECT_EQ(SubmitInSession(kWriter, "job", kBatchCount - 1023).sequence(), kBatchCount - 1022);
+}
+
 TEST_F(QuotaTest, UnconfirmedResultsHaveAQuota) {
   SetTokens({kWriter, kReader});
   const auto submit_lookup = [&](uint64_t owner) {
