@@ -19,42 +19,6 @@ namespace {
 // A process with a wrong address, directory or certificate exits within this time.
 constexpr std::chrono::seconds kStartupTime(1);
 
-// An edit of the cluster file can change the directory or the address of a running process. It is
-// recognized by either, or by the log file that StartMachine gave it.
-bool IsInstanceOf(const RunningProcess& running, const DeployedProcess& process,
-                  const Machine& machine) {
-  if (running.arguments.front() != process.role) return false;
-  for (const std::string& argument : process.arguments) {
-    if ((argument.starts_with("--dir=") ||
-         (argument.starts_with("--listen=") && !process.is_removed)) &&
-        std::ranges::contains(running.arguments, argument)) {
-      return true;
-    }
-  }
-  std::error_code ignored_error;
-  return std::filesystem::equivalent(std::format("/proc/{}/fd/2", running.handle.pid()),
-                                     GetLogPath(machine.directory, process), ignored_error);
-}
-
-Result<ProcessHandles> FindMachineProcesses(const Machine& machine) {
-  RaiseOpenFileLimit();
-  const auto has_role = [&](const std::vector<std::string>& arguments) {
-    return !arguments.empty() &&
-           std::ranges::contains(machine.processes, arguments.front(), &DeployedProcess::role);
-  };
-  ARROW_ASSIGN_OR_RAISE(std::vector<RunningProcess> candidates, FindProcesses(has_role));
-  ProcessHandles handles;
-  for (RunningProcess& running : candidates) {
-    const auto process = std::ranges::find_if(machine.processes, [&](const auto& deployed) {
-      return IsInstanceOf(running, deployed, machine);
-    });
-    if (process != machine.processes.end()) {
-      handles.emplace(process->GetName(), std::move(running.handle));
-    }
-  }
-  return handles;
-}
-
 // Returns the environment entry with which StartMachine marks its processes. No edit changes it.
 std::string FormatOriginVariable(const Deployment& deployment, const Machine& machine) {
   return std::format("BUFTREE_DEPLOYED_FROM={} {}", machine.name, deployment.path.string());
@@ -64,6 +28,44 @@ bool HasVariable(const ProcessHandle& process, const std::string& variable) {
   const std::string entries =
       ReadWholeFile(std::format("/proc/{}/environ", process.pid())).ValueOr("");
   return ('\0' + entries).contains('\0' + variable + '\0');
+}
+
+// An edit of the cluster file can change the directory or the address of a running process. It is
+// recognized by either, or by the log file that StartMachine gave it. Another cluster may use the
+// same address, so that counts only for a process that was started from this file.
+bool IsInstanceOf(const RunningProcess& running, const DeployedProcess& process,
+                  const Deployment& deployment, const Machine& machine) {
+  if (running.arguments.front() != process.role) return false;
+  for (const std::string& argument : process.arguments) {
+    if (!std::ranges::contains(running.arguments, argument)) continue;
+    if (argument.starts_with("--dir=") ||
+        (argument.starts_with("--listen=") && !process.is_removed &&
+         HasVariable(running.handle, FormatOriginVariable(deployment, machine)))) {
+      return true;
+    }
+  }
+  std::error_code ignored_error;
+  return std::filesystem::equivalent(std::format("/proc/{}/fd/2", running.handle.pid()),
+                                     GetLogPath(machine.directory, process), ignored_error);
+}
+
+Result<ProcessHandles> FindMachineProcesses(const Deployment& deployment, const Machine& machine) {
+  RaiseOpenFileLimit();
+  const auto has_role = [&](const std::vector<std::string>& arguments) {
+    return !arguments.empty() &&
+           std::ranges::contains(machine.processes, arguments.front(), &DeployedProcess::role);
+  };
+  ARROW_ASSIGN_OR_RAISE(std::vector<RunningProcess> candidates, FindProcesses(has_role));
+  ProcessHandles handles;
+  for (RunningProcess& running : candidates) {
+    const auto process = std::ranges::find_if(machine.processes, [&](const auto& deployed) {
+      return IsInstanceOf(running, deployed, deployment, machine);
+    });
+    if (process != machine.processes.end()) {
+      handles.emplace(process->GetName(), std::move(running.handle));
+    }
+  }
+  return handles;
 }
 
 }  // namespace
@@ -98,7 +100,7 @@ Result<std::vector<std::string>> StartMachine(const Deployment& deployment,
   ARROW_RETURN_NOT_OK(CreateDirectory(machine.directory));
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock,
                         LockFile(machine.directory / "deploy.lock", /*is_blocking=*/true));
-  ARROW_ASSIGN_OR_RAISE(const ProcessHandles running, FindMachineProcesses(machine));
+  ARROW_ASSIGN_OR_RAISE(const ProcessHandles running, FindMachineProcesses(deployment, machine));
   std::vector<std::string> environment = {FormatOriginVariable(deployment, machine)};
   for (char** variable = environ; *variable != nullptr; ++variable)
     environment.emplace_back(*variable);
@@ -123,7 +125,7 @@ Result<std::vector<std::string>> StartMachine(const Deployment& deployment,
 }
 
 Status StopMachine(const Deployment& deployment, const Machine& machine) {
-  ARROW_ASSIGN_OR_RAISE(ProcessHandles running, FindMachineProcesses(machine));
+  ARROW_ASSIGN_OR_RAISE(ProcessHandles running, FindMachineProcesses(deployment, machine));
   ARROW_RETURN_NOT_OK(StopProcesses(std::exchange(running, {})));
   const auto has_arguments = [](const auto& arguments) { return !arguments.empty(); };
   ARROW_ASSIGN_OR_RAISE(std::vector<RunningProcess> others, FindProcesses(has_arguments));

@@ -186,6 +186,21 @@ def test_stop_finds_processes_after_an_edit(deployment: Deployment, old: str, ne
     assert remaining_pids == []
 
 
+def test_stop_leaves_another_cluster_with_the_same_addresses(deployment: Deployment) -> None:
+    machine = f"{deployment.subnet}.1"
+    deployment.start_machine(machine)
+    processes = LocalCluster(deployment.directory)
+    pids = sorted(processes.find_pids())
+    assert len(pids) == 5
+    other_path = deployment.directory / "other.toml"
+    text = deployment.path.read_text()
+    other_path.write_text(
+        text.replace(f"{deployment.directory}/", f"{deployment.directory}/other/")
+    )
+    run_buftree("deploy", "stop", other_path, "--machine", machine)
+    assert sorted(processes.find_pids()) == pids
+
+
 def test_start_reports_why_a_process_exits(deployment: Deployment) -> None:
     error = deployment.run("start", "--machine", f"{deployment.subnet}.3", expected_exit_code=1)
     assert "coordinator2 exited while starting" in error

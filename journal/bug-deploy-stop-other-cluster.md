@@ -1,0 +1,8 @@
+# `deploy stop` ended another cluster's processes
+
+- **Found by** reading the code, in an independent test of the fix for `deploy stop` after an edit.
+- **Symptom:** with the file of a stopped cluster, it stopped a running one at the same addresses. `deploy start` took those processes as its own.
+- **Cause:** an equal `--listen` identified a process.
+- **Fix:** it does so only for a process that `deploy start` has marked with the same file and machine.
+- **Cost:** none.
+- **Test:** `test_stop_leaves_another_cluster_with_the_same_addresses`.
