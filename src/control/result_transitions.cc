@@ -99,6 +99,14 @@ void PublishSubscriptionChange(ControlState& state, uint64_t sequence) {
   state.cluster.set_subscription_revision(state.cluster.subscription_revision() + 1);
 }
 
+// Returns whether the stream has an incomplete subscription that awaits no round after `round`.
+bool IsDue(const ControlState& state, uint64_t sequence, uint64_t stream_id, uint64_t round) {
+  const wire::Subscription* subscription = state.FindSubscription(sequence, stream_id);
+  return subscription != nullptr && !subscription->is_complete() &&
+         (NeedsPass(*subscription) ? ControlState::kUnroutedRound : subscription->last_round()) <=
+             round;
+}
+
 void CompleteSubscription(ControlState& state, const wire::SubscriptionId& id) {
   // Nodes drop the rows of a fenced stream.
   if (!state.subscribed_sequences.contains(id.sequence()) || state.IsFenced(id.stream_id())) return;
@@ -251,7 +259,10 @@ void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& prog
         ++next;
         continue;
       }
-      if (is_subscribed) due_sequences.insert(sequence);
+      // A state from a snapshot lacks the outdated elements of `awaited`, so they must do nothing.
+      if (is_subscribed && (state.entry_version < 3 || IsDue(state, sequence, stream_id, round))) {
+        due_sequences.insert(sequence);
+      }
       next = awaited.erase(next);
     }
   }

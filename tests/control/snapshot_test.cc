@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/control_state.h"
+#include "control/transitions.h"
 
 namespace buftree {
 namespace {
@@ -34,6 +35,35 @@ TEST(SnapshotTest, LaterFormatVersionIsRefused) {
   snapshot.set_format_version(kControlFormatVersion + 1);
   EXPECT_TRUE(
       ControlState::ParseSnapshot(snapshot.SerializeAsString()).status().IsNotImplemented());
+}
+
+TEST(SnapshotTest, RepeatedSubscriptionChangesALoadedStateAsAReplayedOne) {
+  ControlState replayed;
+  RegisterGateway(replayed, {});
+  const uint64_t first_stream_id = uint64_t{1} << kRequestCounterBits;
+  wire::BatchRecord& batch = replayed.batches[1];
+  batch.set_sequence(1);
+  batch.set_has_open_results(true);
+  wire::Subscription& complete = *batch.add_subscriptions();
+  complete.set_stream_id(first_stream_id);
+  complete.set_is_complete(true);
+  wire::Subscription& repeated = *batch.add_subscriptions();
+  repeated.set_stream_id(first_stream_id + 1);
+  replayed.usage.AddBatch(batch);
+  for (const uint64_t last_round : {5, 9}) {
+    repeated.set_last_round(last_round);
+    replayed.UpdateBatchIndexes(1);
+  }
+  ControlState loaded = *ControlState::ParseSnapshot(replayed.SerializeSnapshot());
+
+  for (const uint64_t answered_round : {5, 9}) {
+    wire::RecordProgress progress;
+    progress.set_answered_round(answered_round);
+    for (ControlState* state : {&replayed, &loaded}) CompleteSubscriptions(*state, progress);
+    EXPECT_EQ(replayed.cluster.subscription_revision(), loaded.cluster.subscription_revision());
+    EXPECT_EQ(replayed.FindSubscription(1, first_stream_id + 1)->is_complete(),
+              answered_round == 9);
+  }
 }
 
 }  // namespace
