@@ -113,6 +113,15 @@ Status ReportAsCorruption(const Status& sync_status) {
   return MakeCorruption("cannot sync the control backup: ", sync_status.message());
 }
 
+// Makes the file of `generation` hold no backup.
+Status EraseFirstRecord(FileSystem& file_system, uint64_t generation) {
+  ARROW_ASSIGN_OR_RAISE(const auto file, file_system.OpenFile(GetFileName(generation)));
+  const AlignedBuffer zeros(kIoAlignment);
+  std::ranges::fill(zeros.span(), 0);
+  ARROW_RETURN_NOT_OK(file->Write(0, zeros.span(), IoPriority::kLog));
+  return ReportAsCorruption(file->Sync());
+}
+
 }  // namespace
 
 Result<BackupFiles> BackupFiles::Open(FileSystem& file_system) {
@@ -170,6 +179,10 @@ Status BackupFiles::WritePart(const Part& part) {
   const AlignedBuffer record = EncodeRecord(backup, part);
   ARROW_RETURN_NOT_OK(file->Write(backup.file_bytes, record.span(), IoPriority::kLog));
   if (part.position.index() != 0) ARROW_RETURN_NOT_OK(ReportAsCorruption(file->Sync()));
+  if (part.position.index() != 0 && stored_.generation == 0) {
+    // The other file may have been unreadable at Open, and have a higher generation.
+    ARROW_RETURN_NOT_OK(EraseFirstRecord(*file_system_, backup.generation + 1));
+  }
   backup.position = part.position;
   backup.data_bytes += part.data.size();
   backup.file_bytes += record.size();

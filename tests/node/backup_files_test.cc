@@ -96,5 +96,18 @@ TEST(BackupFilesTest, FullDiskStoresFurtherBackups) {
   EXPECT_EQ(ReadBackup(disk), "9:bc");
 }
 
+TEST(BackupFilesTest, FileThatWasUnreadableDoesNotOutrankALaterBackup) {
+  SimulatedFileSystem disk;
+  BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+  for (uint64_t id = 1; id <= 4; ++id) ASSERT_EQ(WritePart(files, id, 0, "old", id), Status::OK());
+  // As if every read had failed, this instance knows of no backup.
+  const SimulatedFileSystem::Snapshot old_files = disk.TakeSnapshot();
+  disk.Wipe();
+  files = BackupFiles::Open(disk).ValueOrDie();
+  disk.RestoreSnapshot(old_files);
+  ASSERT_EQ(WritePart(files, 5, 0, "new", 5), Status::OK());
+  EXPECT_EQ(ReadBackup(disk), "5:new");
+}
+
 }  // namespace
 }  // namespace buftree
