@@ -9,8 +9,7 @@ was running, and the original never had the row.
 Until then both clients refuse a copy whose original still exists. A first version kept the ports if the
 recorded path was gone, and so missed a directory that was moved and then copied.
 
-**Cost.** One field in `cluster.json`. A moved directory gets new gateway ports. A copy of a directory that this
-version has never started is not recognized.
+**Cost.** One field in `cluster.json`. A moved directory gets new gateway ports.
 
 **Test.** `test_copy_has_its_own_gateway_addresses`.
 

@@ -159,6 +159,11 @@ Result<std::optional<ClusterConfig>> ReadClusterConfig(const std::filesystem::pa
   }
 }
 
+bool LacksRecordedPath(const std::filesystem::path& directory) {
+  return PathExists(directory / kClusterConfigFileName) &&
+         !ReadConfigField(directory, "directory").is_string();
+}
+
 bool IsMovedOrCopied(const std::filesystem::path& directory) {
   const nlohmann::json recorded = ReadConfigField(directory, "directory");
   std::error_code ignored_error;

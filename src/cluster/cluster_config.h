@@ -52,6 +52,9 @@ std::vector<std::string> GetFlightAddresses(const ClusterConfig& config);
 // Returns nothing if `directory` holds no cluster.
 Result<std::optional<ClusterConfig>> ReadClusterConfig(const std::filesystem::path& directory);
 
+// Returns whether `directory` holds a cluster of version 0.2.0 or older, which recorded no path.
+bool LacksRecordedPath(const std::filesystem::path& directory);
+
 // Returns whether the cluster in `directory` was last started under another path.
 bool IsMovedOrCopied(const std::filesystem::path& directory);
 

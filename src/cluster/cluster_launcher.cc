@@ -48,23 +48,17 @@ class ClusterLauncher {
         supervisors_(GetCoordinatorAddresses(config), {}, credentials) {}
 
   Status Launch() {
-    const Clock::time_point deadline = Clock::now() + options_.start_timeout;
-    ARROW_RETURN_NOT_OK(FindProcesses());
-    ProgressBar progress("Starting");
-    while (true) {
-      ARROW_RETURN_NOT_OK(StartMissingProcesses());
-      const std::optional<Obstacle> obstacle = FindObstacle();
-      if (!obstacle) return Status::OK();
-      if (obstacle->is_permanent) return Status::IOError(obstacle->reason);
-      progress.SetProgress(std::nullopt, obstacle->reason);
-      if (Clock::now() >= deadline) {
-        return Status::IOError("the cluster is not ready after ",
-                               std::chrono::duration<double>(options_.start_timeout).count(),
-                               " s: ", obstacle->reason,
-                               QuoteLog(options_.directory, *obstacle->process));
-      }
-      std::this_thread::sleep_for(kPollInterval);
-    }
+    return LaunchUntil([this] { return FindObstacle(); });
+  }
+
+  Result<nlohmann::json> LaunchUntilStatus() {
+    Result<nlohmann::json> status;
+    ARROW_RETURN_NOT_OK(LaunchUntil([&]() -> std::optional<Obstacle> {
+      status = client_.GetStatus();
+      if (status.ok()) return std::nullopt;
+      return Obstacle{"status: " + status.status().message(), &processes_.front().process};
+    }));
+    return status;
   }
 
   Status StartProcesses() {
@@ -93,6 +87,26 @@ class ClusterLauncher {
   }
 
  private:
+  Status LaunchUntil(const std::function<std::optional<Obstacle>()>& find_obstacle) {
+    const Clock::time_point deadline = Clock::now() + options_.start_timeout;
+    ARROW_RETURN_NOT_OK(FindProcesses());
+    ProgressBar progress("Starting");
+    while (true) {
+      ARROW_RETURN_NOT_OK(StartMissingProcesses());
+      const std::optional<Obstacle> obstacle = find_obstacle();
+      if (!obstacle) return Status::OK();
+      if (obstacle->is_permanent) return Status::IOError(obstacle->reason);
+      progress.SetProgress(std::nullopt, obstacle->reason);
+      if (Clock::now() >= deadline) {
+        return Status::IOError("the cluster is not ready after ",
+                               std::chrono::duration<double>(options_.start_timeout).count(),
+                               " s: ", obstacle->reason,
+                               QuoteLog(options_.directory, *obstacle->process));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
   Status FindProcesses() {
     processes_.clear();
     ARROW_ASSIGN_OR_RAISE(auto handles, FindRunningProcesses(options_.directory));
@@ -167,6 +181,12 @@ class ClusterLauncher {
   std::vector<TrackedProcess> processes_;
 };
 
+Status StopGateways(const std::filesystem::path& directory) {
+  ARROW_ASSIGN_OR_RAISE(ProcessHandles handles, FindRunningProcesses(directory));
+  std::erase_if(handles, [](const auto& entry) { return !entry.first.starts_with("gateway"); });
+  return StopProcesses(handles);
+}
+
 Status RunLauncher(const ClusterConfig& config, const LocalClusterOptions& options,
                    const std::function<Status(ClusterLauncher&)>& run) {
   constexpr Duration kRequestTimeout = std::chrono::seconds(1);
@@ -191,6 +211,30 @@ Status LaunchCluster(const ClusterConfig& config, const LocalClusterOptions& opt
 
 Status StartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options) {
   return RunLauncher(config, options, &ClusterLauncher::StartProcesses);
+}
+
+Result<std::filesystem::path> ReadLastDirectory(ClusterConfig config,
+                                                const LocalClusterOptions& options) {
+  // A node would replace its record. No client knows the gateway's port.
+  config.nodes.clear();
+  config.gateways.resize(1);
+  config.gateways.front().port = 0;
+  ARROW_RETURN_NOT_OK(AssignPorts(config));
+  ARROW_RETURN_NOT_OK(StopGateways(options.directory));
+  std::filesystem::path directory = options.directory;
+  const Status status = RunLauncher(config, options, [&](ClusterLauncher& launcher) -> Status {
+    ARROW_ASSIGN_OR_RAISE(const nlohmann::json document, launcher.LaunchUntilStatus());
+    for (const nlohmann::json& process : document.at("processes")) {
+      const std::filesystem::path path = process.value("data_directory", "");
+      // Nodes that were started by hand have higher ids.
+      if (process.at("role") != "node" || path.filename() != GetProcessName(process)) continue;
+      directory = path.parent_path();
+      break;
+    }
+    return Status::OK();
+  });
+  ARROW_RETURN_NOT_OK(status & StopGateways(options.directory));
+  return directory;
 }
 
 std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory) {

@@ -14,6 +14,11 @@ Status LaunchCluster(const ClusterConfig& config, const LocalClusterOptions& opt
 // Starts the processes of `config` that are not running, without waiting. REQUIRES: as above.
 Status StartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options);
 
+// Returns the path under which the cluster last ran, by its control state, or options.directory if
+// that has no node. Leaves the coordinators running. REQUIRES: as above, and no node is running.
+Result<std::filesystem::path> ReadLastDirectory(ClusterConfig config,
+                                                const LocalClusterOptions& options);
+
 // Returns the directory of the processes' credentials, or an empty path without TLS.
 std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory);
 

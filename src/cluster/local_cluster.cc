@@ -1,5 +1,6 @@
 #include "cluster/local_cluster.h"
 
+#include <algorithm>
 #include <format>
 #include <random>
 #include <ranges>
@@ -86,10 +87,27 @@ Result<ClusterConfig> PlanCluster(const LocalClusterOptions& options) {
   return ApplyClusterOptions(stored, options);
 }
 
+// Also answers for a cluster of version 0.2.0 or older, whose coordinators it then starts.
+Result<bool> HasRunUnderAnotherPath(const LocalClusterOptions& options,
+                                    const ClusterConfig& config) {
+  if (!LacksRecordedPath(options.directory)) return IsMovedOrCopied(options.directory);
+  ARROW_ASSIGN_OR_RAISE(const ProcessHandles running, FindRunningProcesses(options.directory));
+  if (std::ranges::any_of(running,
+                          [](const auto& entry) { return entry.first.starts_with("node"); })) {
+    return false;
+  }
+  ARROW_ASSIGN_OR_RAISE(const std::filesystem::path last_directory,
+                        ReadLastDirectory(config, options));
+  std::error_code ignored_error;
+  return !std::filesystem::equivalent(options.directory, last_directory, ignored_error);
+}
+
 // Assigns the missing ports, and records `config` for the processes that are about to start.
-Status StoreClusterConfig(const std::filesystem::path& directory, ClusterConfig& config) {
+Status StoreClusterConfig(const LocalClusterOptions& options, ClusterConfig& config) {
+  const std::filesystem::path& directory = options.directory;
+  ARROW_ASSIGN_OR_RAISE(const bool has_other_path, HasRunUnderAnotherPath(options, config));
   // Otherwise the clients of a copy or its original would reach whichever cluster is running.
-  if (IsMovedOrCopied(directory)) {
+  if (has_other_path) {
     for (ProcessConfig& gateway : config.gateways) gateway.port = 0;
     ARROW_RETURN_NOT_OK(WriteCopyId(directory, config));
   }
@@ -119,7 +137,7 @@ Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& op
   if (options.is_secure && !IsSecureCluster(resolved.directory)) {
     ARROW_RETURN_NOT_OK(CreateCredentials(resolved.directory));
   }
-  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved.directory, config));
+  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved, config));
   ARROW_RETURN_NOT_OK(LaunchCluster(config, resolved));
   return GetFlightAddresses(config);
 }
@@ -143,7 +161,7 @@ Status RecoverLocalCluster(const std::filesystem::path& directory, const Recover
   ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, options.timeout));
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
   ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
-  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved.directory, config));
+  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved, config));
   ARROW_RETURN_NOT_OK(StartClusterProcesses(config, resolved));
   const auto addresses = GetCoordinatorAddresses(config) |
                          std::views::transform(&HostPort::ToString) |

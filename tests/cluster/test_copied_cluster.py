@@ -1,5 +1,6 @@
 """The clients of a local cluster's directory never reach its copy or its original."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -32,3 +33,28 @@ def test_copy_has_its_own_gateway_addresses(
     finally:
         copy.destroy()
         copy.remove_data_directories()
+
+
+def test_copy_of_an_older_version_has_its_own_gateway_addresses(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    def read_gateway_addresses(cluster: LocalCluster) -> set[str]:
+        return set(json.loads((cluster.directory / "cluster.json").read_text())["gateways"])
+
+    original, copy = private_cluster, LocalCluster(tmp_path / "copy")
+    original.start(2)
+    original.stop()
+    addresses = read_gateway_addresses(original)
+    config_path = original.directory / "cluster.json"
+    config = json.loads(config_path.read_text())
+    del config["directory"]
+    config_path.write_text(json.dumps(config))
+    shutil.copytree(original.directory, copy.directory)
+    try:
+        copy.start(2)
+        assert read_gateway_addresses(copy).isdisjoint(addresses)
+    finally:
+        copy.destroy()
+        copy.remove_data_directories()
+    original.start(2)
+    assert read_gateway_addresses(original) == addresses
