@@ -13,8 +13,8 @@
   the one faulty directory, and its supervisor keeps answering. With a quorum, its coordinator exits.
   It is never changed. A swapped directory without an id is recognized by its Raft id.
 - **Not chosen:** a random `--initial-cluster-token`. It would not protect clusters that already exist.
-- **Limit:** two directories that both predate the id cannot be told apart.
-  `tests/cluster/test_known_issues_coordinators.py` shows that.
+- **Later:** directories that predate the id, and those of a copy, are told apart
+  [by their logs](bug-coordinator-directory-of-a-copy.md).
 - **Cost:** one key in etcd and one empty file. A copy of a directory from before the upgrade is refused
   instead of updated. The added time of a start was not measured.
 - **Tests:** `tests/etcd/cluster_identity_test.cc`, `tests/cluster/test_coordinator_directories.py`.

@@ -3,13 +3,22 @@
 - **Found by** an independent test of the fix for foreign coordinator directories.
 - **Symptom:** a copied local cluster ran for a while. The original was then started with one of the
   copy's coordinator directories. It halted, its two good members were rebuilt from that directory, and
-  the recovery could lose the last batch.
-- **Cause:** a copy has the original's identity, and the two logs reuse the same Raft terms.
-- **Fix, in part:** at the first start of a copied or moved cluster, `cluster start` writes a random `COPY_ID` into its directory
-  and its coordinators'. The `cluster` commands refuse a coordinator directory with another one.
-- **Open:** a directory without that file is accepted: the original's in the copy, or one that was
-  rebuilt since. Deployments and coordinators that are started by hand have no such check. A whole fix
-  renews the identity in etcd and in all three directories, safely across a crash; it was not attempted.
-- **Cost:** one small file per directory of a copy.
-- **Tests:** `test_directory_of_a_copy_is_refused`, and the expected failure
-  `test_copy_refuses_a_directory_of_the_original`.
+  the recovery could lose the last batch. Two clusters of version 0.2.0 could be mixed in the same way.
+- **Cause:** a copy has the original's identity, old directories have none, and the two logs reuse the same Raft terms.
+- **First fix:** `cluster start` writes a random `COPY_ID` into a copy's directories, and refuses another one. That missed the
+  original's directory in the copy, deployments, and coordinators that are started by hand.
+- **Fix:** before a start, the supervisors compare their write-ahead logs. Committed entries of one cluster are equal at each index, and
+  every request has a unique id. A directory is foreign if
+  - its last committed request differs from another member's entry there, or the reverse;
+  - it is behind an index that all members had, but has a later term; or
+  - it has no identity and shares no entry with another member.
+
+  A copy may also just continue the log of a stopped original. That looks like one old and one lagging member, which is tolerated. So each
+  member, when it is verified and then once a minute, writes an index into the log that all three have. If both others lack it, the
+  directory is a copy's or both are old. No member starts then, and its coordinator exits with both remedies.
+- **Not chosen:** a new identity at a copy's first start. Nothing tells a deployment that it is a copy, and old directories have none.
+- **Left:** a directory with the same identity, no later term and no retained entry in common cannot be told from an old one. It is
+  updated, and changes neither of the others.
+- **Cost:** two old directories beside an intact one now need an operator. Each start reads the write-ahead logs again, and makes one more
+  audit; neither was timed. One key in etcd, and one call between supervisors.
+- **Tests:** `ClusterIdentityTest`, `ForeignMemberTest`, `tests/cluster/test_coordinator_directories.py`.

@@ -9,6 +9,7 @@
 #include "etcd/etcd_control_store.h"
 #include "etcd/etcd_methods.h"
 #include "etcd/logged_read.h"
+#include "etcd/raft_log.h"
 
 namespace buftree {
 namespace {
@@ -57,6 +58,11 @@ std::vector<AuditVerdict> JudgeSamples(Samples samples) {
   return verdicts;
 }
 
+bool AreAllVerified(std::span<const AuditVerdict> verdicts) {
+  return std::ranges::all_of(
+      verdicts, [](AuditVerdict verdict) { return verdict == AuditVerdict::kVerified; });
+}
+
 bool IsDamageShared(std::span<const AuditVerdict> verdicts, size_t id) {
   return verdicts[id] == AuditVerdict::kUnreadable &&
          std::ranges::count(verdicts, AuditVerdict::kUnreadable) > 1 &&
@@ -88,6 +94,19 @@ Result<std::vector<AuditVerdict>> MemberAuditor::AuditMembers(bool always_reads_
     }
   }
   return verdicts;
+}
+
+Status MemberAuditor::RecordCommonIndex() {
+  ARROW_ASSIGN_OR_RAISE(const auto status, members_[options_.id]->Call<etcd::StatusResponse>(
+                                               etcd::kStatusMethod, etcd::Empty()));
+  // A member that has applied the audit's probe has every earlier entry.
+  ARROW_ASSIGN_OR_RAISE(const auto verdicts, AuditOnce(/*always_reads_log=*/false));
+  if (!AreAllVerified(verdicts)) return Status::IOError("a member has not passed the audit");
+  etcd::PutRequest request;
+  request.set_key(kCommonIndexKey);
+  request.set_value(std::to_string(status.commit_index()));
+  return any_member_.Call<etcd::Empty>(etcd::kPutMethod, request, {.timeout = kProbeTimeout})
+      .status();
 }
 
 Result<std::vector<AuditVerdict>> MemberAuditor::AuditOnce(bool always_reads_log) {

@@ -54,6 +54,8 @@ inline bool IsValidSource(AuditVerdict verdict) {
 // have the same database, so that copies of a damaged member never outvote an intact one.
 std::vector<AuditVerdict> JudgeSamples(std::span<const std::optional<MemberSample>> samples);
 
+bool AreAllVerified(std::span<const AuditVerdict> verdicts);
+
 // Returns whether member `id` and another have a damaged control log, while a member that did not
 // answer may have an intact one.
 bool IsDamageShared(std::span<const AuditVerdict> verdicts, size_t id);
@@ -66,6 +68,9 @@ class MemberAuditor {
   // Returns a verdict for each member, in id order, or an error if the probe does not commit.
   // Unless `always_reads_log`, the control log is read only if the fingerprints differ.
   Result<std::vector<AuditVerdict>> AuditMembers(bool always_reads_log);
+
+  // Writes kCommonIndexKey, unless a member fails another audit.
+  Status RecordCommonIndex();
 
  private:
   Result<std::vector<AuditVerdict>> AuditOnce(bool always_reads_log);

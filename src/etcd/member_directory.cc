@@ -75,6 +75,18 @@ Result<RaftPosition> MemberDirectory::ReadPosition() const {
   return ReadRaftPosition(GetEtcdPath());
 }
 
+std::string MemberDirectory::DescribeInode() const {
+  struct stat info{};
+  if (stat((GetEtcdPath() / "member").c_str(), &info) != 0) return "";
+  return std::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+}
+
+bool MemberDirectory::AreFilesReplaced() const {
+  const std::string inode = DescribeInode();
+  // Version 0.2.0 recorded none.
+  return inode.empty() || ReadWholeFile(GetInodePath()).ValueOr(inode) != inode;
+}
+
 Status MemberDirectory::SetTlsPeerUrl(bool uses_tls) const {
   return uses_tls ? ReplaceFile(GetTlsMarkerPath(), "") : RemovePath(GetTlsMarkerPath());
 }

@@ -16,6 +16,7 @@ namespace buftree {
 //   etcd.previous/   the files that a rebuild replaces, until the replacement is verified
 //   IDENTITY-<coordinator id>-<cluster id>[-all]
 //                    empty; its name is the ClusterIdentity, and is replaced atomically
+//   INODE            the inode number and change time of etcd/member/ when it was last verified
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
 //   SURVIVOR         exists from when this member became the only voter until all members vote
@@ -33,6 +34,11 @@ class MemberDirectory {
 
   // Returns {0, 0} while the directory is marked for a rebuild. Thread-safe.
   Result<RaftPosition> ReadPosition() const;
+
+  // Returns whether etcd's files are missing, or are other ones than at the last RecordInode, as
+  // after a restore from a copy. A rollback of the whole file system goes unnoticed.
+  bool AreFilesReplaced() const;
+  Status RecordInode() const { return ReplaceFile(GetInodePath(), DescribeInode()); }
 
   bool HasTlsPeerUrl() const { return PathExists(GetTlsMarkerPath()); }
   Status SetTlsPeerUrl(bool uses_tls) const;
@@ -64,6 +70,10 @@ class MemberDirectory {
   // Returns an empty string if there is none.
   Result<std::string> FindIdentityName() const;
 
+  // Returns an empty string if etcd has no files.
+  std::string DescribeInode() const;
+
+  std::filesystem::path GetInodePath() const { return path_ / "INODE"; }
   std::filesystem::path GetPreviousPath() const { return path_ / "etcd.previous"; }
   std::filesystem::path GetMarkerPath() const { return path_ / "REJOINING"; }
   std::filesystem::path GetSurvivorMarkerPath() const { return path_ / "SURVIVOR"; }

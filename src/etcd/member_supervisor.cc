@@ -27,6 +27,7 @@ namespace buftree {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using supervisor::v2::GetEntryFingerprintRequest;
 using supervisor::v2::GetMemberStateRequest;
 using supervisor::v2::GetMemberStateResponse;
 using supervisor::v2::ReadRetainedLogRequest;
@@ -38,6 +39,7 @@ constexpr Duration kWarningInterval = std::chrono::seconds(5);
 constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kAuditInterval = std::chrono::seconds(5);
 constexpr Duration kAuditRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kCommonIndexInterval = std::chrono::minutes(1);
 constexpr Duration kIdentityRetryDelay = std::chrono::milliseconds(100);
 // A member that has not named a leader for this long is not reported as a voter.
 constexpr Duration kVoterTimeout = std::chrono::seconds(2);
@@ -84,17 +86,25 @@ Status MakeForeignDirectoryError(const MemberOptions& options) {
       "move it aside");
 }
 
+Status MakeLaterDirectoryError(const MemberOptions& options) {
+  return Status::IOError(
+      options.data_directory.string(),
+      " belongs to a copy of this cluster, or the directories of both other coordinators are old. "
+      "All were left unchanged. Correct --dir or the mounts. To keep the other two, move this "
+      "directory aside; to keep this one, start it once with --etcd-sole-survivor");
+}
+
+bool IsForeignToRunningMembers(std::span<const MemberState> states, size_t id) {
+  return CountConflicts(states, id) > 0 || IsAheadOfAllOthers(states, id);
+}
+
 // An operator's statement must not let etcd join the running members of another cluster.
-Status CheckRunningMembers(const MemberOptions& options, const MemberState& own_state) {
+Status CheckRunningMembers(const MemberOptions& options, const MemberDirectory& directory) {
   SupervisorClient supervisors(options.coordinator_addresses, {}, options.credentials);
-  for (uint32_t id = 0; id < options.coordinator_addresses.size(); ++id) {
-    if (id == options.id) continue;
-    const Result<MemberState> state = supervisors.GetState(id, /*includes_position=*/true);
-    if (state.ok() && state->is_running && AreOfDifferentClusters(own_state, *state)) {
-      return MakeForeignDirectoryError(options);
-    }
-  }
-  return Status::OK();
+  ARROW_ASSIGN_OR_RAISE(const auto states,
+                        supervisors.CompareWithRunningMembers(options.id, directory));
+  return IsForeignToRunningMembers(states, options.id) ? MakeForeignDirectoryError(options)
+                                                       : Status::OK();
 }
 
 std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(
@@ -115,6 +125,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       : options_(std::move(options)),
         directory_(std::move(directory)),
         handle_refusal_(std::move(handle_refusal)),
+        is_restored_(recovery != EtcdRecovery::kNone || directory_.AreFilesReplaced()),
         identity_(identity),
         recovery_(recovery),
         supervisors_(options_.coordinator_addresses, stop_.get_token(), options_.credentials),
@@ -150,6 +161,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
 
   bool IsVoter() const override { return is_verified_ && has_leader_; }
   bool NeedsRebuild() const override { return IsFailing() || directory_.IsMarkedForRebuild(); }
+  bool IsRestored() const override { return is_restored_; }
   int GetDamageCount() const override { return damage_count_; }
   bool IsLeader() const override { return is_voter_running_ && is_leader_; }
 
@@ -159,10 +171,19 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
                               GetMemberStateResponse* response) override {
     // It is read first: the log is final only if etcd had ended before.
     const bool is_stopped = etcd_pid_ == 0 && !is_voter_running_;
+    // It is read before the position, which it thus never exceeds.
+    const CommittedLogSummary log = request->includes_position()
+                                        ? SummarizeCommittedLog(directory_.GetEtcdPath())
+                                        : CommittedLogSummary{};
     const Result<RaftPosition> position =
         request->includes_position() ? directory_.ReadPosition() : RaftPosition{};
     // A running etcd may delete a file during the read.
     if (!position.ok() && etcd_pid_ != 0) return {grpc::INTERNAL, position.status().message()};
+    if (position.ValueOr(RaftPosition{}) != RaftPosition{}) {
+      response->mutable_last_request()->set_index(log.last_request.index);
+      response->mutable_last_request()->set_hash(log.last_request.hash);
+      response->set_common_index(log.common_index);
+    }
     response->set_id(options_.id);
     response->set_term(position.ValueOr(RaftPosition{}).term);
     response->set_index(position.ValueOr(RaftPosition{}).index);
@@ -181,6 +202,15 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
                                                   observed_stop_ids_.end());
     response->mutable_identity()->set_id(identity_.id);
     response->mutable_identity()->set_is_in_every_directory(identity_.is_in_every_directory);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status GetEntryFingerprint(grpc::ServerContext* /*context*/,
+                                   const GetEntryFingerprintRequest* request,
+                                   supervisor::v2::EntryFingerprint* response) override {
+    const EntryFingerprint entry = ReadEntryFingerprint(directory_.GetEtcdPath(), request->index());
+    response->set_index(entry.index);
+    response->set_hash(entry.hash);
     return grpc::Status::OK;
   }
 
@@ -271,6 +301,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   // not run without a quorum because of such a directory.
   Result<std::vector<MemberState>> CollectOwnClusterStates() {
     ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, supervisors_.CollectStates());
+    ARROW_RETURN_NOT_OK(supervisors_.CompareLogs(states, options_.id, directory_.GetEtcdPath()));
     ARROW_ASSIGN_OR_RAISE(const std::optional<size_t> foreign_id, FindForeignMember(states));
     if (!foreign_id) return states;
     if (foreign_id == options_.id) return MakeForeignDirectoryError(options_);
@@ -279,6 +310,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       return Status::Invalid("coordinator ", *foreign_id, " runs etcd of another cluster");
     }
     foreign.position = foreign.retained_position = {};
+    foreign.log = {};
     return states;
   }
 
@@ -292,6 +324,14 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   }
 
   Result<StartMode> ChooseStartModeWithoutQuorum(std::span<const MemberState> states) {
+    if (IsAheadOfAllOthers(states, options_.id))
+      return refusal_ = MakeLaterDirectoryError(options_);
+    for (size_t id = 0; id < states.size(); ++id) {
+      if (IsAheadOfAllOthers(states, id)) {
+        return Status::IOError("the directory of coordinator ", id,
+                               " belongs to a copy of this cluster, or both others are old");
+      }
+    }
     if (const auto id = FindLogForSoleSurvivor(states, options_.id, directory_.IsSoleSurvivor())) {
       spdlog::warn("the other etcd members are damaged or lost; this one becomes the only voter");
       if (*id != options_.id) {
@@ -348,9 +388,17 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       }
     }
     const RaftPosition position = directory_.ReadPosition().ValueOr(RaftPosition{});
+    ARROW_ASSIGN_OR_RAISE(const auto states,
+                          supervisors_.CompareWithRunningMembers(options_.id, directory_));
     ARROW_ASSIGN_OR_RAISE(const ClusterIdentity identity, rejoin_client_->ReadIdentity());
+    // Only a supervisor creates the identity, so one runs beside each voter.
+    if (identity.id != 0 && position != RaftPosition{} &&
+        std::ranges::none_of(
+            voter_ids, [&](uint32_t id) { return id != options_.id && states[id].is_running; })) {
+      return Status::IOError("no other coordinator has answered, so the logs were not compared");
+    }
     // A directory records only an id that its cluster has committed.
-    if ((identity_.id != 0 && identity.id == 0) ||
+    if ((identity_.id != 0 && identity.id == 0) || IsForeignToRunningMembers(states, options_.id) ||
         AreOfDifferentClusters({.position = position, .identity = identity_},
                                {.identity = identity})) {
       // Not Invalid, whose exit code stops restarts: the others may be the ones that are wrong.
@@ -395,7 +443,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const Clock::time_point start_time = Clock::now();
     next_audit_time_ = last_leader_time_ = start_time;
     stall_start_time_.reset();
-    next_identity_time_ = start_time;
+    next_identity_time_ = next_common_index_time_ = start_time;
     is_identity_current_ = false;
     Status reason;
     while (reason.ok() && !stop_.stop_requested()) {
@@ -494,12 +542,17 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       ARROW_RETURN_NOT_OK(directory_.MarkAsDamaged());
       return MakeCorruption("its data is damaged or has diverged, and will be rebuilt");
     }
+    if (rejoin_client_ && AreAllVerified(*verdicts) && Clock::now() >= next_common_index_time_ &&
+        auditor_.RecordCommonIndex().ok()) {
+      next_common_index_time_ = Clock::now() + kCommonIndexInterval;
+    }
     if (verdict == AuditVerdict::kUnreadable) {
       is_verified_ = false;
       ReportDelay(MakeCorruption("the control log is damaged in every member that answers"));
     } else if (verdict == AuditVerdict::kVerified && !is_verified_) {
       failure_count_ = std::min<int>(failure_count_, kMaxFailureCount - 1);
       ReportDelay(directory_.RemovePreviousFiles());
+      ReportDelay(directory_.RecordInode());
       last_leader_time_ = Clock::now();
       has_leader_ = true;
       is_verified_ = true;
@@ -579,6 +632,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   const MemberOptions options_;
   const MemberDirectory directory_;
   const RefusalHandler handle_refusal_;
+  const bool is_restored_;
   std::stop_source stop_;
   std::atomic<bool> is_voter_running_ = false;
   std::atomic<bool> is_verified_ = false;
@@ -603,6 +657,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   // Whether `identity_` has been read from etcd since its start.
   bool is_identity_current_ = false;
   Clock::time_point next_identity_time_;
+  Clock::time_point next_common_index_time_;
   Clock::time_point next_audit_time_;
   std::optional<Clock::time_point> stall_start_time_;
   Clock::time_point next_leader_poll_time_;
@@ -637,7 +692,7 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::Start(MemberOptions 
       return Status::Invalid("cannot recover etcd from ", options.data_directory.string(),
                              ": it holds no complete log");
     }
-    ARROW_RETURN_NOT_OK(CheckRunningMembers(options, {.position = position, .identity = identity}));
+    ARROW_RETURN_NOT_OK(CheckRunningMembers(options, directory));
   }
   if (recovery == EtcdRecovery::kSoleSurvivor) {
     ARROW_RETURN_NOT_OK(PrepareSoleSurvivor(directory));

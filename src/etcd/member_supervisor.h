@@ -32,8 +32,9 @@ enum class EtcdRecovery {
 // stalls on it. If a snapshot has copied the damage, the third member takes the entries that it
 // lacks from the write-ahead logs of the two, and becomes the only voter until they are rebuilt.
 //
-// A directory of another cluster or coordinator is never changed, and does not vote. While the
-// others have no quorum, it counts as the one faulty directory. Once they have one, it is refused.
+// A directory of another cluster, of a diverged copy of this one, or of another coordinator is
+// never changed, and does not vote. While the others have no quorum, it counts as the one faulty
+// directory. Once they have one, it is refused.
 //
 // After TLS is turned on, the members start with their http peer URLs, and then restart with https
 // one at a time, in id order.
@@ -60,6 +61,10 @@ class MemberSupervisor {
 
   // Returns whether the directory is known to be faulty and is not yet rebuilt. Thread-safe.
   virtual bool NeedsRebuild() const = 0;
+
+  // Returns whether the log may be older than when this member last ran: at its start, etcd's files
+  // were replaced or missing, or an EtcdRecovery was given.
+  virtual bool IsRestored() const = 0;
 
   // Returns how often this supervisor has found the directory damaged. Thread-safe.
   virtual int GetDamageCount() const = 0;

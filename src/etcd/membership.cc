@@ -11,11 +11,15 @@ namespace buftree {
 namespace {
 
 constexpr char kGetMemberStateMethod[] = "/buftree.supervisor.v2.Supervisor/GetMemberState";
+constexpr char kGetEntryFingerprintMethod[] =
+    "/buftree.supervisor.v2.Supervisor/GetEntryFingerprint";
 constexpr char kReadRetainedLogMethod[] = "/buftree.supervisor.v2.Supervisor/ReadRetainedLog";
 constexpr char kProbeKey[] = "/buftree-supervisor/probe";
 // Longer than an election.
 constexpr CallOptions kProbeCall{.timeout = std::chrono::milliseconds(1500)};
 constexpr CallOptions kSingleCall{.is_hedged = false};
+// It may read the whole write-ahead log.
+constexpr CallOptions kComparisonCall{.timeout = std::chrono::seconds(10), .is_hedged = false};
 constexpr CallOptions kLogCall{.timeout = std::chrono::seconds(30), .is_hedged = false};
 
 std::vector<std::string> GetOtherEndpoints(const MemberOptions& options) {
@@ -153,6 +157,52 @@ Result<std::vector<MemberState>> SupervisorClient::CollectStates(bool includes_p
   return states;
 }
 
+Status SupervisorClient::CompareLogs(std::span<MemberState> states, uint32_t own_id,
+                                     const std::filesystem::path& etcd_path) {
+  const auto read_entry = [&](uint32_t id, uint64_t index) -> Result<EntryFingerprint> {
+    if (id == own_id) return ReadEntryFingerprint(etcd_path, index);
+    supervisor::v2::GetEntryFingerprintRequest request;
+    request.set_index(index);
+    ARROW_ASSIGN_OR_RAISE(const auto entry,
+                          supervisors_[id]->Call<supervisor::v2::EntryFingerprint>(
+                              kGetEntryFingerprintMethod, request, kComparisonCall));
+    return EntryFingerprint{entry.index(), entry.hash()};
+  };
+  for (uint32_t id = 0; id < states.size(); ++id) {
+    const EntryFingerprint& last_request = states[id].log.last_request;
+    if (last_request.index == 0) continue;
+    std::vector<EntryFingerprint>& entries = states[id].compared_entries = {last_request};
+    for (const MemberState& other : states) {
+      const uint64_t index = other.log.last_request.index;
+      if (index == 0 || index > last_request.index ||
+          std::ranges::contains(entries, index, &EntryFingerprint::index)) {
+        continue;
+      }
+      ARROW_ASSIGN_OR_RAISE(const EntryFingerprint entry, read_entry(id, index));
+      if (entry.index != 0) entries.push_back(entry);
+    }
+  }
+  return Status::OK();
+}
+
+Result<std::vector<MemberState>> SupervisorClient::CompareWithRunningMembers(
+    uint32_t own_id, const MemberDirectory& directory) {
+  std::vector<MemberState> states(supervisors_.size());
+  MemberState& own_state = states[own_id];
+  ARROW_ASSIGN_OR_RAISE(own_state.identity, directory.ReadIdentity());
+  own_state.position = directory.ReadPosition().ValueOr(RaftPosition{});
+  if (own_state.position != RaftPosition{}) {
+    own_state.log = SummarizeCommittedLog(directory.GetEtcdPath());
+  }
+  for (uint32_t id = 0; id < states.size(); ++id) {
+    if (id == own_id) continue;
+    const Result<MemberState> state = GetState(id, /*includes_position=*/true);
+    if (state.ok() && state->is_running) states[id] = *state;
+  }
+  ARROW_RETURN_NOT_OK(CompareLogs(states, own_id, directory.GetEtcdPath()));
+  return states;
+}
+
 Status SupervisorClient::CheckAllVote() {
   for (uint32_t id = 0; id < supervisors_.size(); ++id) {
     ARROW_ASSIGN_OR_RAISE(const MemberState state, GetState(id, /*includes_position=*/false));
@@ -211,7 +261,9 @@ Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_positi
       .stop_id = response->stop_id(),
       .observed_stop_ids = {response->observed_stop_ids().begin(),
                             response->observed_stop_ids().end()},
-      .identity = {response->identity().id(), response->identity().is_in_every_directory()}};
+      .identity = {response->identity().id(), response->identity().is_in_every_directory()},
+      .log = {{response->last_request().index(), response->last_request().hash()},
+              response->common_index()}};
 }
 
 }  // namespace buftree

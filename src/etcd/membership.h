@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "etcd/cluster_identity.h"
 #include "etcd/etcd_command.h"
 #include "etcd/hedged_client.h"
+#include "etcd/member_directory.h"
 #include "etcd/start_rule.h"
 
 namespace buftree {
@@ -62,6 +64,16 @@ class SupervisorClient {
   Result<std::vector<MemberState>> CollectStates(bool includes_position = true);
 
   Result<MemberState> GetState(uint32_t id, bool includes_position);
+
+  // Fills `compared_entries` in `states`, which has all members in id order. The log of member
+  // `own_id` is read from `etcd_path`.
+  Status CompareLogs(std::span<MemberState> states, uint32_t own_id,
+                     const std::filesystem::path& etcd_path);
+
+  // Returns the compared states of member `own_id`, whose etcd is stopped, and of the others that
+  // answer and run etcd. The remaining states are empty.
+  Result<std::vector<MemberState>> CompareWithRunningMembers(uint32_t own_id,
+                                                             const MemberDirectory& directory);
 
   // Succeeds if every member is a verified voter, and none has yet to turn on TLS or to record the
   // cluster's identity.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
 #include <fstream>
 #include <functional>
 #include <limits>
@@ -12,10 +13,13 @@
 #include <set>
 #include <string>
 #include <system_error>
+#include <tuple>
 
 #include <absl/crc/crc32c.h>
+#include <xxhash.h>
 
 #include "base/bytes.h"
+#include "base/parse_number.h"
 #include "etcd/etcd.pb.h"
 #include "os/files.h"
 
@@ -64,9 +68,10 @@ std::string EncodeFrame(const etcd::WalRecord& record) {
 
 // Receives each entry, and each snapshot with empty `data`.
 using EntryVisitor = std::function<void(RaftPosition position, const std::string& data)>;
+using CommitVisitor = std::function<void(uint64_t commit_index)>;
 
-Result<FileSummary> SummarizeFile(const std::filesystem::path& path,
-                                  const EntryVisitor& visit = {}) {
+Result<FileSummary> SummarizeFile(const std::filesystem::path& path, const EntryVisitor& visit = {},
+                                  const CommitVisitor& visit_commit = {}) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return MakeSystemError("open", path);
   FileSummary summary;
@@ -91,6 +96,7 @@ Result<FileSummary> SummarizeFile(const std::filesystem::path& path,
       if (visit) visit({snapshot.term(), snapshot.index()}, {});
     } else if (record.type() == kHardStateRecord) {
       if (!state.ParseFromString(record.data())) break;
+      if (visit_commit) visit_commit(state.commit_index());
     }
     if (snapshot.index() <= state.commit_index()) {
       summary.committed_snapshot =
@@ -114,6 +120,62 @@ Result<std::set<std::filesystem::path>> ListLogFiles(const std::filesystem::path
     return Status::IOError("cannot list ", directory.string(), ": ", error.message());
   }
   return paths;
+}
+
+struct CommittedEntry {
+  EntryFingerprint fingerprint;
+  bool is_request = false;
+  // 0 unless the entry writes kCommonIndexKey.
+  uint64_t common_index = 0;
+};
+
+CommittedEntry DescribeEntry(RaftPosition position, const std::string& record) {
+  CommittedEntry description{{position.index, XXH3_64bits(record.data(), record.size())}};
+  etcd::WalEntry entry;
+  description.is_request =
+      position.term > kBootstrapTerm && entry.ParseFromString(record) && !entry.data().empty();
+  if (etcd::RaftRequest request; entry.data().contains(kCommonIndexKey) &&
+                                 request.ParseFromString(entry.data()) &&
+                                 request.put().key() == kCommonIndexKey) {
+    description.common_index = ParseNumber<uint64_t>(request.put().value()).value_or(0);
+  }
+  return description;
+}
+
+// Visits, in order, the entries that the file has and also records as committed.
+Status VisitCommittedEntries(const std::filesystem::path& path,
+                             const std::function<void(const CommittedEntry&)>& visit) {
+  std::deque<CommittedEntry> pending;
+  const auto add_entry = [&](RaftPosition position, const std::string& record) {
+    if (record.empty()) {
+      // A received snapshot replaces the uncommitted entries. A member's own precedes them.
+      if (!pending.empty() && pending.front().fingerprint.index <= position.index) pending.clear();
+      return;
+    }
+    while (!pending.empty() && pending.back().fingerprint.index >= position.index) {
+      pending.pop_back();
+    }
+    pending.push_back(DescribeEntry(position, record));
+  };
+  const auto commit_entries = [&](uint64_t commit_index) {
+    for (; !pending.empty() && pending.front().fingerprint.index <= commit_index;
+         pending.pop_front()) {
+      visit(pending.front());
+    }
+  };
+  return SummarizeFile(path, add_entry, commit_entries).status();
+}
+
+// Visits the committed entries of whole files, the newest first, until `visit` has returned true.
+void VisitFilesUntilFound(const std::filesystem::path& data_directory,
+                          const std::function<bool(const CommittedEntry&)>& visit) {
+  const auto paths = ListLogFiles(data_directory / "member" / "wal");
+  if (!paths.ok()) return;
+  bool is_found = false;
+  for (auto path = paths->rbegin(); path != paths->rend() && !is_found; ++path) {
+    std::ignore = VisitCommittedEntries(
+        *path, [&](const CommittedEntry& entry) { is_found |= visit(entry); });
+  }
 }
 
 struct LastFile {
@@ -167,6 +229,27 @@ Result<RaftPosition> ReadRaftPosition(const std::filesystem::path& data_director
 Result<uint64_t> ReadCommitIndex(const std::filesystem::path& data_directory) {
   ARROW_ASSIGN_OR_RAISE(const LastFile file, ReadLastFile(data_directory));
   return file.summary.hard_state.commit_index();
+}
+
+CommittedLogSummary SummarizeCommittedLog(const std::filesystem::path& data_directory) {
+  CommittedLogSummary summary;
+  VisitFilesUntilFound(data_directory, [&](const CommittedEntry& entry) {
+    if (entry.is_request && entry.fingerprint.index > summary.last_request.index) {
+      summary.last_request = entry.fingerprint;
+    }
+    summary.common_index = std::max(summary.common_index, entry.common_index);
+    return summary.common_index != 0;
+  });
+  return summary;
+}
+
+EntryFingerprint ReadEntryFingerprint(const std::filesystem::path& data_directory, uint64_t index) {
+  EntryFingerprint fingerprint;
+  VisitFilesUntilFound(data_directory, [&](const CommittedEntry& entry) {
+    if (entry.fingerprint.index == index) fingerprint = entry.fingerprint;
+    return fingerprint.index != 0;
+  });
+  return fingerprint;
 }
 
 Result<std::vector<RaftEntry>> ReadRaftEntries(const std::filesystem::path& data_directory,

@@ -29,6 +29,31 @@ Result<RaftPosition> ReadRaftPosition(const std::filesystem::path& data_director
 // Returns the highest index that the log records as committed.
 Result<uint64_t> ReadCommitIndex(const std::filesystem::path& data_directory);
 
+// A committed entry. Every request in a log has a unique id, so two logs that have diverged differ
+// in each later request, although their terms may be equal.
+struct EntryFingerprint {
+  uint64_t index = 0;
+  uint64_t hash = 0;
+
+  bool operator==(const EntryFingerprint&) const = default;
+};
+
+// The value of this etcd key is an index, in decimal, that the logs of all members have reached.
+constexpr char kCommonIndexKey[] = "/buftree-supervisor/common-index";
+
+struct CommittedLogSummary {
+  // Has index 0 if the log has no committed request.
+  EntryFingerprint last_request;
+  // The last value of kCommonIndexKey, or 0.
+  uint64_t common_index = 0;
+};
+
+// These two skip the files that they cannot read, as well as damaged records and all after them in
+// their file. etcd may be running.
+CommittedLogSummary SummarizeCommittedLog(const std::filesystem::path& data_directory);
+// Returns index 0 if the log lacks the entry.
+EntryFingerprint ReadEntryFingerprint(const std::filesystem::path& data_directory, uint64_t index);
+
 struct RaftEntry {
   RaftPosition position;
   // As stored in the log. Empty for the last entry of a received snapshot.

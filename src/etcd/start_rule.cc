@@ -21,18 +21,62 @@ bool IsExcludedBy(const MemberState& state, ClusterIdentity identity) {
   return identity.id != 0 && identity.id != state.identity.id;
 }
 
+bool HasDivergedFrom(const MemberState& state, const MemberState& other) {
+  const EntryFingerprint& request = other.log.last_request;
+  const auto entry =
+      std::ranges::find(state.compared_entries, request.index, &EntryFingerprint::index);
+  if (entry != state.compared_entries.end() && *entry != request) return true;
+  // The logs may not overlap. An old directory of the same cluster has no later term.
+  return state.position.index < other.log.common_index && state.position.term > other.position.term;
+}
+
+bool HasRequests(const MemberState& state) { return state.log.last_request.index != 0; }
+
+bool LacksEvidenceOfMembership(std::span<const MemberState> states, const MemberState& state) {
+  return state.identity.id == 0 && std::ranges::none_of(states, [&](const MemberState& other) {
+           return &other != &state &&
+                  (std::ranges::contains(other.compared_entries, state.log.last_request) ||
+                   std::ranges::contains(state.compared_entries, other.log.last_request));
+         });
+}
+
+// A member that was killed before it learned `is_in_every_directory` takes it from the others.
+MemberState CompleteIdentity(std::span<const MemberState> states, MemberState state) {
+  for (const MemberState& other : states) {
+    if (other.identity.id != state.identity.id) continue;
+    state.identity.is_in_every_directory |= other.identity.is_in_every_directory;
+  }
+  return state;
+}
+
 }  // namespace
 
 bool AreOfDifferentClusters(const MemberState& first, const MemberState& second) {
-  return IsExcludedBy(first, second.identity) || IsExcludedBy(second, first.identity);
+  return IsExcludedBy(first, second.identity) || IsExcludedBy(second, first.identity) ||
+         HasDivergedFrom(first, second) || HasDivergedFrom(second, first);
+}
+
+size_t CountConflicts(std::span<const MemberState> states, size_t id) {
+  const MemberState& state = states[id];
+  return std::ranges::count_if(states, [&](const MemberState& other) {
+    if (&other == &state) return false;
+    return AreOfDifferentClusters(CompleteIdentity(states, state),
+                                  CompleteIdentity(states, other)) ||
+           (HasRequests(state) && HasRequests(other) &&
+            (LacksEvidenceOfMembership(states, state) || LacksEvidenceOfMembership(states, other)));
+  });
+}
+
+bool IsAheadOfAllOthers(std::span<const MemberState> states, size_t id) {
+  return std::ranges::count_if(states, [&](const MemberState& other) {
+           return &other != &states[id] && HasRequests(other) &&
+                  other.position.index < states[id].log.common_index;
+         }) > 1;
 }
 
 Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> states) {
-  std::vector<size_t> conflict_counts;
-  for (const MemberState& state : states) {
-    conflict_counts.push_back(
-        std::ranges::count_if(states, std::bind_front(AreOfDifferentClusters, std::cref(state))));
-  }
+  std::vector<size_t> conflict_counts(states.size());
+  for (size_t id = 0; id < states.size(); ++id) conflict_counts[id] = CountConflicts(states, id);
   const auto most = std::ranges::max_element(conflict_counts);
   if (*most == 0) return std::nullopt;
   // Each conflict is counted for both of its members.

@@ -40,10 +40,23 @@ struct MemberState {
   // The `stop_id` of every member, as observed before this member's etcd started. May be empty.
   std::vector<uint64_t> observed_stop_ids = {};
   ClusterIdentity identity = {};
+  // Empty whenever `position` is.
+  CommittedLogSummary log = {};
+  // Its own entries at the indexes of the other members' `log.last_request`, as far as it has them.
+  std::vector<EntryFingerprint> compared_entries = {};
 };
 
-// Returns whether the directories of two members cannot belong to one cluster.
+// Returns whether the directories of two members cannot belong to one cluster, by their identities
+// or because their logs have diverged, as those of a cluster and its copy do.
 bool AreOfDifferentClusters(const MemberState& first, const MemberState& second);
+
+// Returns how many members belong to another cluster than member `id`. A directory without an
+// identity also does so unless its log shares an entry with another member's.
+size_t CountConflicts(std::span<const MemberState> states, size_t id);
+
+// Returns whether the log of member `id` records that all members had an entry which both others
+// lack. Either its directory is from a copy of the cluster, or both others are old.
+bool IsAheadOfAllOthers(std::span<const MemberState> states, size_t id);
 
 // Returns the member whose directory is of another cluster than those of all others, or nothing if
 // there is only one cluster. Fails if there are several, but no such member.

@@ -1,5 +1,7 @@
 #include "etcd/cluster_identity.h"
 
+#include <algorithm>
+
 #include "base/status_matchers.h"
 #include "etcd/etcd_cluster.h"
 
@@ -37,6 +39,40 @@ class ClusterIdentityTest : public testing::TestWithParam<Origin> {
     std::filesystem::rename(temporary, cluster_.GetDirectory(1));
   }
 
+  // Runs a copy of the stopped cluster until it has `entry_count` entries. The original is then
+  // back in place, and RestoreDirectory puts a directory of the copy there.
+  void RunCopy(uint64_t entry_count) {
+    for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) cluster_.SaveDirectory(id);
+    const uint64_t copied_index = std::max(ReadPosition(0).index, ReadPosition(1).index);
+    cluster_.StartAll();
+    AppendThrough(*store_, entry_count);
+    // A later start records a later index, without the wait of a minute.
+    WaitUntil([&] {
+      if (SummarizeCommittedLog(cluster_.GetDirectory(2) / "etcd").common_index > copied_index) {
+        return true;
+      }
+      cluster_.Kill(2);
+      cluster_.StartAll();
+      return false;
+    });
+    ExpectEqualMembers(cluster_, entry_count);
+    cluster_.KillAll();
+    for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) cluster_.SwapWithSavedDirectory(id);
+  }
+
+  RaftPosition ReadPosition(uint32_t id) const {
+    return *ReadRaftPosition(cluster_.GetDirectory(id) / "etcd");
+  }
+
+  // Expects that the other two serve their `entry_count` entries without member 2.
+  void ExpectLastMemberIsRefusedAndKept(uint64_t entry_count) {
+    const RaftPosition position = ReadPosition(2);
+    cluster_.StartStoppedMembers();
+    ASSERT_NO_FATAL_FAILURE(ExpectRefusal(2));
+    ExpectEntries(*store_, entry_count);
+    EXPECT_EQ(ReadPosition(2), position);
+  }
+
   // Fails as soon as the member starts instead.
   void ExpectRefusal(uint32_t id) {
     WaitUntil([&] { return cluster_.IsRefused(id) || cluster_.GetEtcdPid(id); });
@@ -65,6 +101,45 @@ TEST_P(ClusterIdentityTest, LongerLogOfAnEarlierClusterIsRefusedAndKept) {
   EXPECT_EQ(*ReadRaftPosition(cluster_.GetDirectory(2) / "etcd"), position);
 
   std::filesystem::remove_all(cluster_.GetDirectory(2) / "etcd");
+  cluster_.StartAll();
+  ExpectEqualMembers(cluster_, 10);
+}
+
+TEST_F(ClusterIdentityTest, ClustersWithoutIdentitiesAreToldApart) {
+  CreateCluster(Origin::kUnsupervised, 200);
+  MoveAllDirectoriesAside();
+  CreateCluster(Origin::kUnsupervised, 10);
+  cluster_.RestoreDirectory(2);
+  ExpectLastMemberIsRefusedAndKept(10);
+}
+
+TEST_F(ClusterIdentityTest, LongerLogOfADivergedCopyIsRefusedAndKept) {
+  CreateCluster(Origin::kSupervised, 10);
+  RunCopy(300);
+  CreateCluster(Origin::kSupervised, 20);
+  cluster_.RestoreDirectory(2);
+  ExpectLastMemberIsRefusedAndKept(20);
+}
+
+TEST_F(ClusterIdentityTest, ShorterLogOfADivergedCopyDoesNotJoinARunningCluster) {
+  CreateCluster(Origin::kSupervised, 10);
+  RunCopy(20);
+  cluster_.StartAll();
+  AppendThrough(*store_, 300);
+  ExpectEqualMembers(cluster_, 300);
+  cluster_.Kill(2);
+  cluster_.RestoreDirectory(2);
+  ExpectLastMemberIsRefusedAndKept(300);
+}
+
+TEST_F(ClusterIdentityTest, LogOfACopyThatContinuesTheOriginalsIsRefused) {
+  CreateCluster(Origin::kSupervised, 10);
+  RunCopy(20);
+  cluster_.RestoreDirectory(2);
+  cluster_.StartStoppedMembers();
+  ASSERT_NO_FATAL_FAILURE(ExpectRefusal(2));
+  cluster_.Kill(2);
+  cluster_.EraseDirectory(2);
   cluster_.StartAll();
   ExpectEqualMembers(cluster_, 10);
 }

@@ -119,7 +119,7 @@ class EtcdCluster {
     ProcessHandle::Open(*GetEtcdPid(id))->SendSignal(signal_number);
   }
 
-  // REQUIRES, for these three: the member is not running.
+  // REQUIRES, for these four: the member is not running.
   void SaveDirectory(uint32_t id) const {
     std::filesystem::remove_all(GetCopyPath(id));
     std::filesystem::copy(GetDirectory(id), GetCopyPath(id),
@@ -128,6 +128,12 @@ class EtcdCluster {
   void RestoreDirectory(uint32_t id) const {
     EraseDirectory(id);
     std::filesystem::rename(GetCopyPath(id), GetDirectory(id));
+  }
+  void SwapWithSavedDirectory(uint32_t id) const {
+    const std::filesystem::path temporary = directory_.path() / "swapped";
+    std::filesystem::rename(GetDirectory(id), temporary);
+    RestoreDirectory(id);
+    std::filesystem::rename(temporary, GetCopyPath(id));
   }
   void EraseDirectory(uint32_t id) const { std::filesystem::remove_all(GetDirectory(id)); }
 

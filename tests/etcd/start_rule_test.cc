@@ -113,5 +113,45 @@ TEST(StartRuleTest, AMemberIsForeignOnlyIfTheOthersAgree) {
   EXPECT_TRUE(FindForeignMember(std::array{first, second, upgrading}).status().IsInvalid());
 }
 
+// A member of cluster 1 whose last request is at `index`.
+MemberState MakeComparedState(uint64_t term, uint64_t index, uint64_t common_index) {
+  return {.position = {term, index},
+          .identity = {.id = 1},
+          .log = {{index, index}, common_index},
+          .compared_entries = {{index, index}}};
+}
+
+TEST(ForeignMemberTest, OldLogWithoutOverlapIsForeignOnlyWithALaterTerm) {
+  std::vector states = {MakeComparedState(3, 900, 800), MakeComparedState(3, 900, 800),
+                        MakeComparedState(3, 100, 90)};
+  EXPECT_EQ(*FindForeignMember(states), std::nullopt);
+  states[2].position.term = 4;
+  EXPECT_EQ(*FindForeignMember(states), 2);
+}
+
+TEST(ForeignMemberTest, LogWithoutOverlapAndIdentityIsForeign) {
+  std::vector states = {MakeComparedState(3, 900, 0), MakeComparedState(3, 900, 0),
+                        MakeComparedState(3, 100, 0)};
+  for (MemberState& state : states) state.identity = {};
+  EXPECT_EQ(*FindForeignMember(states), 2);
+  states[0].compared_entries.push_back(states[2].log.last_request);
+  EXPECT_EQ(*FindForeignMember(states), std::nullopt);
+}
+
+TEST(ForeignMemberTest, OneMemberKnowsThatEveryDirectoryHasTheIdentity) {
+  const std::vector<MemberState> states = {{.position = {3, 900}, .identity = {1, true}},
+                                           {.position = {3, 900}, .identity = {1, false}},
+                                           {.position = {2, 100}}};
+  EXPECT_EQ(*FindForeignMember(states), 2);
+}
+
+TEST(ForeignMemberTest, OneOldAndOneLaggingMemberDoNotMakeTheThirdForeign) {
+  std::vector states = {MakeComparedState(3, 900, 500), MakeComparedState(3, 500, 400),
+                        MakeComparedState(3, 100, 90)};
+  EXPECT_FALSE(IsAheadOfAllOthers(states, 0));
+  states[0].log.common_index = 501;
+  EXPECT_TRUE(IsAheadOfAllOthers(states, 0));
+}
+
 }  // namespace
 }  // namespace buftree
