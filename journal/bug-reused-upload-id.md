@@ -11,7 +11,6 @@
   backup, so an older control log halts. A node that no coordinator of its cluster answers logs that.
 - **Cost.** Log format version 2, with 72 bytes more per group. A new gateway's first segments wait until the holders know it.
   Version 1 files without a readable checkpoint are set aside, and their segments copied again.
-- **Left.** An older log serves until a node with a later position registers. A log that lacks only the commit of a stored segment
-  is noticed through the backup alone, which is up to 1 s behind. `tests/cluster/test_known_issues_control_log.py` shows the
-  first: with four nodes, of which two run before the restore and the other two after it, two batches get sequence number 1.
+- **Left.** A log that lacks only the commit of a stored segment is noticed through the backup alone, which is up to 1 s behind.
+  [bug-restored-etcd-serves.md](bug-restored-etcd-serves.md) covers the time before a node with a later position registers.
 - **Tests.** `DataDirectoryTest`, `SegmentLogTest.RefusesOtherContentsForAStoredId`.

@@ -133,6 +133,8 @@ std::vector<std::string> ListOutages(const json& status) {
   std::vector<std::string> problems;
   if (status.at("is_halted") == true) {
     problems.push_back(fmt::format("halted: the control log lost entries; {}", kRecoveryAdvice));
+  } else if (status.value("is_log_unverified", false)) {
+    problems.emplace_back(kUnverifiedLogMessage);
   }
   if (!HasEnoughHosts(status)) {
     problems.push_back(fmt::format("every batch is refused: it needs {} hosts, and has {}",
@@ -208,7 +210,8 @@ bool IsProcessServing(const json& process) {
 }
 
 bool AcceptsBatches(const json& status) {
-  return status.at("is_halted") == false && HasEnoughHosts(status);
+  return status.at("is_halted") == false && !status.value("is_log_unverified", false) &&
+         HasEnoughHosts(status);
 }
 
 Health AssessHealth(const json& status) {

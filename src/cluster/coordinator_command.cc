@@ -131,6 +131,7 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   const auto store = CreateEtcdControlStore(arguments.store);
   arguments.coordinator.process = process->options();
   if (supervisor) {
+    arguments.coordinator.is_store_restored = supervisor->IsRestored();
     arguments.coordinator.process.counter_readers["is_etcd_voter"] = [&supervisor] {
       return supervisor->IsVoter();
     };

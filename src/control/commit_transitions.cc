@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/copies.h"
+#include "control/recovery_transitions.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -38,6 +39,7 @@ std::optional<wire::Outcome> CheckSessionOrder(const wire::SessionRecord& sessio
 }
 
 Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
+  ARROW_RETURN_NOT_OK(CheckRestoredLog(state));
   if (state.FindTable(command.table_id()) == nullptr) {
     return MakeRefusal("the table was dropped during the upload");
   }

@@ -120,6 +120,16 @@ Status MakeObsoleteError() {
       "again only with an empty directory");
 }
 
+Status CheckRestoredLog(const ControlState& state) {
+  if (!state.cluster.pending_verification().is_store_restored()) return Status::OK();
+  return MakeRefusal(kUnverifiedLogMessage);
+}
+
+bool NeedsVerifiedLog(const wire::ClientRequest& request) {
+  return request.has_commit_batch() || request.has_create_table() || request.has_drop_table() ||
+         request.has_open_session() || request.has_begin_export();
+}
+
 void RecordBackup(ControlState& state, const wire::BackupMark& mark) {
   if (mark.position().index() > state.cluster.backup().position().index() &&
       state.ContainsPosition(mark.position())) {

@@ -19,6 +19,10 @@ constexpr uint64_t kReservedNumberCount = 1'000'000;
 inline constexpr std::string_view kRecoveryAdvice =
     "run `buftree cluster recover` or `buftree deploy recover`";
 
+inline constexpr std::string_view kUnverifiedLogMessage =
+    "too few nodes have started to verify that the control log is current; start the others, with "
+    "empty directories if theirs are lost";
+
 // Returns the sum of the counters whose values must never be issued twice.
 uint64_t CountIssuedNumbers(const ControlState& state);
 
@@ -40,6 +44,11 @@ bool IsFormerRpcClusterId(const ControlState& state, uint64_t rpc_cluster_id);
 Status MakeHaltedError();
 // Returns the error for a command whose proposer has seen an entry that a recovery has discarded.
 Status MakeObsoleteError();
+
+// Returns a refusal while a restored log may be an old copy.
+Status CheckRestoredLog(const ControlState& state);
+// Returns whether `request` would issue a number again, or give an outdated answer, on such a log.
+bool NeedsVerifiedLog(const wire::ClientRequest& request);
 
 void RecordBackup(ControlState& state, const wire::BackupMark& mark);
 

@@ -33,10 +33,19 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
   for (wire::HistoryRecord& record : state.history) {
     if (record.term() == 0) record.set_term(command.term());
   }
+  if (command.has_verification() && !cluster.has_pending_verification()) {
+    *cluster.mutable_pending_verification() = command.verification();
+  } else if (command.verification().is_store_restored()) {
+    cluster.mutable_pending_verification()->set_is_store_restored(true);
+  }
 }
 
 wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& request) {
   using Request = wire::ClientRequest;
+  // CommitBatch checks this after it has looked for an earlier commit of the batch.
+  if (NeedsVerifiedLog(request) && !request.has_commit_batch()) {
+    if (const Status status = CheckRestoredLog(state); !status.ok()) return MakeOutcome(status);
+  }
   if (const auto status = CheckRevision(state, request)) return MakeOutcome(*status);
   switch (request.request_case()) {
     case Request::kCreateTable:
@@ -170,8 +179,11 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
       return MakeOutcome(RestoreState(state, command.restore_state()));
     case Command::kClientRequest:
       return ExecuteRequestOnce(state, command.client_request());
-    case Command::COMMAND_NOT_SET:
+    case Command::kCompleteVerification:
+      state.cluster.clear_pending_verification();
       break;
+    case Command::COMMAND_NOT_SET:
+      return MakeOutcome(CheckRestoredLog(state));
   }
   return {};
 }

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kMinBackupInterval = std::chrono::milliseconds(250);
 // Between two writes while numbers are issued, and so about the commits that a recovery loses.
 constexpr Duration kMaxBackupInterval = std::chrono::seconds(1);
+// Nothing reads a backup before a recovery, so it is written anew to replace any damage.
+constexpr Duration kMaxSnapshotAge = std::chrono::minutes(10);
 constexpr Duration kFailedHolderDelay = std::chrono::seconds(30);
 constexpr int64_t kPartBytes = 512 * kKiB;
 
@@ -56,7 +58,14 @@ void BackupWriter::ChooseHolders(Time now) {
 
 void BackupWriter::ChooseTarget(Time now) {
   const bool is_awaited = awaited_index_ > target_index_;
-  if (!is_awaited && CountIssuedNumbers(state_) == target_issued_count_) return;
+  // A recovery waits for the nodes that its backup does not list as removed.
+  const auto has_new_mode = [&](const auto& entry) {
+    return entry.second.mode_index() > target_index_;
+  };
+  if (!is_awaited && CountIssuedNumbers(state_) == target_issued_count_ &&
+      std::ranges::none_of(state_.nodes, has_new_mode)) {
+    return;
+  }
   if (now - target_time_ < (is_awaited ? kMinBackupInterval : kMaxBackupInterval)) return;
   target_index_ = state_.cluster.index();
   target_issued_count_ = CountIssuedNumbers(state_);
@@ -64,7 +73,8 @@ void BackupWriter::ChooseTarget(Time now) {
 }
 
 std::optional<wire::BackupMark> BackupWriter::UpdateBackups(Duration timeout) {
-  if (state_.cluster.is_halted()) return std::nullopt;
+  // A backup of an old copy of the log would let the nodes delete what the lost entries need.
+  if (state_.cluster.is_halted() || state_.cluster.has_pending_verification()) return std::nullopt;
   const Time now = rpc_.runtime().GetTime();
   ChooseHolders(now);
   if (holders_.empty()) return std::nullopt;
@@ -72,7 +82,10 @@ std::optional<wire::BackupMark> BackupWriter::UpdateBackups(Duration timeout) {
   Bytes snapshot;
   std::vector<const wire::BackupMark*> marks;
   for (const auto& holder : holders_) {
-    if (!holder->is_writing && holder->mark.position().index() < target_index_) {
+    if (!holder->is_writing && now - holder->snapshot_time >= kMaxSnapshotAge)
+      holder->backup_id = 0;
+    if (!holder->is_writing &&
+        (holder->backup_id == 0 || holder->mark.position().index() < target_index_)) {
       StartWrite(holder, snapshot, timeout);
     }
     marks.push_back(&holder->mark);
@@ -106,6 +119,7 @@ void BackupWriter::StartWrite(const std::shared_ptr<Holder>& holder, Bytes& snap
     snapshot = MakeBytes(backup.SerializeAsString());
   }
   holder->backup_id = rpc_.runtime().GenerateRandom() | 1;
+  holder->snapshot_time = rpc_.runtime().GetTime();
   holder->data_bytes = 0;
   holder->remaining_bytes =
       static_cast<int64_t>(GetMaxBackupBytes(snapshot->size())) - snapshot->size();

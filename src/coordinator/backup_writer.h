@@ -56,6 +56,8 @@ class BackupWriter {
     // The disk space that further entries may take.
     int64_t remaining_bytes = 0;
     bool is_writing = false;
+    // When its last snapshot was started.
+    Time snapshot_time{};
   };
 
   void ChooseHolders(Time now);

@@ -98,15 +98,20 @@ class CoordinatorProcess final : public Coordinator {
 
   Task<> RunElections() {
     int timeout_count = 1;
+    // Whether the replica has been at the head of a running log, so that ReadLog notices a loss.
+    bool has_followed_log = false;
     while (true) {
       // After an unknown outcome, the coordinator that was active tries again at once.
       if (timeout_count > 0) {
-        co_await standby_monitor_.FollowUntilFailure(timeout_count,
-                                                     [this] { is_log_lost_ = false; });
+        co_await standby_monitor_.FollowUntilFailure(timeout_count, [&] {
+          is_log_lost_ = false;
+          has_followed_log = true;
+        });
       }
       timeout_count = 1;
       if (std::exchange(is_recovery_requested_, false) && is_log_lost_) replica_.DiscardState();
       const uint64_t failed_term = state_.GetPosition().term();
+      has_followed_log &= failed_term != 0;
       Status status = co_await ReadLog();
       // The other standby has already taken over.
       if (status.ok() && failed_term != 0 && state_.GetPosition().term() != failed_term &&
@@ -114,7 +119,8 @@ class CoordinatorProcess final : public Coordinator {
         continue;
       }
       if (status.ok()) {
-        status = co_await sequencer_.RunTerm();
+        status = co_await sequencer_.RunTerm(/*is_cold_start=*/!has_followed_log);
+        has_followed_log |= sequencer_.last_term() == state_.GetPosition().term();
         // An unknown outcome is resolved by reading the log back and starting another term.
         timeout_count = status.ok() ? kDeposedTimeouts : 0;
       }

@@ -25,6 +25,8 @@ inline bool AllowsStriping(HotRangePolicy policy) {
 
 struct CoordinatorOptions {
   ProcessOptions process;
+  // Whether the store's files were copied or replaced since this coordinator last ran.
+  bool is_store_restored = false;
 
   // Fixed when the cluster is created.
 

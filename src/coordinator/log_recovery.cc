@@ -123,6 +123,7 @@ Task<Status> LogRecovery::CheckLogIsLost() {
       std::ranges::none_of(std::views::keys(state_.nodes), is_running)) {
     co_return MakeRefusal("no node has contacted the coordinators; start the nodes");
   }
+  if (state_.cluster.has_pending_verification()) co_return MakeRefusal(kUnverifiedLogMessage);
   // Only an append proves that the store has this log.
   BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await sequencer_.Propose(wire::Command()));
   if (outcome.is_deferred() || outcome.error_code() != 0) co_return MakeRefusal("the log is busy");

@@ -78,7 +78,7 @@ Sequencer::Sequencer(Rpc& rpc, ControlStore& store, ControlReplica& replica,
       overload_found_(runtime_),
       scope_(runtime_) {}
 
-Task<Status> Sequencer::RunTerm() {
+Task<Status> Sequencer::RunTerm(bool is_cold_start) {
   // The high half counts terms. The low half is random, to tell diverged logs apart.
   const uint64_t term =
       ((state_.GetPosition().term() >> 32) + 1) << 32 | runtime_.GenerateRandom() >> 32;
@@ -89,13 +89,18 @@ Task<Status> Sequencer::RunTerm() {
   start->set_cluster_id(runtime_.GenerateRandom() | 1);
   start->set_replication_factor(options_.replication_factor);
   start->set_group_size(options_.group_size);
+  if (auto verification = log_verifier_.PlanVerification(); verification && is_cold_start) {
+    *start->mutable_verification() = *std::move(verification);
+  }
   Result<bool> is_appended = co_await AppendEntry(std::move(first_entry), term, {});
 
   is_active_ = is_appended.ValueOr(false);
   if (is_active_) spdlog::info("active from control log entry {}", state_.cluster.index());
+  if (is_active_) last_term_ = term;
   admission_ = {};
   placer_.Reset();
   backup_writer_.StartTerm();
+  log_verifier_.StartTerm(runtime_.GetTime());
   last_entry_time_ = runtime_.GetTime();
   monitor_.StartTerm(runtime_.GetTime());
   for (Time head_check_time{}; is_active_;) {
@@ -182,6 +187,9 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
       LogCommand(command);
       *entry.add_commands() = std::move(command);
     }
+    if (log_verifier_.CanCompleteVerification(now)) {
+      entry.add_commands()->mutable_complete_verification();
+    }
   }
   admission_.Update(state_, closed_round, admission_limits, now);
   disk_admission_.ForgetFlushedShares();
@@ -229,6 +237,7 @@ Sequencer::Proposals Sequencer::TakeProposals() {
   std::map<std::string, uint64_t> next_counters;
   size_t byte_count = 0;
   const bool can_issue_numbers = HasReservedNumbers(state_) || state_.cluster.is_halted();
+  const bool awaits_verification = log_verifier_.DelaysRequests(runtime_.GetTime());
   // A pass may admit the predecessor of a batch that an earlier pass skipped.
   for (bool has_taken = true; has_taken;) {
     has_taken = false;
@@ -237,6 +246,7 @@ Sequencer::Proposals Sequencer::TakeProposals() {
       const auto proposal = next++;
       wire::Propose& request = (*proposal)->request;
       if (!can_issue_numbers && MayIssueNumber(request.command())) continue;
+      if (awaits_verification && NeedsVerifiedLog(request.command().client_request())) continue;
       const wire::CommitBatch* commit = FindCommit(request);
       if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
           (are_commits_paused_ || traffic_.has_severe_overload() ||
@@ -310,6 +320,7 @@ Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller cal
     co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
+  log_verifier_.RecordCommand(request.command());
   DiskAdmission::Shares shares;
   if (const wire::CommitBatch* commit = FindCommit(request)) {
     placer_.AddBatch(request, runtime_.GetTime());
@@ -353,6 +364,7 @@ void Sequencer::RecordReport(wire::ProcessReport report) {
   if (state_.ContainsPosition(report.position())) {
     backup_writer_.RequestBackup(report.awaited_backup_index());
   }
+  log_verifier_.RecordReport(report);
   const bool has_answers = is_active_ && !report.answered_items().empty();
   const NodeId node = report.id();
   monitor_.RecordReport(std::move(report), runtime_.GetTime());

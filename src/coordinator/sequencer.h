@@ -17,6 +17,7 @@
 #include "coordinator/control_store.h"
 #include "coordinator/coordinator_options.h"
 #include "coordinator/disk_admission.h"
+#include "coordinator/log_verifier.h"
 #include "coordinator/process_monitor.h"
 #include "coordinator/table_placer.h"
 #include "coordinator/traffic_monitor.h"
@@ -33,10 +34,13 @@ class Sequencer {
 
   // Starts a term and appends entries until an append fails. Returns OK if another coordinator has
   // appended, and the store's error if the outcome of the append is unknown.
+  // `is_cold_start` tells that this process has not followed the log while it was written.
   // REQUIRES: the replica is at the head of the log.
-  Task<Status> RunTerm();
+  Task<Status> RunTerm(bool is_cold_start);
 
   bool is_active() const { return is_active_; }
+  // The last term that this coordinator has started, or 0.
+  uint64_t last_term() const { return last_term_; }
   Admission& admission() { return admission_; }
   const Admission& admission() const { return admission_; }
   TrafficMonitor& traffic() { return traffic_; }
@@ -90,12 +94,14 @@ class Sequencer {
   const CoordinatorOptions& options_;
 
   bool is_active_ = false;
+  uint64_t last_term_ = 0;
   Admission admission_;
   DiskAdmission disk_admission_{state_, monitor_};
   TrafficMonitor traffic_;
   TablePlacer placer_;
   UrgentTracker urgent_tracker_;
   BackupWriter backup_writer_;
+  LogVerifier log_verifier_{state_, options_};
   bool are_commits_paused_ = false;
   Proposals waiting_proposals_;
   bool has_input_ = false;

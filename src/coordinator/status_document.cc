@@ -177,12 +177,14 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
     if (record.mode() != wire::NODE_MODE_ACTIVE && !state.directory->HasReplicas(node)) return true;
     return state.IsUp(node) && monitor.IsReporting(wire::ROLE_NODE, node, now);
   };
-  const bool is_ready = !cluster.is_halted() && std::ranges::all_of(state.nodes, is_up) &&
+  const bool is_ready = !cluster.is_halted() && !cluster.has_pending_verification() &&
+                        std::ranges::all_of(state.nodes, is_up) &&
                         state.directory->GetUnreachableRanges().IsEmpty() &&
                         state.ChooseNodes({}, 0).size() == cluster.replication_factor();
   Json document = {
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
+      {"is_log_unverified", cluster.has_pending_verification()},
       {"is_disk_space_low", !state.HasDiskSpace(0)},
       {"replication_factor", cluster.replication_factor()},
       {"available_host_count", CountAvailableHosts(state)},

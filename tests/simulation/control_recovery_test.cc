@@ -261,6 +261,45 @@ TEST_F(ControlRecoveryTest, BackupOlderThanATreeIsRefused) {
   EXPECT_THAT(RunRecoverCommand().status().message(), HasSubstr("newer than every control backup"));
 }
 
+TEST_F(ControlRecoveryTest, DamagedBackupsOfAnIdleClusterAreWrittenAgain) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  RunFor(seconds(60));
+  const AlignedBuffer zeros(kIoAlignment);
+  std::ranges::fill(zeros.span(), 0);
+  for (uint32_t id = 0; id < cluster_->shape().node_count; ++id) {
+    for (const std::string& name : GetNode(id).disk.ListFiles().ValueOrDie()) {
+      if (!name.starts_with("control-backup")) continue;
+      const auto file = GetNode(id).disk.OpenFile(name).ValueOrDie();
+      ASSERT_EQ(file->Write(0, zeros.span(), IoPriority::kLog), Status::OK());
+    }
+  }
+  RunFor(std::chrono::minutes(10));
+  LoseStore();
+  ASSERT_NO_FATAL_FAILURE(Recover());
+  ReadTable();
+}
+
+TEST_F(ControlRecoveryTest, RecoveryDoesNotWaitForNodesThatAnIdleClusterHasRemoved) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(id, NodeMode::kDraining)), Status::OK());
+    WaitForStatus(
+        [id](const Json& status) { return status["processes"][id]["mode"] == "drained"; });
+    KillNodes(id);
+  }
+  RunFor(seconds(60));
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(id, NodeMode::kRemoved)), Status::OK());
+  }
+  RunFor(seconds(2));
+  LoseStore();
+  const Result<Recovery> recovery = RunRecoverCommand();
+  ASSERT_EQ(recovery.status(), Status::OK());
+  EXPECT_THAT(recovery->missing_nodes(), testing::IsEmpty());
+}
+
 TEST_F(ControlRecoveryTest, NodeOfAnotherClusterDoesNotHaltOneWithTables) {
   StartCluster(MakeShape(), /*seed=*/2);
   const auto other_disk = GetNode(3).disk.TakeSnapshot();
