@@ -229,6 +229,9 @@ Health AssessHealth(const json& status) {
     add_condition("inserts refused", Severity::kError, {DescribeLowDiskSpace(status)});
   }
   add_condition("degraded", Severity::kWarning, ListMissingCopies(status));
+  if (status.value("foreign_node_count", 0) > 0) {
+    add_condition("degraded", Severity::kWarning, {std::string(kForeignNodesMessage)});
+  }
   if (status.value("late_batch_count", 0) > 0) {
     add_condition("results late", Severity::kWarning, {DescribeLateResults(status)});
   }

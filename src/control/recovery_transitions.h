@@ -23,6 +23,11 @@ inline constexpr std::string_view kUnverifiedLogMessage =
     "too few nodes have started to verify that the control log is current; start the others, with "
     "empty directories if theirs are lost";
 
+inline constexpr std::string_view kForeignNodesMessage =
+    "nodes with the data of another cluster call these coordinators; if etcd has lost that "
+    "cluster's log, stop all processes, move aside the directories of the coordinators and of the "
+    "nodes that `status` lists as up, and recover; otherwise stop or empty those other nodes";
+
 // Returns the sum of the counters whose values must never be issued twice.
 uint64_t CountIssuedNumbers(const ControlState& state);
 

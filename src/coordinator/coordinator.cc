@@ -52,6 +52,7 @@ class CoordinatorProcess final : public Coordinator {
                         [this] {
                           return BuildStatusDocument(state_, monitor_, sequencer_.admission(),
                                                      sequencer_.traffic(), round_timer_, options_,
+                                                     recovery_.CountForeignNodes(),
                                                      runtime_.GetTime());
                         }),
         scope_(runtime) {

@@ -11,6 +11,7 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include "control/control_timeouts.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 
@@ -111,8 +112,18 @@ Task<Reply<wire::OfferBackup>> LogRecovery::ServeOffer(wire::OfferBackup offer) 
       spdlog::error("{}", MakeHaltedError().message());
     }
     offers_[{offer.cluster_id(), offer.process().id()}] = {offer, now};
+  } else if (const uint64_t id = offer.cluster_id();
+             id != state_.cluster.cluster_id() &&
+             id != state_.cluster.recovery().halted_cluster_id()) {
+    foreign_offer_times_[offer.process().id()] = rpc_.runtime().GetTime();
   }
   co_return Message<wire::OfferBackup::Response>();
+}
+
+size_t LogRecovery::CountForeignNodes() const {
+  return std::ranges::count_if(std::views::values(foreign_offer_times_), [this](Time time) {
+    return rpc_.runtime().GetTime() - time <= ScaleInterval(state_, kOfferTimeout);
+  });
 }
 
 Task<Status> LogRecovery::CheckLogIsLost() {
@@ -124,6 +135,17 @@ Task<Status> LogRecovery::CheckLogIsLost() {
     co_return MakeRefusal("no node has contacted the coordinators; start the nodes");
   }
   if (state_.cluster.has_pending_verification()) co_return MakeRefusal(kUnverifiedLogMessage);
+  if (CountForeignNodes() > 0) co_return MakeRefusal(kForeignNodesMessage);
+  std::set<std::string_view> down_hosts;
+  for (const auto& [node, record] : state_.nodes) {
+    if (state_.IsDown(node) && state_.directory->HasReplicas(node)) {
+      down_hosts.insert(record.process().host());
+    }
+  }
+  if (down_hosts.size() >= state_.cluster.replication_factor()) {
+    co_return MakeRefusal("nodes on ", down_hosts.size(),
+                          " hosts are down and may have seen later entries; start them");
+  }
   // Only an append proves that the store has this log.
   BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await sequencer_.Propose(wire::Command()));
   if (outcome.is_deferred() || outcome.error_code() != 0) co_return MakeRefusal("the log is busy");

@@ -28,6 +28,10 @@ class LogRecovery {
   // Returns Status::Invalid if the log is intact, and a refusal if a later attempt may succeed.
   Task<Reply<wire::RecoverControlLog>> ServeRecover(wire::RecoverControlLog request);
 
+  // Returns how many nodes currently offer the data of another cluster, which does not halt a
+  // cluster with tables.
+  size_t CountForeignNodes() const;
+
  private:
   struct ReceivedOffer {
     wire::OfferBackup offer;
@@ -50,6 +54,8 @@ class LogRecovery {
   // By cluster id and node, while the log is halted.
   std::map<std::pair<uint64_t, NodeId>, ReceivedOffer> offers_;
   Time first_offer_time_{};
+  // By node: when its last offer of another cluster arrived, while the log is not halted.
+  std::map<NodeId, Time> foreign_offer_times_;
   bool is_recovering_ = false;
   std::vector<NodeId> missing_nodes_;
 };

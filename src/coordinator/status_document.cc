@@ -160,7 +160,7 @@ Json DescribeRoundTimes(const RoundTimer& round_timer) {
 std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
                                 const Admission& admission, const TrafficMonitor& traffic,
                                 const RoundTimer& round_timer, const CoordinatorOptions& options,
-                                Time now) {
+                                size_t foreign_node_count, Time now) {
   const wire::ClusterRecord& cluster = state.cluster;
   const auto count_shards = [&](auto is_counted) {
     return std::ranges::count_if(state.directory->shards(), [&](const auto& shard) {
@@ -185,6 +185,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
       {"is_log_unverified", cluster.has_pending_verification()},
+      {"foreign_node_count", foreign_node_count},
       {"is_disk_space_low", !state.HasDiskSpace(0)},
       {"replication_factor", cluster.replication_factor()},
       {"available_host_count", CountAvailableHosts(state)},

@@ -16,6 +16,6 @@ namespace buftree {
 std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
                                 const Admission& admission, const TrafficMonitor& traffic,
                                 const RoundTimer& round_timer, const CoordinatorOptions& options,
-                                Time now);
+                                size_t foreign_node_count, Time now);
 
 }  // namespace buftree

@@ -39,8 +39,9 @@ class CopyCountTest : public PlacementFixture {
   }
 
   nlohmann::json BuildStatus() const {
-    return nlohmann::json::parse(BuildStatusDocument(
-        state_, monitor_, {}, TrafficMonitor(state_, options_), {}, options_, {}));
+    return nlohmann::json::parse(BuildStatusDocument(state_, monitor_, {},
+                                                     TrafficMonitor(state_, options_), {}, options_,
+                                                     /*foreign_node_count=*/0, {}));
   }
 
   template <typename Command>

@@ -313,6 +313,34 @@ TEST_F(ControlRecoveryTest, NodeOfAnotherClusterDoesNotHaltOneWithTables) {
   ReadTable();
 }
 
+TEST_F(ControlRecoveryTest, LogIsNotCalledIntactBesideANodeOfAnotherCluster) {
+  StartCluster(MakeShape(), /*seed=*/2);
+  const auto other_disk = GetNode(3).disk.TakeSnapshot();
+  StartCluster();
+  cluster_->KillProcess(GetNode(3));
+  GetNode(3).disk.RestoreSnapshot(other_disk);
+  cluster_->StartProcess(GetNode(3));
+  const Status status = RunRecoverCommand().status();
+  EXPECT_TRUE(IsRefusal(status)) << status;
+  EXPECT_THAT(status.message(), HasSubstr("another cluster"));
+  EXPECT_EQ(GetStatus()["foreign_node_count"], 1);
+  EraseHost(3);
+  StartAllProcesses();
+  RunFor(seconds(10));
+  EXPECT_EQ(GetStatus()["foreign_node_count"], 0);
+}
+
+TEST_F(ControlRecoveryTest, LogIsNotCalledIntactWhileItsNodesAreDown) {
+  StartCluster();
+  CutAllPower();
+  RestartCoordinators();
+  const Status status = RunRecoverCommand().status();
+  EXPECT_TRUE(IsRefusal(status)) << status;
+  StartAllProcesses();
+  WaitForRepair();
+  EXPECT_THAT(RunRecoverCommand().status().message(), HasSubstr("intact"));
+}
+
 TEST_F(ControlRecoveryTest, SecondLossBeforeAnyBackupRepeatsNoNumber) {
   StartCluster();
   ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
