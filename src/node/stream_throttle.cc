@@ -136,7 +136,7 @@ Task<> StreamThrottle::KeepQueries(uint64_t stream_id, uint64_t floor_round, std
         co_await spool_.WriteChunk(EncodePayload(packed, /*is_compressed=*/true));
     if (result.ok()) {
       handle = *result;
-      packed = {};
+      std::string().swap(packed);
     } else {
       co_await Sleep(runtime_, kSpoolRetryDelay);
     }

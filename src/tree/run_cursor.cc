@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "tree/granule_verifier.h"
@@ -34,7 +35,7 @@ void RunCursor::MoveToGranule(size_t granule_index) {
   entry_count_ = 0;
   // A large block of several entries is a leaf's, and the next one needs the same memory.
   if (decoder_.GetPackedBytes() > context_->max_block_bytes && decoder_.GetEntryCount() == 1) {
-    decoder_ = {};
+    ReleaseDecoder();
   }
   if (!IsAtEnd() && granule_index == GetExtent().index().granules.size()) {
     extents_[extent_index_++].reset();
@@ -204,12 +205,15 @@ size_t RunCursor::FindEntry(size_t begin, size_t end, std::string_view key) cons
   return begin + (std::ranges::partition_point(indexes, is_below) - indexes.begin());
 }
 
+// An assignment alone would keep the capacity of the decoder's strings.
+void RunCursor::ReleaseDecoder() { std::ignore = std::exchange(decoder_, {}); }
+
 void RunCursor::MoveToEnd() {
   entry_ = {.key = kEndKey};
   entry_count_ = 0;
   extents_.clear();
   extent_index_ = 0;
-  decoder_ = {};
+  ReleaseDecoder();
   buffer_ = {};
   SetHeldBytes(0);
 }

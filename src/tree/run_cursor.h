@@ -88,6 +88,7 @@ class RunCursor {
   void ShrinkBuffer();
   void SetHeldBytes(size_t bytes);
   size_t FindEntry(size_t begin, size_t end, std::string_view key) const;
+  void ReleaseDecoder();
   void MoveToEnd();
   void Fail(const Status& status);
 

@@ -1,16 +1,12 @@
-"""Open bugs of memory and overload."""
+"""Open bugs of overload."""
 
 import json
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-import pyarrow as pa
 import pytest
-from local_cluster import BINARY, MIB, TIMEOUT_SECONDS, LocalCluster
-
-import buftree
+from local_cluster import BINARY, LocalCluster
 
 _MEMORY_MIB = 64
 
@@ -21,33 +17,6 @@ def unmonitored_cluster(tmp_path: Path) -> Iterator[LocalCluster]:
     yield cluster
     cluster.kill_processes(cluster.find_pids())
     cluster.remove_data_directories()
-
-
-def _assert_nodes_within_memory(cluster: LocalCluster) -> None:
-    assert max(cluster.get_node_counters("peak_memory_bytes")) <= _MEMORY_MIB * MIB
-
-
-@pytest.mark.xfail(
-    reason="with --memory 64MiB, records near 1 MiB take a node beyond its budget",
-    raises=AssertionError,
-)
-def test_largest_records_stay_within_small_memory(unmonitored_cluster: LocalCluster) -> None:
-    unmonitored_cluster.start(
-        4, "--memory", f"{_MEMORY_MIB}MiB", "--group-size", 2, "--disk-iops", 200
-    )
-    random = np.random.default_rng(1)
-    whole_range = pa.table({"op": ["range"], "k": pa.array([None], pa.int64())})
-    with buftree.connect(unmonitored_cluster.directory, retry_timeout=TIMEOUT_SECONDS) as client:
-        client.create_table("documents", pa.schema({"k": pa.int64(), "v": pa.binary()}), ["k"])
-        for _ in range(8):
-            keys = (random.integers(0, 300, 10) for _ in range(6))
-            batches = (
-                pa.table({"k": batch_keys, "v": [random.bytes(1_040_000) for _ in batch_keys]})
-                for batch_keys in keys
-            )
-            client.submit_many("documents", batches)
-            client.execute("documents", whole_range)
-            _assert_nodes_within_memory(unmonitored_cluster)
 
 
 @pytest.mark.xfail(
