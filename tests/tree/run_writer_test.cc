@@ -34,7 +34,7 @@ TEST(RunWriterTest, LargeRecordsShareGranulesOnceTheIndexIsFull) {
   constexpr size_t kPrefixBytes = 1000;
   TreeHarness harness(1, MakeOptions(kMiB));
   for (uint64_t number = 0; number < kRecordCount; ++number) {
-    harness.Write(MakeKey(number, kPrefixBytes), std::string(3000, 'x'));
+    harness.Write(MakeKey(number, kPrefixBytes), std::string(6000, 'x'));
     if (number % 100 == 99) harness.SendUpdates();
   }
   harness.Checkpoint("loaded");

@@ -32,14 +32,16 @@ class UnnumberedExtentTest : public testing::Test {
     harness_.file_system.CrashProcess();
   }
 
-  // Replaces the tree with leaves that have new values, as 0.2.0 wrote them. Each call gives the
-  // same index. Returns the contents of the data file.
-  std::string WriteLeaves() {
+  // Replaces the tree with leaves that have new values, as 0.2.0 wrote them. Each call for a
+  // table gives the same index. Returns the contents of the data file.
+  std::string WriteLeaves(char table_id = 1) {
     tree::RunWriter writer({.block_bytes = 2 * kKiB, .extent_bytes = kExtentBytes});
     for (uint64_t number = 0; number < kRecordCount; ++number) {
       const std::string value = harness_.MakeValue(kValueBytes);
-      harness_.model.Write(MakeKey(number), harness_.next_stamp++, value);
-      writer.Append({MakeKey(number), value, 0, EntryKind::kInsert});
+      std::string key = MakeKey(number);
+      key[sizeof(uint32_t) - 1] = table_id;
+      harness_.model.Write(key, harness_.next_stamp++, value);
+      writer.Append({key, value, 0, EntryKind::kInsert});
     }
     writer.Finish();
     tree::Manifest manifest(harness_.file_system);
@@ -101,8 +103,9 @@ TEST_F(UnnumberedExtentTest, OutdatedFileWithTheSameIndexIsRefusedAfterTheMigrat
 }
 
 TEST_F(UnnumberedExtentTest, BlockOfOtherKeysIsRefusedBeforeTheMigrationReachesIt) {
-  const uint64_t offset = contents_.size() - (3 * kExtentBytes);
-  WriteData(offset, contents_.substr(offset - kExtentBytes, kExtentBytes));
+  const std::string other_contents = WriteLeaves(/*table_id=*/2);
+  const uint64_t offset = WriteLeaves().size() - (3 * kExtentBytes);
+  WriteData(offset, other_contents.substr(offset, kExtentBytes));
   ASSERT_EQ(harness_.OpenTree(), Status::OK());
   EXPECT_TRUE(IsCorruption(
       harness_.ScanEntries({{MakeKey(kRecordCount - 500)}, harness_.next_stamp}).status()));
