@@ -1,11 +1,15 @@
 # Tests that assumed a fast machine
 
-Found by running the Python suites at a load average of 200 to 300, and by reading them.
+Found by running the Python suites at a load average of 200 to 300, and by reading them. A starved
+coordinator is replaced after 300 ms, so one run of 506 cluster tests also paused each active coordinator
+for 0.8 s about every 5 s.
 
 | Test | Assumption | Evidence | Fix |
 |---|---|---|---|
 | `test_waiting_shows_its_reason_on_a_terminal` | The first `status` takes less than 3 s | Failed once: the timeout passed before any reason was shown | It waits for the reason, and a second command checks the timeout |
 | `test_damaged_member_is_named_and_rebuilt` | etcd has committed the newest head after 300 ms | Read: an idle coordinator appends every 500 ms | It pauses the coordinators and forces the commit |
-| The tests of a page with 1,000 nodes | Any `status` of the shared cluster is complete | Read: counters are missing after a takeover | The fixture waits for a complete one |
+| The tests of a page with 1,000 nodes | Any `status` of the shared cluster is complete | Failed with forced takeovers: other processes were listed as down | The fixture waits for one that has every process |
+| `test_metrics_follow_the_cluster` | A node whose `up` metric is 0 is down, and no takeover resets the round times | Failed with forced takeovers: the node was `joining` | It waits for `down`, with a takeover timeout of 10 s |
+| `test_status_names_a_slow_node_and_it_sheds_its_data` | No takeover resets the disk speeds | Failed with forced takeovers | A takeover timeout of 10 s |
 
-No assertion is weaker. The fixes cost nothing.
+No assertion is weaker. Two tests start 10 s later.

@@ -22,6 +22,8 @@ BINARY = Path(os.environ.get("BUFTREE_BINARY", REPOSITORY / "build/release/buftr
 MIB = 1 << 20
 # Only a hang reaches this, also on two slow cores.
 TIMEOUT_SECONDS = int(os.environ.get("BUFTREE_TEST_TIMEOUT_SECONDS", "300"))
+# For a test of measurements that a takeover resets. It delays the cluster's start by as long.
+NO_TAKEOVER_OPTION = "--takeover-timeout=10s"
 
 with_and_without_routing = pytest.mark.parametrize("routing", ["direct", "routed"])
 

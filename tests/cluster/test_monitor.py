@@ -16,6 +16,7 @@ from browser import read_texts, wait_for_text
 from checked_load import run_checked_load
 from local_cluster import (
     BINARY,
+    NO_TAKEOVER_OPTION,
     REPOSITORY,
     TIMEOUT_SECONDS,
     LocalCluster,
@@ -77,17 +78,20 @@ class LargeClusterMock(flight.FlightServerBase):
 
 @pytest.fixture
 def large_cluster(cluster: LocalCluster) -> Iterator[str]:
-    def is_complete(status: dict[str, Any]) -> bool:
-        return status["is_ready"] and all(item["counters"] for item in status["processes"])
+    def has_every_process(status: dict[str, Any]) -> bool:
+        return status["is_ready"] and all(
+            item["counters"] and item["state"] not in ("down", "joining")
+            for item in status["processes"]
+        )
 
-    with LargeClusterMock(cluster.wait_for_status(is_complete)) as mock:
+    with LargeClusterMock(cluster.wait_for_status(has_every_process)) as mock:
         yield mock.address
 
 
 @pytest.mark.sanitizer
 def test_metrics_follow_the_cluster(private_cluster: LocalCluster) -> None:
     cluster = private_cluster
-    cluster.start(3)
+    cluster.start(3, NO_TAKEOVER_OPTION)
     with buftree.connect(cluster.directory) as client:
         client.create_table("numbers", pa.schema({"id": pa.int64()}), ["id"])
         client.submit_many("numbers", [pa.table({"id": [index]}) for index in range(5)])
@@ -109,6 +113,8 @@ def test_metrics_follow_the_cluster(private_cluster: LocalCluster) -> None:
         assert undefined_names == {_CERTIFICATE_METRIC}
 
         cluster.kill_processes([cluster.get_processes("node")[1]["pid"]])
+        # The metric is also 0 while a silent node is "joining".
+        cluster.wait_for_status(lambda status: status["processes"][1]["state"] == "down")
         wait_until(lambda: fetch_metrics(url)["buftree_process_up"]["node1"] == 0, lambda: url)
         assert fetch_metrics(url)["buftree_healthy"] == {"": 0}
         assert re.search("^problem +down: node1$", cluster.run("status").stdout, re.MULTILINE)

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, MIB, run_buftree, wait_until
+from local_cluster import BINARY, MIB, NO_TAKEOVER_OPTION, run_buftree, wait_until
 
 _FLOOD = ("bench", "flood", "--profile", "none", "--warmup-seconds", 0, "--drain-seconds", 0)
 _FLOOD += ("--rate", 20_000, "--batch-size", 2000, "--check-export", "--json")
@@ -52,7 +52,7 @@ def test_burst_stays_within_memory_and_its_space_returns(mode):
 
 
 def test_status_names_a_slow_node_and_it_sheds_its_data(private_cluster):
-    private_cluster.start(4, "--disk-bandwidth", "16MiB")
+    private_cluster.start(4, "--disk-bandwidth", "16MiB", NO_TAKEOVER_OPTION)
     pid = private_cluster.get_processes("node")[3]["pid"]
     arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:-1]
     arguments = [argument for argument in arguments if not argument.startswith("--disk-bandwidth")]
