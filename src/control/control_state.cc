@@ -140,7 +140,9 @@ std::vector<std::string> ControlState::GetAddresses(std::span<const NodeId> node
 
 NodeSpan ControlState::GetGroup(NodeId node) const {
   const uint32_t size = std::max(cluster.group_size(), 1U);
-  return {node / size * size, size};
+  const NodeId first = node / size * size;
+  // The last group ends at the highest id, and must not wrap around to id 0.
+  return {first, std::min(size - 1, std::numeric_limits<NodeId>::max() - first) + 1};
 }
 
 std::vector<NodeId> ControlState::GetGroupMembers(NodeId node) const {

@@ -130,27 +130,29 @@ uint64_t ProcessMonitor::GetRoundBytes() const {
 uint64_t ProcessMonitor::GetLagLimit() const { return kMaxLagRounds * GetRoundBytes(); }
 
 uint64_t ProcessMonitor::ComputeClosedRound() const {
-  // By node id, and 0 for a node that is not up.
-  std::vector<uint64_t> applied_rounds(state_.nodes.empty() ? 0 : state_.nodes.rbegin()->first + 1);
+  const auto get_applied_round = [this](NodeId node) -> uint64_t {
+    return state_.IsUp(node) ? GetAppliedRound(node) : 0;
+  };
   std::optional<uint64_t> lowest_round;
+  uint64_t closed_round = 0;
   for (const auto& [node, record] : state_.nodes) {
     if (!state_.IsUp(node)) continue;
-    applied_rounds[node] = GetAppliedRound(node);
-    lowest_round = std::min(lowest_round.value_or(applied_rounds[node]), applied_rounds[node]);
+    const uint64_t applied_round = GetAppliedRound(node);
+    lowest_round = std::min(lowest_round.value_or(applied_round), applied_round);
+    closed_round = std::max(closed_round, applied_round);
   }
   if (!lowest_round || options_.awaits_all_nodes) return lowest_round.value_or(0);
 
   // The scan ends at the first shard that keeps the next round open, and resumes there. It thus
   // passes all shards about twice per closed round, however many entries are built.
   const Directory& directory = *state_.directory;
-  uint64_t closed_round = std::ranges::max(applied_rounds);
   for (size_t count = 0; count < directory.size(); ++count, ++open_shard_index_) {
     open_shard_index_ %= directory.size();
     const wire::Shard& shard = directory.GetShard(open_shard_index_);
     uint64_t shard_round = shard.has_query_node() ? 0 : closed_round;
     for (const wire::Replica& replica : shard.replicas()) {
       if (IsComplete(replica))
-        shard_round = std::max(shard_round, applied_rounds.at(replica.node()));
+        shard_round = std::max(shard_round, get_applied_round(replica.node()));
     }
     closed_round = std::min(closed_round, shard_round);
     if (closed_round <= state_.cluster.closed_round()) break;
