@@ -132,7 +132,7 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
   co_return info;
 }
 
-Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest ticket,
+Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
                          Budget::Reservation ticket_memory) {
   BUFTREE_CO_RETURN_NOT_OK(
       ticket.CheckFields({"type", "export", "snapshot", "lower", "upper", "columns"}));
@@ -156,8 +156,8 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest tic
                               "another sequence number");
   }
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
-  BUFTREE_CO_ASSIGN(const auto output,
-                    context.schemas.GetOutputSchema(std::move(table.schema), scope.column_names));
+  BUFTREE_CO_ASSIGN(const auto output, context.schemas.GetOutputSchema(
+                                           owner, std::move(table.schema), scope.column_names));
   const ColumnSelection& selection = output->columns;
   ticket.Clear();
   ticket_memory = {};
@@ -165,12 +165,12 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest tic
   BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
 
   for (range = range.Intersect(GetTableRange(table.id)); !range.IsEmpty();) {
-    Budget::Reservation memory = co_await context.outgoing.Reserve(kChunkReservationBytes);
+    Budget::Reservation memory = co_await context.outgoing.Reserve(owner, kChunkReservationBytes);
     BUFTREE_CO_ASSIGN(ExportChunk chunk,
                       co_await context.CallGateway(&Gateway::ReadExport, export_id, range));
     std::string_view packed = chunk.packed ? ViewBytes(chunk.packed) : "";
     while (true) {
-      BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker([&] {
+      BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker(owner, [&] {
         return TakeMessage(selection, scope, packed, chunk.remaining_range);
       }));
       if (packed.empty()) break;

@@ -18,7 +18,7 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
 
 // Serves a DoGet call whose ticket has the type "export".
 // Releases `ticket_memory` before it waits for the client.
-Task<Status> ServeExport(ServerContext& context, GrpcCall& call, JsonRequest ticket,
+Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
                          Budget::Reservation ticket_memory);
 
 }  // namespace buftree

@@ -125,9 +125,19 @@ class FlightServerImpl final : public FlightServer {
     });
   }
 
+  // Closes connections of the owner whose backlog is the largest multiple of its quota of calls.
   void LimitBacklog() {
     while (connection_context_.backlog_count > kBacklogPerCall * max_call_count_) {
-      std::ranges::max(connections_, {}, &GrpcConnection::GetBacklogCount)->Close();
+      std::map<std::optional<uint64_t>, double> quota_multiples;
+      for (const auto& connection : connections_) {
+        const std::optional<uint64_t> owner = connection->owner();
+        const size_t quota = owner ? GetQuota(max_call_count_, *owner) : kMinQuotaPerToken;
+        quota_multiples[owner] +=
+            static_cast<double>(connection->GetBacklogCount()) / static_cast<double>(quota);
+      }
+      std::ranges::max(connections_, {}, [&](const auto& connection) {
+        return std::pair(quota_multiples.at(connection->owner()), connection->GetBacklogCount());
+      })->Close();
     }
   }
 
@@ -139,8 +149,8 @@ class FlightServerImpl final : public FlightServer {
   void PublishTokenOwners() {
     std::set<uint64_t> owners;
     for (const Caller& caller : tokens_->GetCallers()) owners.insert(GetOwnerId(caller));
-    token_counts_ = {};
-    for (const uint64_t owner : owners) token_counts_.AddOwner(owner);
+    context_.token_counts = {};
+    for (const uint64_t owner : owners) context_.token_counts.AddOwner(owner);
     for (const auto& connection : std::set(connections_)) {
       if (connection->owner() && !owners.contains(*connection->owner())) connection->RemoveOwner();
     }
@@ -159,7 +169,7 @@ class FlightServerImpl final : public FlightServer {
   }
 
   size_t GetQuota(size_t total, uint64_t owner) const {
-    return std::max(token_counts_.GetShare(total, owner), kMinQuotaPerToken);
+    return std::max(context_.token_counts.GetShare(total, owner), kMinQuotaPerToken);
   }
 
   Status AdmitCall(GrpcCall& call, uint64_t owner) {
@@ -204,7 +214,6 @@ class FlightServerImpl final : public FlightServer {
   std::map<std::shared_ptr<GrpcCall>, Caller> calls_;
   // By owner.
   std::map<uint64_t, size_t> call_counts_;
-  TokenCounts token_counts_;
   TlsContext tls_;
   std::optional<TokenStore> tokens_;
   int port_ = 0;

@@ -31,7 +31,7 @@ Task<Status> WaitForRequest(Runtime& runtime, GrpcCall& call, const Budget::Rese
 
 // Reads the only message of a call. `memory` then covers it and its parsed JSON.
 template <typename Request>
-Task<Result<Request>> ReadRequest(ServerContext& context, GrpcCall& call,
+Task<Result<Request>> ReadRequest(ServerContext& context, GrpcCall& call, const Caller& caller,
                                   Budget::Reservation& memory) {
   BUFTREE_CO_RETURN_NOT_OK(co_await WaitForRequest(context.runtime, call, memory));
   BUFTREE_CO_ASSIGN(const std::optional<size_t> size, call.GetMessageSize());
@@ -40,7 +40,7 @@ Task<Result<Request>> ReadRequest(ServerContext& context, GrpcCall& call,
     co_return Status::Invalid("the request has ", *size, " bytes; the limit is ", kMaxRequestBytes);
   }
   if (*size > kUnreservedRequestBytes) {
-    memory = co_await context.incoming.Reserve(*size * kJsonExpansionFactor);
+    memory = co_await context.incoming.Reserve(GetOwnerId(caller), *size * kJsonExpansionFactor);
   }
   BUFTREE_CO_RETURN_NOT_OK(call.BeginMessage());
   BUFTREE_CO_RETURN_NOT_OK(co_await WaitForRequest(context.runtime, call, memory));
@@ -53,7 +53,7 @@ Task<Result<Request>> ReadRequest(ServerContext& context, GrpcCall& call,
 Task<Status> ServeDoAction(ServerContext& context, GrpcCall& call, const Caller& caller) {
   Budget::Reservation memory;
   BUFTREE_CO_ASSIGN(auto action,
-                    co_await ReadRequest<arrow::flight::Action>(context, call, memory));
+                    co_await ReadRequest<arrow::flight::Action>(context, call, caller, memory));
   std::string body = action.body != nullptr ? std::exchange(action.body, {})->ToString() : "";
   BUFTREE_CO_ASSIGN(const std::string reply, co_await RunAction(context, caller, action.type,
                                                                 std::move(body), call.IsRetry()));
@@ -73,31 +73,33 @@ Status ServeListActions(GrpcCall& call) {
 
 Task<Status> ServeGetFlightInfo(ServerContext& context, GrpcCall& call, const Caller& caller) {
   Budget::Reservation memory;
-  BUFTREE_CO_ASSIGN(const auto descriptor,
-                    co_await ReadRequest<arrow::flight::FlightDescriptor>(context, call, memory));
+  BUFTREE_CO_ASSIGN(const auto descriptor, co_await ReadRequest<arrow::flight::FlightDescriptor>(
+                                               context, call, caller, memory));
   BUFTREE_CO_ASSIGN(std::string info,
                     co_await BeginExport(context, GetOwnerId(caller), descriptor));
   call.QueueMessage({MakeBytes(std::move(info))});
   co_return co_await call.FlushOutput(std::move(memory));
 }
 
-Task<Result<JsonRequest>> ReadTicket(ServerContext& context, GrpcCall& call,
+Task<Result<JsonRequest>> ReadTicket(ServerContext& context, GrpcCall& call, const Caller& caller,
                                      Budget::Reservation& memory) {
   BUFTREE_CO_ASSIGN(const auto request,
-                    co_await ReadRequest<arrow::flight::Ticket>(context, call, memory));
+                    co_await ReadRequest<arrow::flight::Ticket>(context, call, caller, memory));
   co_return JsonRequest::Parse(request.ticket);
 }
 
 Task<Status> ServeDoGet(ServerContext& context, GrpcCall& call, const Caller& caller) {
   Budget::Reservation memory;
-  BUFTREE_CO_ASSIGN(JsonRequest ticket, co_await ReadTicket(context, call, memory));
+  BUFTREE_CO_ASSIGN(JsonRequest ticket, co_await ReadTicket(context, call, caller, memory));
   BUFTREE_CO_ASSIGN(const std::string type, ticket.GetString("type"));
   if (type == "results") {
     co_return co_await ServeResults(context, call, GetOwnerId(caller), std::move(ticket),
                                     std::move(memory));
   }
-  if (type == "export")
-    co_return co_await ServeExport(context, call, std::move(ticket), std::move(memory));
+  if (type == "export") {
+    co_return co_await ServeExport(context, call, GetOwnerId(caller), std::move(ticket),
+                                   std::move(memory));
+  }
   co_return Status::Invalid("unknown ticket type '", type, "'; expected results or export");
 }
 

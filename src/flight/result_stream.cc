@@ -27,9 +27,13 @@ bool EndsBatches(const ResultEvents& events) {
 
 class ResultStream {
  public:
-  ResultStream(ServerContext& context, GrpcCall& call, uint64_t stream_id,
+  ResultStream(ServerContext& context, GrpcCall& call, uint64_t owner, uint64_t stream_id,
                std::shared_ptr<const OutputSchema> output)
-      : context_(context), call_(call), stream_id_(stream_id), encoder_(std::move(output)) {}
+      : context_(context),
+        call_(call),
+        owner_(owner),
+        stream_id_(stream_id),
+        encoder_(std::move(output)) {}
 
   Task<Status> Serve(std::vector<uint64_t> sequences, bool is_following,
                      Budget::Reservation ticket_memory) {
@@ -77,9 +81,9 @@ class ResultStream {
   Task<Status> SendRows(ResultEvents& events) {
     // Covers the packed rows and their record batches.
     Budget::Reservation memory = co_await context_.outgoing.Reserve(
-        2 * std::max(CountBytes(events.rows), kMessagePackedBytes));
-    BUFTREE_CO_ASSIGN(auto messages,
-                      co_await context_.RunOnWorker([&] { return EncodeMessages(events.rows); }));
+        owner_, 2 * std::max(CountBytes(events.rows), kMessagePackedBytes));
+    BUFTREE_CO_ASSIGN(auto messages, co_await context_.RunOnWorker(
+                                         owner_, [&] { return EncodeMessages(events.rows); }));
     std::ranges::fill(events.rows, nullptr);
     size_t byte_count = 0;
     for (std::vector<Bytes>& message : messages)
@@ -108,6 +112,7 @@ class ResultStream {
 
   ServerContext& context_;
   GrpcCall& call_;
+  const uint64_t owner_;
   const uint64_t stream_id_;
   ResultEncoder encoder_;
 };
@@ -138,12 +143,13 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
   BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(table, table_id));
   BUFTREE_CO_ASSIGN(ColumnNames names, ticket.GetStrings("columns"));
   ticket.Clear();
-  BUFTREE_CO_ASSIGN(auto output, context.schemas.GetOutputSchema(std::move(table.schema), names));
+  BUFTREE_CO_ASSIGN(auto output,
+                    context.schemas.GetOutputSchema(owner, std::move(table.schema), names));
   names.reset();
   BUFTREE_CO_ASSIGN(const uint64_t stream_id,
                     co_await context.CallGateway(&Gateway::OpenResultStream, table.id, owner));
   context.stream_owners[stream_id] = owner;
-  ResultStream stream(context, call, stream_id, std::move(output));
+  ResultStream stream(context, call, owner, stream_id, std::move(output));
   const Status status =
       co_await stream.Serve(std::move(sequences), is_following, std::move(memory));
   context.stream_owners.erase(stream_id);

@@ -42,25 +42,28 @@ Result<std::shared_ptr<const TableSchema>> SchemaCache::GetTableSchema(std::stri
   return FindOrMakeValue(tables_, std::move(serialized), &TableSchema::Parse);
 }
 
-Result<std::shared_ptr<const OutputSchema>> SchemaCache::GetOutputSchema(std::string serialized,
+Result<std::shared_ptr<const OutputSchema>> SchemaCache::GetOutputSchema(uint64_t owner,
+                                                                         std::string serialized,
                                                                          const ColumnNames& names) {
   ARROW_ASSIGN_OR_RAISE(const TablePointer table, GetTableSchema(std::move(serialized)));
-  return FindOrMakeValue(outputs_, {table, names}, [&](const auto&) -> Result<OutputSchema> {
-    ARROW_ASSIGN_OR_RAISE(ColumnSelection columns, ColumnSelection::Make(*table, names));
-    ARROW_ASSIGN_OR_RAISE(Budget::Reservation memory, ReserveSelectionMemory(names));
-    ARROW_ASSIGN_OR_RAISE(auto empty_result, MakeEmptyResult(columns));
-    return OutputSchema{std::move(columns), std::move(empty_result), std::move(memory)};
-  });
+  return FindOrMakeValue(
+      outputs_, {table, names, names ? owner : 0}, [&](const auto&) -> Result<OutputSchema> {
+        ARROW_ASSIGN_OR_RAISE(ColumnSelection columns, ColumnSelection::Make(*table, names));
+        ARROW_ASSIGN_OR_RAISE(Budget::Reservation memory, ReserveSelectionMemory(owner, names));
+        ARROW_ASSIGN_OR_RAISE(auto empty_result, MakeEmptyResult(columns));
+        return OutputSchema{std::move(columns), std::move(empty_result), std::move(memory)};
+      });
 }
 
-Result<Budget::Reservation> SchemaCache::ReserveSelectionMemory(const ColumnNames& names) {
+Result<Budget::Reservation> SchemaCache::ReserveSelectionMemory(uint64_t owner,
+                                                                const ColumnNames& names) {
   if (!names) return Budget::Reservation();
   size_t byte_count = 0;
   for (const std::string& name : *names)
     byte_count += kBytesPerColumn + kNameCopyCount * name.size();
   if (byte_count <= kUnreservedSelectionBytes) return Budget::Reservation();
   std::optional<Budget::Reservation> memory =
-      selections_.TryReserve(byte_count - kUnreservedSelectionBytes);
+      selections_.TryReserve(owner, byte_count - kUnreservedSelectionBytes);
   if (!memory) {
     return MakeRefusal("the gateway has no memory for another selection of ", names->size(),
                        " columns; retry, or omit \"columns\"");

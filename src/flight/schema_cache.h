@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include <arrow/type_fwd.h>
@@ -28,22 +30,27 @@ struct OutputSchema {
 // tables, and `selection_bytes` those of named columns.
 class SchemaCache {
  public:
-  SchemaCache(Runtime& runtime, size_t selection_bytes) : selections_(runtime, selection_bytes) {}
+  SchemaCache(Runtime& runtime, const TokenCounts& token_counts, size_t selection_bytes)
+      : selections_(runtime, token_counts, selection_bytes,
+                    /*guaranteed_total=*/selection_bytes / 2) {}
 
   // `serialized` is TableInfo::schema.
   Result<std::shared_ptr<const TableSchema>> GetTableSchema(std::string serialized);
   // Returns a refusal if `names` are many, and other selections have taken the memory.
-  Result<std::shared_ptr<const OutputSchema>> GetOutputSchema(std::string serialized,
+  Result<std::shared_ptr<const OutputSchema>> GetOutputSchema(uint64_t owner,
+                                                              std::string serialized,
                                                               const ColumnNames& names);
 
  private:
   using TablePointer = std::shared_ptr<const TableSchema>;
 
-  Result<Budget::Reservation> ReserveSelectionMemory(const ColumnNames& names);
+  Result<Budget::Reservation> ReserveSelectionMemory(uint64_t owner, const ColumnNames& names);
 
   Budget selections_;
   std::map<std::string, std::weak_ptr<const TableSchema>> tables_;
-  std::map<std::pair<TablePointer, ColumnNames>, std::weak_ptr<const OutputSchema>> outputs_;
+  // Named columns are shared only by the calls of the owner that their memory is charged to.
+  std::map<std::tuple<TablePointer, ColumnNames, uint64_t>, std::weak_ptr<const OutputSchema>>
+      outputs_;
 };
 
 }  // namespace buftree

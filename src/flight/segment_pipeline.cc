@@ -8,6 +8,8 @@
 
 #include <arrow/record_batch.h>
 
+#include "flight/caller_scope.h"
+
 namespace buftree {
 namespace {
 
@@ -32,13 +34,14 @@ SegmentPipeline::SegmentPipeline(ServerContext& context, UploadInfo upload,
     : context_(context),
       upload_(std::move(upload)),
       caller_(std::move(caller)),
+      owner_(GetOwnerId(caller_)),
       segment_bytes_(std::clamp<size_t>(upload_.segment_bytes, 1, kMaxSegmentBytes)),
       encoder_(upload_.table.id, std::move(table), /*step_bytes=*/segment_bytes_ / 4),
       store_finished_(context.runtime) {}
 
 Task<> SegmentPipeline::AcquireEncoder() {
   if (HasEncoder()) co_return;
-  encoder_permit_ = co_await context_.encoders.Reserve(1);
+  encoder_permit_ = co_await context_.encoders.Reserve(owner_, 1);
   encoder_start_time_ = context_.runtime.GetTime();
   paused_memory_ = {};
   has_cut_segment_ = false;
@@ -63,7 +66,8 @@ Result<int64_t> SegmentPipeline::EncodeRows(const arrow::RecordBatch& rows, int6
 
 Task<Status> SegmentPipeline::AddRows(const arrow::RecordBatch& rows) {
   for (int64_t row = 0; row < rows.num_rows() && store_status_.ok();) {
-    BUFTREE_CO_ASSIGN(row, co_await context_.RunOnWorker([&] { return EncodeRows(rows, row); }));
+    BUFTREE_CO_ASSIGN(row,
+                      co_await context_.RunOnWorker(owner_, [&] { return EncodeRows(rows, row); }));
     if (encoder_.GetOperationCount() > kMaxBatchOperations) {
       co_return Status::Invalid("the batch has more than ", kMaxBatchOperations,
                                 " operations; submit it as several batches");
@@ -76,7 +80,7 @@ Task<Status> SegmentPipeline::AddRows(const arrow::RecordBatch& rows) {
 Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
   for (std::string* packed : {&buffered_.updates, &buffered_.queries}) {
     if (packed->size() < min_bytes) continue;
-    Segment segment = co_await context_.RunOnWorker([&] {
+    Segment segment = co_await context_.RunOnWorker(owner_, [&] {
       touches_unreachable_ranges_ |= TouchesRanges(*packed, upload_.unreachable_ranges);
       return BuildSegment(*packed, upload_.sample_count,
                           InterleavedQueries{buffered_.queries, first_buffered_query_index_});
@@ -84,7 +88,7 @@ Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
     packed->clear();
     if (segment.holds_queries) first_buffered_query_index_ = segment.end_op_index;
     has_cut_segment_ = true;
-    Budget::Reservation memory = co_await context_.stores.Reserve(segment.contents->size());
+    Budget::Reservation memory = co_await context_.stores.Reserve(owner_, segment.contents->size());
     ++running_store_count_;
     context_.Spawn(StoreSegment(std::move(segment), std::move(memory)));
   }
@@ -110,7 +114,7 @@ Task<> SegmentPipeline::YieldEncoder() {
   if (size <= kUnreservedPausedBytes) {
     memory.emplace();
   } else if (!has_cut_segment_ && size <= context_.paused_rows.capacity() / kPausedShareDivisor) {
-    memory = context_.paused_rows.TryReserve(size - kUnreservedPausedBytes);
+    memory = context_.paused_rows.TryReserve(owner_, size - kUnreservedPausedBytes);
   }
   if (!memory) co_return co_await ReleaseEncoder();
   buffered_.updates.shrink_to_fit();
@@ -122,7 +126,8 @@ Task<> SegmentPipeline::YieldEncoder() {
 
 Task<> SegmentPipeline::ReleaseIdleRows() {
   const Budget& budget = context_.paused_rows;
-  if (!paused_memory_.IsHeld() || budget.available() >= budget.capacity() / kPausedShareDivisor ||
+  if (!paused_memory_.IsHeld() ||
+      budget.GetAvailableAmount() >= budget.capacity() / kPausedShareDivisor ||
       context_.runtime.GetTime() - pause_start_time_ < kPausedRowsTimeout) {
     co_return;
   }

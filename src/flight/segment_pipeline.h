@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 
 #include <arrow/type_fwd.h>
@@ -59,6 +60,7 @@ class SegmentPipeline {
   ServerContext& context_;
   const UploadInfo upload_;
   const Caller caller_;
+  const uint64_t owner_;
   const size_t segment_bytes_;
   BatchEncoder encoder_;
   Budget::Reservation encoder_permit_;

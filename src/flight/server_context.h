@@ -10,6 +10,7 @@
 
 #include "base/runtime.h"
 #include "base/task.h"
+#include "control/quotas.h"
 #include "flight/budget.h"
 #include "flight/schema_cache.h"
 #include "gateway/gateway.h"
@@ -41,8 +42,8 @@ class ServerContext {
 
   // Runs CPU-bound `work` on one of a few threads.
   template <typename Work>
-  Task<std::invoke_result_t<Work>> RunOnWorker(Work work) {
-    const Budget::Reservation worker = co_await workers_.Reserve(1);
+  Task<std::invoke_result_t<Work>> RunOnWorker(uint64_t owner, Work work) {
+    const Budget::Reservation worker = co_await workers_.Reserve(owner, 1);
     co_return co_await Offload(runtime, std::move(work));
   }
 
@@ -53,9 +54,12 @@ class ServerContext {
   void DestroyTasks() { scope_.reset(); }
 
   Runtime& runtime;
+  // Of the tokens that the server accepts.
+  TokenCounts token_counts;
 
   // Only `incoming` and `outgoing` are held while waiting for a client; a holder that delays others
-  // is ended by GrpcCall::CheckTransferTime.
+  // is ended by GrpcCall::CheckTransferTime. A budget has guarantees if an idle client can hold it
+  // and a call has no substitute for it.
   Budget incoming;       // Bytes of requests, and of messages of uploads without an encoder.
   Budget encoder_input;  // Bytes of messages of uploads with an encoder. Never waited for.
   Budget dictionaries;   // Bytes that uploads keep between messages. Never waited for.

@@ -71,7 +71,7 @@ class Upload {
                                  kHeartbeatInterval, kHeartbeatDuration));
     }
     co_await context_.CallGateway(&Gateway::WaitForUploadTurn, batch_id_);
-    auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_);
+    auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_, batch_id_);
     if (upload.status().IsInvalid()) co_return co_await Abort(/*upload_id=*/0, upload.status());
     BUFTREE_CO_RETURN_NOT_OK(upload.status());
 
@@ -144,11 +144,12 @@ class Upload {
   Task<Budget::Reservation> ReserveMessage(size_t size) {
     if (size <= GrpcCall::kWindowBytes) co_return Budget::Reservation();
     if (HasEncoder()) {
-      if (auto memory = context_.encoder_input.TryReserve(size)) co_return std::move(*memory);
-      if (auto memory = context_.incoming.TryReserve(size)) co_return std::move(*memory);
+      if (auto memory = context_.encoder_input.TryReserve(owner_, size))
+        co_return std::move(*memory);
+      if (auto memory = context_.incoming.TryReserve(owner_, size)) co_return std::move(*memory);
       co_await pipeline_->YieldEncoder();
     }
-    co_return co_await context_.incoming.Reserve(size);
+    co_return co_await context_.incoming.Reserve(owner_, size);
   }
 
   // Returns nothing once the client has closed its writing side.
@@ -181,7 +182,7 @@ class Upload {
                              " bytes; the limit is 8 MiB. Send the columns as plain values");
     }
     std::optional<Budget::Reservation> memory =
-        context_.dictionaries.TryReserve(size - kUnreservedParserBytes);
+        context_.dictionaries.TryReserve(owner_, size - kUnreservedParserBytes);
     if (!memory) {
       return MakeRefusal("the gateway has no memory for a schema and dictionaries of ", size,
                          " bytes; retry, or send the columns as plain values");
@@ -198,7 +199,7 @@ class Upload {
     const bool is_slow = parser.GetDictionaryBytes() > kUnreservedParserBytes;
     Result<std::shared_ptr<arrow::RecordBatch>> parsed;
     if (is_slow) {
-      parsed = co_await context_.RunOnWorker(parse);
+      parsed = co_await context_.RunOnWorker(owner_, parse);
     } else {
       parsed = parse();
     }
@@ -250,7 +251,7 @@ class Upload {
 
   Task<Status> Commit(uint64_t upload_id) {
     BatchSummary summary = pipeline_->GetSummary();
-    summary.owner = GetOwnerId(caller_);
+    summary.owner = owner_;
     summary.result_deadline = result_deadline_;
     summary.is_cancelled = call_->MakeClosedPredicate();
     pipeline_.reset();
@@ -278,6 +279,7 @@ class Upload {
   ServerContext& context_;
   const std::shared_ptr<GrpcCall> call_;
   const Caller caller_;
+  const uint64_t owner_ = GetOwnerId(caller_);
   std::string table_name_;
   std::string expected_table_id_;
   BatchId batch_id_;

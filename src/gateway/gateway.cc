@@ -98,14 +98,14 @@ class GatewayProcess final : public Gateway {
     return uploader_.WaitForTurn(std::move(batch_id));
   }
 
-  Task<Result<UploadInfo>> BeginUpload(std::string table_name) override {
+  Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId batch_id) override {
     // The commit is checked against the current state, so a busy gateway needs no append here. One
     // that may be cut off refuses now, because its commit would have an unknown outcome.
     if (!link_.HasRecentState() || !state_.tables.contains(table_name)) {
       BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
     }
     BUFTREE_CO_ASSIGN(TableInfo table, FindTable(table_name));
-    co_return co_await uploader_.BeginUpload(std::move(table));
+    co_return co_await uploader_.BeginUpload(std::move(table), std::move(batch_id));
   }
 
   Task<Status> StoreSegment(uint64_t upload_id, Segment segment) override {

@@ -157,10 +157,12 @@ class Gateway {
   // Every upload ends with one call of CommitBatch or AbortUpload, after all its StoreSegment calls
   // have returned. The table may have been dropped or replaced shortly before the call. The commit
   // is then refused, and a batch counts as invalid only if GetTable confirms the table's id.
-  virtual Task<Result<UploadInfo>> BeginUpload(std::string table_name) = 0;
+  // A batch that is known to be saved under `batch_id` needs no disk space, because only its digest
+  // is compared.
+  virtual Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId batch_id = {}) = 0;
 
-  // Returns once the segment is durable on replication_factor hosts. Calls may overlap, but update
-  // segments must be passed in op_index order.
+  // Returns once the segment is durable on replication_factor hosts, unless its batch is saved
+  // already. Calls may overlap, but update segments must be passed in op_index order.
   virtual Task<Status> StoreSegment(uint64_t upload_id, Segment segment) = 0;
 
   // Returns the batch's sequence number: the original one if the session has committed this counter

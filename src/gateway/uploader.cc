@@ -36,6 +36,14 @@ size_t ComputeSegmentBytes(size_t node_memory_bytes) {
   return ScaleDataBytes(node_memory_bytes) / (node_memory_bytes < 256 * kMiB ? 128 : 64);
 }
 
+// A gateway knows only the recently used sessions, so false proves nothing.
+bool IsBatchSaved(const ControlState& state, const BatchId& id) {
+  const auto session = state.sessions.find(id.session);
+  // With an earlier attempt, the record may be that of a closed session of the same name.
+  return session != state.sessions.end() && session->second.attempt() >= id.attempt &&
+         session->second.next_counter() > id.counter;
+}
+
 wire::BatchId ToWire(const BatchId& id) {
   wire::BatchId result;
   result.set_session(id.session);
@@ -59,12 +67,13 @@ wire::CommitBatch Uploader::Upload::TakeCommit() {
 size_t Uploader::GetSegmentBytes() const {
   size_t segment_bytes = kMaxSegmentPackedBytes;
   for (const auto& [id, node] : link_.state().nodes) {
+    if (node.mode() == wire::NODE_MODE_REMOVED) continue;
     segment_bytes = std::min(segment_bytes, ComputeSegmentBytes(node.process().memory_bytes()));
   }
   return segment_bytes;
 }
 
-Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table) {
+Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table, BatchId batch_id) {
   UploadInfo info{.table = std::move(table)};
   BUFTREE_CO_ASSIGN(info.id, co_await link_.AllocateId());
   const ControlState& state = link_.state();
@@ -75,8 +84,8 @@ Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table) {
   if (record != nullptr && state.IsSmall(*record)) {
     uploads_[info.id].has_dense_samples = true;
     info.sample_count = kDenseSamplesPerSegment;
-    if (sampling_ids_.size() < kMaxSamplingUploadCount) sampling_ids_.insert(info.id);
   }
+  uploads_[info.id].batch_id = std::move(batch_id);
   wire::CommitBatch& commit = uploads_[info.id].commit;
   commit.set_table_id(info.table.id);
   *commit.mutable_avoided_ranges() = ToWire(info.unreachable_ranges);
@@ -85,6 +94,8 @@ Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table) {
 
 Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   Upload& upload = uploads_.at(upload_id);
+  upload.is_repetition |= IsBatchSaved(link_.state(), upload.batch_id);
+  if (upload.is_repetition) co_return Status::OK();
   const int index = upload.commit.segments_size();
   if (static_cast<size_t>(index) == kMaxBatchSegments) {
     co_return Status::Invalid("the batch is larger than the limit of ", kMaxBatchSegments,
@@ -93,6 +104,12 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   if (segment.has_inserts && !link_.state().HasDiskSpace(segment.packed_bytes) &&
       !link_.state().cluster.paces_inserts()) {
     co_return MakeRefusal(kLowDiskSpaceMessage);
+  }
+  // An upload without updates, such as every one of a read-only token, takes no sampling slot.
+  if (upload.has_dense_samples && !segment.holds_queries &&
+      sampling_ids_.size() < kMaxSamplingUploadCount &&
+      CountUpdateBytes(upload.commit.segments()) == 0) {
+    sampling_ids_.insert(upload_id);
   }
   wire::SegmentRecord& record = *upload.commit.add_segments();
   record.set_holds_queries(segment.holds_queries);
@@ -128,6 +145,9 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
 Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_id,
                                              BatchSummary summary) {
   Upload upload = std::move(uploads_.extract(upload_id).mapped());
+  // The session answers a saved counter from the digest alone. Without a table id, the commit is
+  // refused in any other case, so that a batch with missing segments can never be appended.
+  if (upload.is_repetition) upload = {};
   wire::Propose proposal;
   for (std::string& key : upload.update_samples.TakeSamples())
     proposal.add_key_samples(std::move(key));

@@ -27,7 +27,7 @@ class Uploader {
       : link_(link), writer_(rpc, link), window_(rpc.runtime(), link.state(), link.changed()) {}
 
   Task<> WaitForTurn(BatchId batch_id) { return window_.WaitForTurn(std::move(batch_id)); }
-  Task<Result<UploadInfo>> BeginUpload(TableInfo table);
+  Task<Result<UploadInfo>> BeginUpload(TableInfo table, BatchId batch_id);
   Task<Status> StoreSegment(uint64_t upload_id, Segment segment);
   Task<Result<uint64_t>> CommitBatch(uint64_t upload_id, BatchId batch_id, BatchSummary summary);
   Task<Status> AbortUpload(uint64_t upload_id, BatchId batch_id);
@@ -39,6 +39,7 @@ class Uploader {
 
  private:
   struct Upload {
+    BatchId batch_id;
     wire::CommitBatch commit;
     // The earliest incarnation in which each holder synced a segment.
     std::map<NodeId, uint64_t> holder_incarnations;
@@ -47,6 +48,8 @@ class Uploader {
     UrgencyClassifier urgency;
     bool has_dense_samples = false;
     bool is_copy = false;
+    // Whether a segment was not stored, because `batch_id` was saved.
+    bool is_repetition = false;
 
     // Returns the commit with its holders.
     wire::CommitBatch TakeCommit();

@@ -48,6 +48,7 @@ void UrgencyClassifier::ClassifyBatch(const ControlState& state,
   if (table == nullptr || query_bytes_ == 0) return;
   size_t memory_bytes = kMaxCountedMemoryBytes;
   for (const wire::NodeRecord& node : std::views::values(state.nodes)) {
+    if (node.mode() == wire::NODE_MODE_REMOVED) continue;
     memory_bytes = std::min<size_t>(memory_bytes, node.process().memory_bytes());
   }
   memory_bytes = ScaleDataBytes(memory_bytes);

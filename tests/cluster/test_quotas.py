@@ -8,7 +8,7 @@ from collections.abc import Callable
 import pyarrow as pa
 import pytest
 from local_cluster import LocalCluster, run_buftree, wait_until
-from plain_flight import FLIGHT_ERRORS, PlainClient, encode_json
+from plain_flight import FLIGHT_ERRORS, PlainClient, Upload, encode_json
 
 _SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "key": ["id"]}
 _ROWS = pa.table({"id": [1, 2]})
@@ -93,6 +93,46 @@ def test_token_at_its_quotas_is_refused_and_others_are_not(
         for client in (writer, readers[4]):
             assert len(_read_result(client, _submit_in_session(client, "new", _LOOKUP))) == 1
             client.begin_export(table="t")
+
+
+def test_idle_uploads_of_one_token_leave_schema_memory_to_another(
+    private_cluster: LocalCluster, writer: PlainClient
+) -> None:
+    # Five such schemas fill the 2 MiB that a gateway has for them.
+    metadata = {"padding": "x" * 400 * 1024}
+    reader = _connect(private_cluster, "reader0")
+    lookup = _LOOKUP.replace_schema_metadata(metadata)
+    command = encode_json(table="t")
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        uploads = [pool.submit(Upload, reader, lookup.schema, command) for _ in range(6)]
+        replies = {pool.submit(lambda u=u: u.result().reader.read()): u for u in uploads}
+        try:
+            refused_upload = replies[next(concurrent.futures.as_completed(replies))]
+            error = _get_error(lambda: refused_upload.result().writer.close())
+            assert "refused: the gateway has no memory" in error
+            assert writer.submit(_ROWS.replace_schema_metadata(metadata), table="t")["sequence"]
+        finally:
+            for upload in uploads:
+                _get_error(lambda upload=upload: upload.result().writer.done_writing())
+
+
+def test_selections_of_one_token_leave_memory_to_another(
+    private_cluster: LocalCluster, writer: PlainClient
+) -> None:
+    names = [f"c{index}" for index in range(600)]
+    columns = [{"name": name, "type": "int64"} for name in names]
+    writer.call_action("create_table", table="wide", schema={"columns": columns, "key": ["c0"]})
+    reader = _connect(private_cluster, "reader0")
+    with contextlib.ExitStack() as stack:
+
+        def open_stream(client: PlainClient, omitted_index: int) -> None:
+            selection = names[:omitted_index] + names[omitted_index + 1 :]
+            ticket = encode_json(type="results", table="wide", follow=True, columns=selection)
+            stack.callback(client.open_stream(ticket).cancel)
+
+        error = _repeat_until_error(lambda index: open_stream(reader, index + 1), 20)
+        assert "refused: the gateway has no memory for another selection" in error
+        open_stream(writer, 100)
 
 
 def test_opening_sessions_does_not_grow_the_control_state(

@@ -1,1 +1,1 @@
-add_buftree_test(flight buftree_flight)
+add_buftree_test(flight buftree_flight buftree_sim_runtime)

@@ -65,7 +65,7 @@ class FakeGateway final : public Gateway {
 
   Task<> WaitForUploadTurn(BatchId) override { co_return; }
 
-  Task<Result<UploadInfo>> BeginUpload(std::string table_name) override {
+  Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId) override {
     UploadInfo upload{.id = ++last_upload_id,
                       .unreachable_ranges = unreachable_ranges,
                       .segment_bytes = segment_bytes};

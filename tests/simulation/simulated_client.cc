@@ -67,7 +67,7 @@ Task<Result<uint64_t>> UploadBatch(Gateway& gateway, Runtime& runtime, std::stri
                                    SimulatedClient::Batch batch, BatchId id,
                                    std::optional<Duration> result_deadline, Duration commit_delay) {
   co_await gateway.WaitForUploadTurn(id);
-  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name));
+  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name, id));
   BatchSummary summary{.operation_count = batch.size(), .result_deadline = result_deadline};
   if (const Status status = co_await StoreOperations(gateway, upload, batch, summary);
       !status.ok()) {

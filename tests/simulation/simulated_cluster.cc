@@ -102,7 +102,7 @@ void SimulatedCluster::StartProcess(Process& process) {
       process.client_calls = std::make_unique<TaskScope>(runtime);
       break;
     case Role::kNode: {
-      options.memory_bytes = shape_.node_memory_bytes;
+      options.memory_bytes = process.node_memory_bytes.value_or(shape_.node_memory_bytes);
       if (cost_model_ != nullptr) {
         options.measure_usage = [this, &process] {
           return ResourceUsage{.cpu_microseconds =

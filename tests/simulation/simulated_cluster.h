@@ -58,6 +58,8 @@ class SimulatedCluster {
     uint64_t start_count = 0;
     // See NodeOptions.
     bool salvages_set_aside_copies = false;
+    // Overrides that of the ClusterShape.
+    std::optional<size_t> node_memory_bytes;
 
     // Null while the process is not running.
     std::unique_ptr<SimulatedRuntime> runtime;
