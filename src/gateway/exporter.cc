@@ -136,7 +136,7 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
     co_return co_await ReadUnstripedRange(snapshot, interval.range);
   }
 
-  BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin.id(), interval));
+  BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin, interval));
   Result<ExportChunk> chunk = co_await merge->merger.ReadChunk(snapshot, kChunkBytes);
   merge->idle_since = rpc_.runtime().GetTime();
   if (merge->merger.remaining_range().IsEmpty()) merges_.erase(merge);
@@ -163,9 +163,9 @@ Task<Result<ExportChunk>> Exporter::ReadUnstripedRange(Snapshot snapshot, KeyRan
 }
 
 Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
-    uint64_t export_id, const Layout::Interval& interval) {
+    const wire::ExportRecord& pin, const Layout::Interval& interval) {
   const auto existing = std::ranges::find_if(merges_, [&](const Merge& merge) {
-    return merge.idle_since && merge.export_id == export_id &&
+    return merge.idle_since && merge.export_id == pin.id() &&
            merge.striping_id == interval.striping->id() &&
            merge.merger.remaining_range() == interval.range;
   });
@@ -182,9 +182,23 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
     return byte_count <= capacity_bytes;
   };
   if (!has_room()) RemoveMerges(kContendedMergeLifetime);
+  // Between two reads, a merge gives way to an owner that would still have less memory.
+  const size_t own_bytes = CountMergeBytes(pin.owner()) + memory_bytes;
+  for (auto merge = merges_.begin(); merge != merges_.end() && !has_room();) {
+    const bool is_evicted = merge->idle_since && CountMergeBytes(merge->owner) > own_bytes;
+    merge = is_evicted ? merges_.erase(merge) : std::next(merge);
+  }
   if (!has_room()) return MakeRefusal("the gateway is merging too many striped ranges");
-  return merges_.insert(merges_.end(), {export_id, interval.striping->id(),
+  return merges_.insert(merges_.end(), {pin.id(), pin.owner(), interval.striping->id(),
                                         StripeMerger(rpc_, state_, interval, memory_bytes)});
+}
+
+size_t Exporter::CountMergeBytes(uint64_t owner) const {
+  size_t byte_count = 0;
+  for (const Merge& merge : merges_) {
+    if (merge.owner == owner) byte_count += merge.merger.memory_bytes();
+  }
+  return byte_count;
 }
 
 void Exporter::RemoveMerges(Duration idle_time) {

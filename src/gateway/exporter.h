@@ -34,6 +34,7 @@ class Exporter {
   // Kept between calls, for the reader that continues at its position.
   struct Merge {
     uint64_t export_id = 0;
+    uint64_t owner = 0;
     uint32_t striping_id = 0;
     StripeMerger merger;
     // Unset during a read.
@@ -46,8 +47,9 @@ class Exporter {
   // Makes one attempt to read from the first interval of `range` that is stored alike.
   Task<Result<ExportChunk>> ReadInterval(wire::ExportRecord pin, KeyRange range);
   Task<Result<ExportChunk>> ReadUnstripedRange(Snapshot snapshot, KeyRange range);
-  Result<std::list<Merge>::iterator> AcquireMerge(uint64_t export_id,
+  Result<std::list<Merge>::iterator> AcquireMerge(const wire::ExportRecord& pin,
                                                   const Layout::Interval& interval);
+  size_t CountMergeBytes(uint64_t owner) const;
   void RemoveMerges(Duration idle_time);
   Task<> RemoveIdleMerges();
 

@@ -54,6 +54,7 @@ Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owne
   }
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
   streams_[stream_id] = std::make_shared<Stream>(table_id, owner);
+  ++stream_counts_[owner];
   co_return stream_id;
 }
 
@@ -71,11 +72,11 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
   }
   BUFTREE_CO_ASSIGN(const ControlState open, co_await link_.FetchOpenBatches(sequences));
   BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
-  if (stream->events.subscribed.size() * sizeof(BatchStamps) > capacity_bytes_ / streams_.size()) {
+  if (stream->events.subscribed.size() * sizeof(BatchStamps) > GetStreamShare(*stream)) {
     co_return MakeRefusal(
         "result stream ", stream_id, " has ", stream->events.subscribed.size(),
         " subscriptions that its client has not read, which uses up its quota of ",
-        capacity_bytes_ / streams_.size(), " bytes");
+        GetStreamShare(*stream), " bytes");
   }
   wire::ClientRequest request;
   wire::Subscribe& command = *request.mutable_subscribe();
@@ -112,12 +113,20 @@ void ResultRouter::CollectCompletions(uint64_t stream_id, Stream& stream) {
   });
 }
 
-size_t ResultRouter::GetStreamCapacity() const {
-  return std::min(kMaxStreamBytes, capacity_bytes_ / std::max<size_t>(streams_.size(), 1));
+size_t ResultRouter::GetOwnerShare() const {
+  return capacity_bytes_ / std::max<size_t>(stream_counts_.size(), 1);
+}
+
+size_t ResultRouter::GetStreamShare(const Stream& stream) const {
+  return stream.is_closed ? 0 : GetOwnerShare() / stream_counts_.at(stream.owner);
+}
+
+size_t ResultRouter::GetStreamCapacity(const Stream& stream) const {
+  return std::min(kMaxStreamBytes, GetStreamShare(stream));
 }
 
 bool ResultRouter::IsHalfFull(const Stream& stream) const {
-  return stream.queued_bytes > GetStreamCapacity() / 2;
+  return stream.queued_bytes > GetStreamCapacity(stream) / 2;
 }
 
 Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duration timeout) {
@@ -137,7 +146,11 @@ Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duratio
 }
 
 void ResultRouter::CloseStream(uint64_t stream_id) {
-  if (const auto stream = streams_.extract(stream_id)) stream.mapped()->is_closed = true;
+  if (const auto entry = streams_.extract(stream_id)) {
+    Stream& stream = *entry.mapped();
+    stream.is_closed = true;
+    if (--stream_counts_.at(stream.owner) == 0) stream_counts_.erase(stream.owner);
+  }
   link_.ReleaseId(stream_id);
   changed_.NotifyAll();
 }
@@ -154,17 +167,18 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
   // further one, for which the stream's other rows do not compete.
   size_t& urgent_bytes = stream->urgent_bytes;
   const auto has_room = [&] {
-    return stream->is_closed || stream->queued_bytes <= GetStreamCapacity() ||
-           (rows.is_urgent && urgent_bytes <= GetStreamCapacity() / 4);
+    return stream->is_closed || stream->queued_bytes <= GetStreamCapacity(*stream) ||
+           (rows.is_urgent && urgent_bytes <= GetStreamCapacity(*stream) / 4);
   };
   if (!has_room()) {
     // The reply waits for every stream of the call, so an empty probe of a paused one must not
     // wait.
-    const bool may_wait = byte_count > 0 && waiting_bytes_ < capacity_bytes_;
+    size_t& waiting_bytes = waiting_bytes_[stream->owner];
+    const bool may_wait = byte_count > 0 && waiting_bytes < GetOwnerShare();
     const Duration timeout = may_wait ? kQueueTimeout : Duration::zero();
-    waiting_bytes_ += byte_count;
+    waiting_bytes += byte_count;
     const bool is_admitted = co_await changed_.WaitUntil(has_room, timeout);
-    waiting_bytes_ -= byte_count;
+    waiting_bytes -= byte_count;
     if (!is_admitted) co_return wire::DeliverResults::OUTCOME_FULL;
   }
   for (Bytes& payload : rows.payloads) {

@@ -46,7 +46,10 @@ class ResultRouter {
   };
 
   Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
-  size_t GetStreamCapacity() const;
+  // The owners that have streams divide the capacity equally, and so do the streams of one owner.
+  size_t GetOwnerShare() const;
+  size_t GetStreamShare(const Stream& stream) const;
+  size_t GetStreamCapacity(const Stream& stream) const;
   bool IsHalfFull(const Stream& stream) const;
   void CollectCompletions(uint64_t stream_id, Stream& stream);
   Task<DeliveryOutcome> AcceptRows(StreamRows rows, bool is_compressed);
@@ -59,7 +62,9 @@ class ResultRouter {
   ClusterLink& link_;
   // For all streams together: rows that are queued, and rows that wait to be queued.
   const size_t capacity_bytes_;
-  size_t waiting_bytes_ = 0;
+  // By owner. No stream count is 0.
+  std::map<uint64_t, size_t> waiting_bytes_;
+  std::map<uint64_t, size_t> stream_counts_;
   Time last_delivery_time_ = Time::min();
   // When EndStreamsWithoutNodes last ended the streams.
   Time cut_off_time_ = Time::min();

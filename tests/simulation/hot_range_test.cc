@@ -197,6 +197,43 @@ TEST_F(HotRangeTest, StripedIntervalIsSeveralExportEndpoints) {
   ReadWholeTable();
 }
 
+// Reads one chunk from `first_key` as each of `owners`, and returns whether each has rows.
+Task<Result<std::vector<bool>>> ReadFirstChunks(Gateway& gateway, std::string first_key,
+                                                std::vector<uint64_t> owners) {
+  std::vector<bool> has_rows;
+  for (const uint64_t owner : owners) {
+    BUFTREE_CO_ASSIGN(
+        const ExportInfo info,
+        co_await gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, owner));
+    KeyRange range = GetTableRange(info.table.id);
+    range.lower += first_key;
+    BUFTREE_CO_ASSIGN(const ExportChunk chunk, co_await gateway.ReadExport(info.id, range));
+    has_rows.push_back(chunk.packed->size() > 0);
+  }
+  co_return has_rows;
+}
+
+TEST_F(HotRangeTest, ExportsOfOneOwnerLeaveAStripeMergeToAnother) {
+  StartLoadedCluster(HotRangePolicy::kStripe);
+  SubmitAppends(40);
+  // More than one chunk, so that a merge remains after a read.
+  const std::string first_key = MakeHotKey(1000, next_time_);
+  Batch batch = MakeInserts(0, 400);
+  for (Operation& operation : batch) {
+    operation.key = MakeHotKey(1000, next_time_++);
+    operation.value += cluster_->random().GenerateString(4000);
+  }
+  SubmitUntilSaved(batch);
+  WaitForRepair();
+  const auto read_exports = [&](Gateway& gateway) {
+    return ReadFirstChunks(gateway, first_key, {3, 3, 3, 2});
+  };
+  // The gateway has memory for two merges.
+  EXPECT_THAT(*cluster_->RunTask(cluster_->CallGateway<std::vector<bool>>(
+                  cluster_->PickProcess(Role::kGateway), read_exports, kTimeout)),
+              testing::ElementsAre(true, true, false, true));
+}
+
 TEST_F(HotRangeTest, FixedRangeIsSpreadByEveryPolicy) {
   for (const auto policy :
        {HotRangePolicy::kMixed, HotRangePolicy::kStripe, HotRangePolicy::kScatter}) {
