@@ -120,7 +120,15 @@ bool SegmentHolder::IsPending(SegmentId id) const {
          });
 }
 
+bool SegmentHolder::BelongsToDroppedTable(SegmentId id) const {
+  const auto sequence = state_.sequences_by_upload.find(id.upload_id);
+  return sequence != state_.sequences_by_upload.end() &&
+         state_.FindTable(state_.FindBatch(sequence->second)->table_id()) == nullptr;
+}
+
 bool SegmentHolder::IsDead(SegmentId id) const {
+  // Nodes skip such a segment. Its round may become durable only with the space that it frees.
+  if (BelongsToDroppedTable(id) && local_.IsDiskSpaceLow()) return true;
   // An upload that is neither committed nor fenced may still commit.
   return FindAssignedSegment(id) == nullptr &&
          (state_.sequences_by_upload.contains(id.upload_id) || state_.IsFenced(id.upload_id));
@@ -159,7 +167,7 @@ void SegmentHolder::UpdateMissingSegments() {
   // Only damage takes a segment from the log while it is assigned.
   missing_ids_.insert_range(log_->ListDamagedSegments());
   std::erase_if(missing_ids_, [this](SegmentId id) {
-    return log_->HasSegment(id) || FindAssignedSegment(id) == nullptr;
+    return log_->HasSegment(id) || FindAssignedSegment(id) == nullptr || BelongsToDroppedTable(id);
   });
 }
 

@@ -42,6 +42,7 @@ class SegmentHolder {
   const wire::SegmentRecord* FindAssignedSegment(SegmentId id) const;
   // Returns whether a round that has not closed, or a future one, is known to need the segment.
   bool IsPending(SegmentId id) const;
+  bool BelongsToDroppedTable(SegmentId id) const;
   bool IsDead(SegmentId id) const;
   Task<> RemoveDeadSegments();
   // Brings `missing_ids_` up to date. Searches each batch once, unless the holders have changed.

@@ -36,6 +36,8 @@ struct TreeOptions {
   Duration scrub_interval = std::chrono::hours(24);
   // The number of merges and passes of the sweep that may run at once; at least 2 are used.
   size_t thread_count = 1;
+  // The disk space that is kept for the commits that free space; see CommitReserve.
+  uint64_t commit_reserve_bytes = 0;
   // If set, it is awaited between choosing what becomes durable next and making that durable.
   std::function<Task<>()> commit_barrier;
 };

@@ -27,6 +27,7 @@ Checkpointer::Checkpointer(TreeContext& context, VersionStore& store, Manifest m
     : context_(context),
       store_(store),
       manifest_(std::move(manifest)),
+      reserve_(context.file_system, context.options.commit_reserve_bytes),
       latest_state_(state),
       flushed_state_(state),
       durable_state_(std::move(state)),
@@ -228,6 +229,10 @@ Task<> Checkpointer::RunCommits() {
     return context_.runtime.GetTime() >= verification_time_;
   };
   while (true) {
+    if (!reserve_.is_complete()) {
+      // After a failure, the next commit is followed by another attempt.
+      std::ignore = co_await Offload(context_.runtime, [this] { return reserve_.Refill(); });
+    }
     co_await context_.changed.WaitUntil([&] { return IsCommitDue() || is_verification_due(); });
     if (is_verification_due()) co_await VerifyManifest();
     if (!IsCommitDue()) continue;
@@ -262,7 +267,7 @@ Task<> Checkpointer::CommitEdits() {
     snapshot.emplace(store_.runs(), store_.generations(), store_.set_aside_runs());
   }
   if (context_.options.commit_barrier) co_await context_.options.commit_barrier();
-  const auto commit = [&]() -> Status {
+  const auto commit = [&](bool frees_space) -> Status {
     if (!uncommitted.edits.empty()) {
       ARROW_RETURN_NOT_OK(ForbidRetry(context_.data_file->file().Sync()));
     }
@@ -271,10 +276,16 @@ Task<> Checkpointer::CommitEdits() {
       const Status status = manifest_.WriteSnapshot(runs, generations, set_aside_runs, checkpoint);
       if (!IsDiskFull(status)) return status;
     }
+    const Status status = manifest_.Append(uncommitted.edits, checkpoint);
+    if (!IsDiskFull(status) || !frees_space) return status;
+    ARROW_RETURN_NOT_OK(ForbidRetry(reserve_.Release()));
     return manifest_.Append(uncommitted.edits, checkpoint);
   };
   while (true) {
-    const Status status = co_await Offload(context_.runtime, commit);
+    // The next commit cannot start before this one has succeeded.
+    const bool frees_space =
+        !uncommitted.removed_extents.empty() || !store_.uncommitted().removed_extents.empty();
+    const Status status = co_await Offload(context_.runtime, [&] { return commit(frees_space); });
     if (status.ok()) break;
     co_await context_.HandleWriteError(status);
   }

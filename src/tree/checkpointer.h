@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "tree/commit_reserve.h"
 #include "tree/manifest.h"
 #include "tree/tree_context.h"
 #include "tree/version_store.h"
@@ -67,6 +68,7 @@ class Checkpointer {
   TreeContext& context_;
   VersionStore& store_;
   Manifest manifest_;
+  CommitReserve reserve_;
 
   // A state passes through these three in order.
   std::string latest_state_;
