@@ -18,6 +18,6 @@ left a disk just below that, so every delete was refused for ever. The limit mus
 **Cost.** On a nearly full disk, deletes advance in steps of about 35 s, at first by a third of the reserve, and a batch that cannot fit is refused.
 An idle tree above 80% of its disk writes more. Other clusters pay one map entry and one `statvfs` per segment. Not measured.
 
-**Left.** A disk that is already at 0 bytes still needs space from outside; see [the open bug](bug-full-disk-cannot-free-space.md).
+**Left.** See [unequal disks](bug-deletes-fill-smaller-disks.md) and [a disk at 0 bytes](bug-full-disk-cannot-free-space.md).
 
 **Test.** `DiskSpaceTest.DeletesWaitForTheSpaceThatEarlierOnesFree`.

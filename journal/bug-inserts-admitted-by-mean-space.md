@@ -17,6 +17,6 @@ estimated: the placement follows its samples.
 **Cost.** A skewed batch whose uncompressed size exceeds that limit is refused even if striping or compression would have made it fit. On a shared file
 system, inserts are refused earlier. The repair's pacing no longer needs a division of its own; its test moved to `DiskAdmissionTest`.
 
-**Left.** Deletes are not estimated by key, and a new coordinator forgets the earlier parts.
+**Left.** See [deletes](bug-deletes-fill-smaller-disks.md) and [pending bytes](bug-admission-misses-pending-bytes.md).
 
 **Tests.** `DiskAdmissionTest`, `DiskSpaceTest.BatchThatExceedsOneDiskIsRefused` and its control.

@@ -53,6 +53,7 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
     return MakeRefusal(kLowDiskSpaceMessage);
   }
   if (command.exceeds_one_disk()) {
+    if (!command.has_inserts()) return MakeRefusal("a node ", kReserveUsedMessage);
     return MakeRefusal(
         "a node is low on disk space for its part of the batch, whose keys are not "
         "spread evenly; submit it as several batches, or add disk space");

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <limits>
 #include <map>
+#include <vector>
 
 #include "control/calls.pb.h"
 #include "control/control_state.h"
@@ -14,16 +16,18 @@ namespace buftree {
 // updates. Nodes that share a file system divide its space.
 uint64_t ComputeInsertLimit(const ControlState& state, const ProcessMonitor& monitor);
 
-// Admits inserts by the disks that will receive them, however their keys are spread. A committed
+// Admits updates by the disks that will receive them, however their keys are spread. A committed
 // batch cannot be refused any more, and a node that cannot store its part stops the rounds.
 class DiskAdmission {
  public:
-  // Packed bytes by node.
+  // Bytes by node: packed ones for a batch with inserts, and compressed ones for deletes.
   using Shares = std::map<NodeId, uint64_t>;
+  // In Shares: bytes with unknown keys, all of which any replica may receive.
+  static constexpr NodeId kAnyNode = std::numeric_limits<NodeId>::max();
 
   enum class Verdict : uint8_t {
     kFits,
-    // It may fit once the earlier batches are in the nodes' trees.
+    // It may fit once the earlier batches are flushed, or their tombstones merged.
     kMustWait,
     kTooLarge,
   };
@@ -31,13 +35,20 @@ class DiskAdmission {
   DiskAdmission(const ControlState& state, const ProcessMonitor& monitor)
       : state_(state), monitor_(monitor) {}
 
-  // From the key samples of a commit. Empty unless MayFillOneDisk.
-  Shares EstimateShares(const wire::Propose& request) const;
-  Verdict CheckShares(const Shares& shares) const;
-  // For a batch of the next entry.
-  void AddShares(const Shares& shares);
+  // The keys of the earlier terms' batches are unknown.
+  void StartTerm();
   // Call before each entry is built.
   void ForgetFlushedShares();
+
+  // From the key samples of a commit if MayFillOneDisk, and else all for kAnyNode.
+  Shares EstimateShares(const wire::Propose& request) const;
+  // Skips CheckShares while no disk can fill, and limits the time for which deletes wait.
+  Verdict CheckBatch(const wire::ClientRequest& request, const Shares& shares, Time now);
+  // For a batch of the next entry.
+  void AddBatch(const wire::CommitBatch& commit, const Shares& shares);
+
+  Verdict CheckShares(const Shares& shares, bool has_inserts = true);
+  void AddShares(const Shares& shares);
 
  private:
   struct Share {
@@ -49,10 +60,27 @@ class DiskAdmission {
     std::deque<Share> shares;
     uint64_t byte_count = 0;
   };
+  struct Wait {
+    Time start_time;
+    Time check_time;
+  };
+
+  bool MayFillOneDisk(const wire::CommitBatch& commit) const;
+  void FindFileSystems();
+  uint64_t GetUnflushedBytes(NodeId node) const;
+  // The byte counts are those of all nodes on the file system of `node`.
+  Verdict CheckNode(NodeId node, uint64_t byte_count, uint64_t unflushed_bytes,
+                    bool has_inserts) const;
 
   const ControlState& state_;
   const ProcessMonitor& monitor_;
   std::map<NodeId, UnflushedShares> unflushed_;
+  // The update bytes that were added to the next entry.
+  uint64_t added_bytes_ = 0;
+  // The nodes on each file system, apart from those that are down. Found at most once per entry.
+  std::vector<std::vector<NodeId>> file_systems_;
+  // The batches of deletes that wait, by request id.
+  std::map<uint64_t, Wait> waits_;
 };
 
 }  // namespace buftree

@@ -98,6 +98,7 @@ Task<Status> Sequencer::RunTerm(bool is_cold_start) {
   if (is_active_) spdlog::info("active from control log entry {}", state_.cluster.index());
   if (is_active_) last_term_ = term;
   admission_ = {};
+  disk_admission_.StartTerm();
   placer_.Reset();
   backup_writer_.StartTerm();
   log_verifier_.StartTerm(runtime_.GetTime());
@@ -270,16 +271,14 @@ bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t
   using Verdict = DiskAdmission::Verdict;
   wire::CommitBatch& commit =
       *proposal.request.mutable_command()->mutable_client_request()->mutable_commit_batch();
-  // A batch that does not fit even if spread evenly is refused, or waits for a repair.
-  const Verdict verdict = state_.HasDiskSpace(CountUpdateBytes(commit.segments()))
-                              ? disk_admission_.CheckShares(proposal.shares)
-                              : Verdict::kFits;
+  const Verdict verdict = disk_admission_.CheckBatch(proposal.request.command().client_request(),
+                                                     proposal.shares, runtime_.GetTime());
   if (verdict == Verdict::kMustWait) return admission_.Defer("disk_space");
   if (!AdmitCommit(commit, next_counters)) return false;
   if (verdict == Verdict::kTooLarge) {
     commit.set_exceeds_one_disk(true);
   } else {
-    disk_admission_.AddShares(proposal.shares);
+    disk_admission_.AddBatch(commit, proposal.shares);
   }
   return true;
 }

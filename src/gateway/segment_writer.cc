@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/data_scale.h"
+#include "control/disk_reserve.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -19,8 +20,6 @@ constexpr Duration kMinHedgeTimeout = milliseconds(250);
 constexpr Duration kMaxHedgeTimeout = milliseconds(1000);
 constexpr Duration kStoreTimeout = milliseconds(5000);
 constexpr Duration kRetryDelay = milliseconds(25);
-// Earlier deletes free their space once the history has expired, after at least 30 s.
-constexpr Duration kReserveTimeout = std::chrono::seconds(60);
 constexpr Duration kReserveRetryDelay = milliseconds(500);
 // An abandoned copy occupies memory until its call ends, so a stalled node gets no more than this.
 constexpr uint64_t kMaxStalledBytes = 256 * kKiB;
@@ -43,7 +42,7 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
   Status last_error = Status::IOError("too few hosts have a node that is up and not draining");
   const auto get_timeout = [&] {
     return IsReserveUsed(last_error) && !write->request.holds_queries()
-               ? kReserveTimeout
+               ? kDeleteSpaceTimeout
                : ClusterLink::kUnavailableTimeout;
   };
   const uint32_t copy_count = link_.state().cluster.replication_factor();

@@ -116,7 +116,11 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   record.set_packed_bytes(segment.packed_bytes);
   record.set_end_op_index(segment.end_op_index);
   if (segment.has_inserts) upload.commit.set_has_inserts(true);
-  if (segment.holds_queries) upload.urgency.AddSegment(segment);
+  if (segment.holds_queries) {
+    upload.urgency.AddSegment(segment);
+  } else {
+    upload.compressed_update_bytes += segment.contents->size();
+  }
   size_t max_sample_bytes = upload.has_dense_samples ? kReducedSampleBytes : kMaxSampleBytes;
   if (!segment.holds_queries && sampling_ids_.contains(upload_id)) {
     max_sample_bytes =
@@ -153,6 +157,7 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
     proposal.add_key_samples(std::move(key));
   for (std::string& key : upload.query_samples.TakeSamples())
     proposal.add_query_samples(std::move(key));
+  proposal.set_compressed_update_bytes(upload.compressed_update_bytes);
   proposal.set_has_dense_samples(upload.has_dense_samples);
   wire::ClientRequest& request = *proposal.mutable_command()->mutable_client_request();
   request.set_id(upload_id);

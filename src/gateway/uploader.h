@@ -46,6 +46,7 @@ class Uploader {
     SampleReservoir update_samples;
     SampleReservoir query_samples;
     UrgencyClassifier urgency;
+    uint64_t compressed_update_bytes = 0;
     bool has_dense_samples = false;
     bool is_copy = false;
     // Whether a segment was not stored, because `batch_id` was saved.

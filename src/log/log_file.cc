@@ -1,6 +1,7 @@
 #include "log/log_file.h"
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <cstring>
 #include <format>
@@ -23,6 +24,8 @@ static_assert(sizeof(SegmentOrigin) == 32);
 constexpr uint64_t kRecordAlignment = 8;
 // Recovery reads all unused space, so little is allocated ahead.
 constexpr uint64_t kAllocationStepBytes = kMiB;
+// A step takes at most this fraction of the free space, which admission has promised to flushes.
+constexpr uint64_t kAllocationStepDivisor = 64;
 // Recovery skips the rest of a file after this many unreadable pages, each of which may take the
 // disk seconds.
 constexpr int kMaxUnreadablePages = 64;
@@ -184,14 +187,16 @@ uint64_t LogFile::ComputeChecksum(std::string_view contents) {
 }
 
 Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segment> segments,
-                                                          const SegmentOrigin& origin) {
+                                                          const SegmentOrigin& origin,
+                                                          uint64_t available_bytes) {
   std::vector<Segment> group(std::from_range, segments);
   group.push_back(
       {kOriginId, MakeBytes(std::string(reinterpret_cast<const char*>(&origin), sizeof origin))});
   const uint64_t group_offset = synced_bytes_;
   uint64_t group_bytes = 0;
   for (const Segment& segment : group) group_bytes += CountRecordBytes(segment.contents->size());
-  ARROW_RETURN_NOT_OK(AllocateThrough(group_offset + RoundUpToIoAlignment(group_bytes)));
+  ARROW_RETURN_NOT_OK(
+      AllocateThrough(group_offset + RoundUpToIoAlignment(group_bytes), available_bytes));
 
   std::vector<Record> records;
   GroupWriter writer(*file_, group_offset, group_bytes);
@@ -274,9 +279,11 @@ Result<Bytes> LogFile::ReadRecord(const Record& record, ReadWindow& window) cons
   return contents;
 }
 
-Status LogFile::AllocateThrough(uint64_t end_offset) {
+Status LogFile::AllocateThrough(uint64_t end_offset, uint64_t available_bytes) {
   if (end_offset <= allocated_bytes_) return Status::OK();
-  if (end_offset < kFullBytes) end_offset = RoundUp(end_offset, kAllocationStepBytes);
+  const uint64_t step_bytes = std::clamp<uint64_t>(
+      std::bit_floor(available_bytes / kAllocationStepDivisor), kIoAlignment, kAllocationStepBytes);
+  if (end_offset < kFullBytes) end_offset = RoundUp(end_offset, step_bytes);
   ARROW_RETURN_NOT_OK(file_->Allocate(end_offset));
   allocated_bytes_ = end_offset;
   return Status::OK();

@@ -60,9 +60,10 @@ class LogFile {
           uint64_t size);
 
   // Writes one group, starting at a new page, and syncs it. Returns a record for each segment.
+  // `available_bytes` is the free space of the disk.
   // REQUIRES: the file comes from Create, and no earlier call has failed.
   Result<std::vector<Record>> AppendGroup(std::span<const Segment> segments,
-                                          const SegmentOrigin& origin);
+                                          const SegmentOrigin& origin, uint64_t available_bytes);
 
   // Returns the records that have a valid header and cannot be torn. Blocks.
   Scan ScanRecords(ReadWindow& window) const;
@@ -77,7 +78,7 @@ class LogFile {
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
 
  private:
-  Status AllocateThrough(uint64_t end_offset);
+  Status AllocateThrough(uint64_t end_offset, uint64_t available_bytes);
   // Returns the origin in the last readable one of `records`, and removes all origin records.
   SegmentOrigin ExtractOrigin(std::vector<Record>& records, ReadWindow& window) const;
   // Returns the header and the contents.

@@ -210,7 +210,10 @@ class GroupCommitLog final : public SegmentLog {
       BUFTREE_CO_ASSIGN(stream.active_file, co_await Offload(runtime_, create));
       AddReference(stream.active_file);
     }
-    const auto append = [&] { return stream.active_file->AppendGroup(group, origin); };
+    const auto append = [&] {
+      const DiskSpace space = file_system_.GetDiskSpace().ValueOr(DiskSpace());
+      return stream.active_file->AppendGroup(group, origin, space.available_bytes);
+    };
     BUFTREE_CO_ASSIGN(const auto records, co_await Offload(runtime_, append));
     for (const LogFile::Record& record : records) {
       index_[record.id] = {stream.active_file, record};

@@ -14,6 +14,10 @@ namespace {
 constexpr uint32_t kCheckpointFormatVersion = 1;
 // The disk reserve is a tenth of the capacity, or this many memory budgets if that is less.
 constexpr uint64_t kReservedMemoryBudgets = 4;
+// Deletes leave no more than this fraction of the reserve for flushes and merges.
+constexpr uint64_t kWorkingSpaceDivisor = 3;
+// A commit to the manifest takes less than this fraction of the memory budget.
+constexpr uint64_t kCommitReserveDivisor = 128;
 
 uint64_t ComputeReservedBytes(const DiskSpace& space, size_t memory_bytes) {
   return std::min(space.capacity_bytes / 10, kReservedMemoryBudgets * memory_bytes);
@@ -39,6 +43,7 @@ Result<std::unique_ptr<LocalReplica>> LocalReplica::Open(Runtime& runtime, FileS
   std::unique_ptr<LocalReplica> self(new LocalReplica(runtime, file_system, control, options));
   TreeOptions tree_options = options.tree;
   tree_options.memory_bytes = self->memory_.tree_bytes;
+  tree_options.commit_reserve_bytes = self->memory_bytes_ / kCommitReserveDivisor;
   tree_options.commit_barrier = [replica = self.get()] { return replica->WaitForBackup(); };
   const auto open_tree = [&] {
     return BufferTree::Open(runtime, file_system, tree_options,
@@ -124,10 +129,14 @@ uint64_t LocalReplica::EstimateUnrepairedBytes() const {
   return byte_count;
 }
 
-uint64_t LocalReplica::GetWritableDiskBytes() const {
+wire::ReserveUsage LocalReplica::MeasureReserve(bool counts_tombstones) const {
   const DiskSpace space = file_system_.GetDiskSpace().ValueOr(DiskSpace());
   const uint64_t manifest_bytes = std::min<uint64_t>(space.capacity_bytes / 25, memory_bytes_);
-  return space.available_bytes - std::min(space.available_bytes, manifest_bytes);
+  wire::ReserveUsage usage;
+  usage.set_writable_bytes(space.available_bytes - std::min(space.available_bytes, manifest_bytes));
+  usage.set_max_working_bytes(ComputeReservedBytes(space, memory_bytes_) / kWorkingSpaceDivisor);
+  if (counts_tombstones) usage.set_tombstone_bytes(tree_->GetStatistics().pacing.tombstone_bytes);
+  return usage;
 }
 
 uint64_t LocalReplica::GetReservedDiskBytes() const {

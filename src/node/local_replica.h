@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/task.h"
+#include "control/calls.pb.h"
 #include "control/control_replica.h"
 #include "io/file_system.h"
 #include "node/checkpoint.pb.h"
@@ -58,8 +59,8 @@ class LocalReplica {
   // Returns the stored bytes of the copies that this node's queried shards lack because a replica
   // is down.
   uint64_t EstimateUnrepairedBytes() const;
-  // Returns the free space less the most that the tree keeps for its manifest.
-  uint64_t GetWritableDiskBytes() const;
+  // Counting the tombstones visits the whole tree.
+  wire::ReserveUsage MeasureReserve(bool counts_tombstones) const;
   // Returns the free space that is kept for merges and deletes.
   uint64_t GetReservedDiskBytes() const;
   // Returns the free space above that reserve.

@@ -19,6 +19,7 @@
 #include "node/damage_repairer.h"
 #include "node/disk_monitor.h"
 #include "node/disk_speed_meter.h"
+#include "node/dropped_tables.h"
 #include "node/local_replica.h"
 #include "node/query_repeater.h"
 #include "node/range_server.h"
@@ -128,6 +129,7 @@ class NodeProcess final : public Node {
     scope_.Spawn(Register());
     scope_.Spawn(WarnWhileUnanswered(cluster_id));
     scope_.Spawn(applier_.Run());
+    scope_.Spawn(RemoveDroppedTables(rpc_.runtime(), *local_));
   }
 
  private:
@@ -270,11 +272,17 @@ class NodeProcess final : public Node {
       AddTableUsages(local_->tree(), state_.directory->GetRanges(Duty::kQueryNode, {options_.id}),
                      report);
     }
+    // The coordinator stops counting a batch once it is durable, so the free space must include it.
+    const uint64_t durable_round = local_->GetDurableRound();
+    if (std::exchange(measured_durable_round_, durable_round) != durable_round ||
+        includes_counters) {
+      reserve_usage_ = local_->MeasureReserve(/*counts_tombstones=*/true);
+    }
     report.set_role(wire::ROLE_NODE);
     report.set_id(options_.id);
     report.set_incarnation(local_->incarnation());
     report.set_applied_round(local_->applied().round());
-    report.set_durable_round(local_->GetDurableRound());
+    report.set_durable_round(durable_round);
     report.set_answered_round(local_->GetAnsweredRound());
     report.set_awaited_backup_index(local_->awaited_backup_index());
     // The node stays joining until the directory knows of the damage that its start has found.
@@ -285,6 +293,7 @@ class NodeProcess final : public Node {
     report.set_disk_fault(disk_monitor_.fault());
     report.set_is_disk_space_low(is_disk_space_low_);
     report.set_insert_limit_bytes(insert_limit_bytes_);
+    *report.mutable_reserve_usage() = reserve_usage_;
     report.set_result_deadline(local_->result_deadline().count());
     *report.mutable_read_speed() = read_meter_.speed();
     *report.mutable_write_speed() = write_meter_.speed();
@@ -357,6 +366,8 @@ class NodeProcess final : public Node {
   uint64_t insert_limit_bytes_ = 0;
   uint64_t applied_part_count_ = 0;
   bool is_disk_space_low_ = false;
+  wire::ReserveUsage reserve_usage_;
+  uint64_t measured_durable_round_ = 0;
 
   const std::unique_ptr<LocalReplica> local_;
   SegmentHolder holder_;

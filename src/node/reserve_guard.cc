@@ -1,8 +1,7 @@
 #include "node/reserve_guard.h"
 
-#include <algorithm>
-
 #include "base/bytes.h"
+#include "control/disk_reserve.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -10,8 +9,6 @@ namespace {
 
 // The limit on unconfirmed results bounds the query segments up to this size.
 constexpr size_t kSmallSegmentBytes = 16 * kKiB;
-// No more than this fraction of the reserve is left for flushes and merges.
-constexpr uint64_t kWorkingSpaceDivisor = 3;
 
 }  // namespace
 
@@ -20,7 +17,10 @@ Status ReserveGuard::AdmitSegment(const wire::StoreSegment& request, size_t byte
   const auto refuse = [&] { return MakeRefusal("node ", local_.id(), " ", kReserveUsedMessage); };
   if (request.holds_queries()) {
     if (byte_count <= kSmallSegmentBytes) return Status::OK();
-    if (!HasSpace(byte_count, queries_.total_bytes + byte_count)) return refuse();
+    if (!FitsInReserve(local_.MeasureReserve(/*counts_tombstones=*/false), byte_count,
+                       queries_.total_bytes + byte_count)) {
+      return refuse();
+    }
     queries_.Add(id, byte_count);
     return Status::OK();
   }
@@ -50,19 +50,14 @@ void ReserveGuard::SegmentSizes::Erase(SegmentId id) {
   if (const auto entry = sizes.extract(id)) total_bytes -= entry.mapped();
 }
 
-bool ReserveGuard::HasSpace(uint64_t needed_bytes, uint64_t taken_bytes) const {
-  const uint64_t working_bytes =
-      std::min(taken_bytes, local_.GetReservedDiskBytes() / kWorkingSpaceDivisor);
-  return local_.GetWritableDiskBytes() >= needed_bytes + working_bytes;
-}
-
 // A delete takes space in the log, and then as a tombstone.
 bool ReserveGuard::HasSpaceForDeletes(size_t byte_count) const {
   const uint64_t needed_bytes = updates_.total_bytes + 2 * byte_count;
-  // The statistics visit the whole tree, and matter only on a nearly full disk.
-  return HasSpace(needed_bytes, UINT64_MAX) ||
-         HasSpace(needed_bytes,
-                  updates_.total_bytes + local_.tree().GetStatistics().pacing.tombstone_bytes);
+  // Tombstones matter only on a nearly full disk.
+  return FitsInReserve(local_.MeasureReserve(/*counts_tombstones=*/false), needed_bytes,
+                       UINT64_MAX) ||
+         FitsInReserve(local_.MeasureReserve(/*counts_tombstones=*/true), needed_bytes,
+                       updates_.total_bytes);
 }
 
 void ReserveGuard::ForgetFlushedSegments() {

@@ -11,9 +11,8 @@
 
 namespace buftree {
 
-// Decides which segments may use the disk reserve. Inserts may not. Deletes and queries may, but
-// leave the flushes and merges, without which no space returns, as much as they have taken
-// themselves. So some are admitted at any fill level, and further ones once those have been merged.
+// Decides which segments may use the disk reserve. Inserts may not. Deletes and queries may, as far
+// as FitsInReserve permits. DiskAdmission does the same for the replicas of the deleted keys.
 class ReserveGuard {
  public:
   explicit ReserveGuard(LocalReplica& local) : local_(local) {}
@@ -31,8 +30,6 @@ class ReserveGuard {
     uint64_t total_bytes = 0;
   };
 
-  // `needed_bytes` are still to be written, and `taken_bytes` have been.
-  bool HasSpace(uint64_t needed_bytes, uint64_t taken_bytes) const;
   bool HasSpaceForDeletes(size_t byte_count) const;
   void ForgetFlushedSegments();
 

@@ -1,7 +1,8 @@
-"""A cluster for xfail tests: every step has a deadline, and every failure is an AssertionError."""
+"""A cluster for tests of hangs: each step has a deadline, and each failure is an AssertionError."""
 
 import contextlib
 import json
+import math
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -25,14 +26,14 @@ def convert_errors_to_assertions() -> Iterator[None]:
 
 
 class BoundedCluster:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, timeout_seconds: float = _TIMEOUT_SECONDS) -> None:
         self.directory = directory
         self._cluster = LocalCluster(directory)
-        self._deadline = time.monotonic() + _TIMEOUT_SECONDS
+        self._deadline = time.monotonic() + timeout_seconds
         self._children: list[subprocess.Popen[bytes]] = []
 
     def try_command(
-        self, *arguments: object, input_text: str = "", timeout_seconds: float = _TIMEOUT_SECONDS
+        self, *arguments: object, input_text: str = "", timeout_seconds: float = math.inf
     ) -> subprocess.CompletedProcess[str] | None:
         """Returns None after `timeout_seconds`, and raises at the cluster's deadline."""
         remaining_seconds = self._deadline - time.monotonic()
@@ -69,7 +70,7 @@ class BoundedCluster:
 
     def sleep_before_retry(self) -> None:
         if time.monotonic() > self._deadline:
-            raise TimeoutError(f"the test exceeded {_TIMEOUT_SECONDS} s")
+            raise TimeoutError("the test has exceeded its timeout")
         time.sleep(0.2)
 
     def read_command_lines(self) -> dict[str, list[str]]:
@@ -104,9 +105,11 @@ class BoundedCluster:
 
 
 @contextlib.contextmanager
-def open_bounded_cluster(parent_directory: Path) -> Iterator[BoundedCluster]:
+def open_bounded_cluster(
+    parent_directory: Path, timeout_seconds: float = _TIMEOUT_SECONDS
+) -> Iterator[BoundedCluster]:
     with convert_errors_to_assertions():
-        cluster = BoundedCluster(parent_directory / "cluster")
+        cluster = BoundedCluster(parent_directory / "cluster", timeout_seconds)
         try:
             yield cluster
         finally:

@@ -1,5 +1,6 @@
 #include "coordinator/disk_admission.h"
 
+#include <chrono>
 #include <optional>
 #include <string>
 
@@ -30,8 +31,17 @@ class DiskAdmissionTest : public PlacementFixture {
       report.set_report_number(++report_number_);
       report.set_insert_limit_bytes(state_.cluster.durable_bytes() + kSpareBytes);
       report.mutable_usage()->set_device_id(node % device_count);
+      report.mutable_reserve_usage()->set_writable_bytes(kSpareBytes);
       monitor_.RecordReport(report, Time());
     }
+  }
+
+  static wire::ClientRequest MakeRequest(uint32_t packed_bytes, bool has_inserts) {
+    wire::ClientRequest request;
+    request.mutable_commit_batch()->set_table_id(1);
+    request.mutable_commit_batch()->set_has_inserts(has_inserts);
+    request.mutable_commit_batch()->add_segments()->set_packed_bytes(packed_bytes);
+    return request;
   }
 
   uint64_t report_number_ = 0;
@@ -66,6 +76,60 @@ TEST_F(DiskAdmissionTest, SharesOfOneNodeAddUpUntilTheyAreFlushed) {
   ReportDisks(4);
   admission.ForgetFlushedShares();
   EXPECT_EQ(admission.CheckShares(half), Verdict::kFits);
+}
+
+TEST_F(DiskAdmissionTest, SharesOnOneFileSystemAddUp) {
+  const DiskAdmission::Shares shares = {{0, kSpareBytes / 2}, {2, kSpareBytes / 2}};
+  ReportDisks(4);
+  EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Verdict::kFits);
+  ReportDisks(2);
+  EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Verdict::kTooLarge);
+}
+
+TEST_F(DiskAdmissionTest, TakeoverForgetsNoLimitAndNoUnflushedBatch) {
+  state_.cluster.set_insert_limit_bytes(kSpareBytes);
+  state_.cluster.set_committed_bytes(kSpareBytes / 2);
+  DiskAdmission admission(state_, monitor_);
+  admission.StartTerm();
+  EXPECT_EQ(ComputeInsertLimit(state_, monitor_), kSpareBytes);
+  EXPECT_EQ(admission.CheckShares({{0, 1}}), Verdict::kMustWait);
+
+  ReportDisks(4);
+  admission.ForgetFlushedShares();
+  EXPECT_EQ(admission.CheckShares({{0, 1}}), Verdict::kFits);
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Verdict::kMustWait);
+  state_.cluster.set_durable_bytes(kSpareBytes / 2);
+  ReportDisks(4);
+  admission.ForgetFlushedShares();
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Verdict::kFits);
+}
+
+// Each is too small to fill a disk when it arrives, so none is estimated by its keys.
+TEST_F(DiskAdmissionTest, BatchesThatArriveTogetherAddUp) {
+  ReportDisks(4);
+  state_.cluster.set_insert_limit_bytes(kSpareBytes);
+  DiskAdmission admission(state_, monitor_);
+  wire::Propose proposal;
+  const wire::ClientRequest& request = *proposal.mutable_command()->mutable_client_request() =
+      MakeRequest(kSpareBytes / 5, /*has_inserts=*/true);
+  const DiskAdmission::Shares shares = admission.EstimateShares(proposal);
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_EQ(admission.CheckBatch(request, shares, Time()), Verdict::kFits);
+    admission.AddBatch(request.commit_batch(), shares);
+  }
+  EXPECT_EQ(admission.CheckBatch(request, shares, Time()), Verdict::kMustWait);
+}
+
+TEST_F(DiskAdmissionTest, DeletesWaitForSpaceUntilTheirTimeout) {
+  using std::chrono::seconds;
+  ReportDisks(4);
+  DiskAdmission admission(state_, monitor_);
+  const wire::ClientRequest request = MakeRequest(kSpareBytes, /*has_inserts=*/false);
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kSpareBytes}}, seconds(1)), Verdict::kFits);
+  const DiskAdmission::Shares shares = {{0, kSpareBytes + 1}};
+  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(1)), Verdict::kMustWait);
+  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(60)), Verdict::kMustWait);
+  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(61)), Verdict::kTooLarge);
 }
 
 }  // namespace

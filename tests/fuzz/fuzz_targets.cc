@@ -169,8 +169,8 @@ Seeds MakeLogFiles() {
       *LogFile::Create(file_system, /*holds_queries=*/false, /*cluster_id=*/1, /*salt=*/1);
   const std::vector<LogFile::Segment> group = {{{1, 0}, MakeBytes("first")},
                                                {{1, 1}, MakeBytes("second")}};
-  BUFTREE_CHECK(file->AppendGroup(group, {.cluster_id = 1}).ok() &&
-                file->AppendGroup(group, {.cluster_id = 1}).ok());
+  BUFTREE_CHECK(file->AppendGroup(group, {.cluster_id = 1}, kGiB).ok() &&
+                file->AppendGroup(group, {.cluster_id = 1}, kGiB).ok());
   return {ReadCompactFile(file_system, file->name(), file->GetSyncedBytes())};
 }
 

@@ -39,6 +39,19 @@ class DiskSpaceTest : public ClusterFixture {
     return batch;
   }
 
+  // Returns the batches that were saved until inserts were refused for 20 s.
+  std::vector<Batch> FillWithLongKeys() {
+    std::vector<Batch> batches;
+    for (int refusal_count = 0; refusal_count < 20; RunFor(seconds(refusal_count > 0 ? 1 : 0))) {
+      Batch batch = MakeBatch(Operation::Type::kInsert, 0, 300);
+      for (Operation& operation : batch) operation.key = cluster_->random().GenerateString(300);
+      const bool is_saved = Submit(batch);
+      refusal_count = is_saved ? 0 : refusal_count + 1;
+      if (is_saved) batches.push_back(std::move(batch));
+    }
+    return batches;
+  }
+
   void ExpectService() {
     RunFor(seconds(10));
     ASSERT_GT(GetMinAvailableBytes(), capacity_bytes_ / 25);
@@ -52,14 +65,7 @@ class DiskSpaceTest : public ClusterFixture {
 // A tombstone is as large as its record, so the deletes take more space than the reserve has.
 TEST_F(DiskSpaceTest, DeletesWaitForTheSpaceThatEarlierOnesFree) {
   StartOnSmallDisks(2, 64 * kMiB);
-  std::vector<Batch> batches;
-  for (int refusal_count = 0; refusal_count < 20; RunFor(seconds(refusal_count > 0 ? 1 : 0))) {
-    Batch batch = MakeBatch(Operation::Type::kInsert, 0, 300);
-    for (Operation& operation : batch) operation.key = cluster_->random().GenerateString(300);
-    const bool is_saved = Submit(batch);
-    refusal_count = is_saved ? 0 : refusal_count + 1;
-    if (is_saved) batches.push_back(std::move(batch));
-  }
+  std::vector<Batch> batches = FillWithLongKeys();
   ASSERT_LT(GetMinAvailableBytes(), capacity_bytes_ / 8);
 
   batches.resize(batches.size() / 5);
@@ -72,6 +78,78 @@ TEST_F(DiskSpaceTest, DeletesWaitForTheSpaceThatEarlierOnesFree) {
   EXPECT_GT(GetMinAvailableBytes(), capacity_bytes_ / 6);
   EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
 }
+
+// The larger disks can hold the log of all deletes.
+TEST_F(DiskSpaceTest, DeletesWaitForTheSpaceOfTheSmallerDisks) {
+  StartOnSmallDisks(4, 24 * kMiB);
+  for (const uint32_t id : {2, 3}) GetNode(id).disk.SetCapacity(kGiB);
+  std::vector<Batch> batches = FillWithLongKeys();
+  ASSERT_LT(GetMinAvailableBytes(), capacity_bytes_ / 8);
+
+  batches.resize(batches.size() / 3);
+  for (Batch& batch : batches) {
+    for (Operation& operation : batch) operation.type = Operation::Type::kDelete;
+    ASSERT_TRUE(Submit(batch));
+    ASSERT_GT(GetMinAvailableBytes(), 0);
+  }
+  RunFor(seconds(60));
+  EXPECT_GT(GetMinAvailableBytes(), capacity_bytes_ / 6);
+  ExpectService();
+}
+
+// The parameter tells whether the nodes have more updates to apply than their memory holds.
+class FullDiskTest : public DiskSpaceTest, public testing::WithParamInterface<bool> {
+ protected:
+  void FillDisks() {
+    for (const uint32_t id : {0, 1}) GetNode(id).disk.SetCapacity(GetNode(id).disk.GetUsedBytes());
+  }
+};
+
+TEST_P(FullDiskTest, DropFreesSpace) {
+  StartOnSmallDisks(2, 64 * kMiB);
+  SimulatedClient small_client(*cluster_, history_, "small", "small");
+  SimulatedClient large_client(*cluster_, history_, "large", "large");
+  cluster_->RunTask(small_client.CreateTable());
+  cluster_->RunTask(large_client.CreateTable());
+  ASSERT_EQ(cluster_->RunTask(small_client.SubmitBatches({MakeInserts(0, 10)})), 1);
+  ASSERT_EQ(cluster_->RunTask(large_client.SubmitBatches({MakeLargeInserts(0, 2000)})), 1);
+  RunFor(seconds(20));
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, GetParam() ? 1500 : 1)));
+  FillDisks();
+  RunFor(seconds(5));
+  const Json status = GetStatus();
+  ASSERT_EQ(status["closed_round"] < status["planned_round"], GetParam());
+
+  // The first drop frees too little, and the other program takes that too.
+  ASSERT_EQ(cluster_->RunTask(small_client.DropTable()), Status::OK());
+  RunFor(seconds(5));
+  FillDisks();
+  ASSERT_EQ(cluster_->RunTask(large_client.DropTable()), Status::OK());
+  RunFor(seconds(30));
+  EXPECT_GT(GetMinAvailableBytes(), 4 * kMiB);
+  ReadTable();
+  CutAllPower();
+  StartAllProcesses();
+  WaitForRepair();
+  ReadTable();
+}
+
+TEST_F(FullDiskTest, DropFreesTheLogOfItsTable) {
+  StartOnSmallDisks(2, 256 * kMiB);
+  SimulatedClient client(*cluster_, history_, "dropped", "dropped");
+  cluster_->RunTask(client.CreateTable());
+  // The flush of the other table's updates needs more space than the dropped one has in the tree.
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, 10)));
+  ASSERT_EQ(cluster_->RunTask(client.SubmitBatches({MakeLargeInserts(0, 10'000)})), 1);
+  FillDisks();
+  RunFor(seconds(5));
+  ASSERT_EQ(cluster_->RunTask(client.DropTable()), Status::OK());
+  RunFor(seconds(30));
+  EXPECT_GT(GetMinAvailableBytes(), 32 * kMiB);
+  ReadTable();
+}
+
+INSTANTIATE_TEST_SUITE_P(Backlogs, FullDiskTest, testing::Bool());
 
 // With two hosts nothing is striped, so keys after all others go to the nodes of the last shard.
 TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {

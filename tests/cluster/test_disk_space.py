@@ -1,26 +1,33 @@
-"""Open bugs of the admission of batches by disk space."""
+"""Nodes on small loop-mounted file systems keep answering queries, and can free space."""
 
 import contextlib
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 from bounded_cluster import BoundedCluster, open_bounded_cluster
-from small_disks import mount_small_disk
+from local_cluster import MIB
+from small_disks import fill_disk, mount_small_disk
 
 _MAX_KEY = 2 * 10**11
 _REFUSED_EXIT_CODE = 3
-_RESULT_TIMEOUT_SECONDS = 20
+_RESULT_TIMEOUT_SECONDS = 180
+_TEST_TIMEOUT_SECONDS = 500
 
 
 @contextlib.contextmanager
-def _open_cluster_on_small_disks(directory: Path, sizes_mib: list[int]) -> Iterator[BoundedCluster]:
+def _open_cluster_on_small_disks(
+    directory: Path, sizes_mib: list[int], *options: str
+) -> Iterator[BoundedCluster]:
     """Creates the table `other`, and the temporary directory `inputs` in `directory`."""
-    with open_bounded_cluster(directory) as cluster, contextlib.ExitStack() as stack:
+    with (
+        open_bounded_cluster(directory, _TEST_TIMEOUT_SECONDS) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         (directory / "inputs").mkdir()
         stack.callback(shutil.rmtree, directory / "inputs")
         for index, size_mib in enumerate(sizes_mib):
@@ -30,7 +37,12 @@ def _open_cluster_on_small_disks(directory: Path, sizes_mib: list[int]) -> Itera
             )
         stack.callback(cluster.kill_servers)
         cluster.run_command(
-            "cluster", "start", f"--nodes={len(sizes_mib)}", "--memory=64MiB", "--flush-interval=3s"
+            "cluster",
+            "start",
+            f"--nodes={len(sizes_mib)}",
+            "--memory=64MiB",
+            "--flush-interval=3s",
+            *options,
         )
         cluster.create_table("other")
         cluster.run_command("submit", "other", "-", input_text="id\n1\n")
@@ -49,6 +61,11 @@ def _assert_other_table_answers(cluster: BoundedCluster) -> None:
         assert process.returncode == 0, process
 
 
+def _is_durable(status: dict[str, Any]) -> bool:
+    is_planned = status["planned_sequence"] == status["sequence"]
+    return bool(is_planned and status["durable_round"] == status["planned_round"])
+
+
 def _create_rows(keys: np.ndarray, value_bytes: int) -> pa.Table:
     generator = np.random.default_rng(1)
     return pa.table({"id": keys, "data": [generator.bytes(value_bytes) for _ in keys]})
@@ -63,18 +80,13 @@ def _create_skewed_batch() -> pa.Table:
     return rows.take(generator.permutation(len(rows)))
 
 
-@pytest.mark.xfail(
-    reason="a batch whose large rows lie in one key range is admitted beyond the space of that "
-    "range's disks, and then no table answers",
-    raises=AssertionError,
-)
 def test_large_rows_in_one_range_do_not_stop_other_tables(tmp_path: Path) -> None:
     input_path = tmp_path / "inputs" / "rows.parquet"
     with _open_cluster_on_small_disks(tmp_path, [116] * 8) as cluster:
         pq.write_table(_create_rows(np.arange(0, _MAX_KEY, 10**7), 1000), input_path)
         cluster.run_command("create-table", "records", "--from", input_path, "--key", "id")
         cluster.run_command("submit", "records", input_path)
-        cluster.wait_for_status(lambda status: status["durable_round"] == status["planned_round"])
+        cluster.wait_for_status(_is_durable)
 
         pq.write_table(_create_skewed_batch(), input_path)
         process = cluster.try_command("submit", "records", input_path, "--retry-timeout=1s")
@@ -83,11 +95,6 @@ def test_large_rows_in_one_range_do_not_stop_other_tables(tmp_path: Path) -> Non
         _assert_other_table_answers(cluster)
 
 
-@pytest.mark.xfail(
-    reason="larger disks admit deletes whose tombstones fill the smaller disks, and then no table "
-    "answers",
-    raises=AssertionError,
-)
 def test_deletes_on_unequal_disks_do_not_stop_other_tables(tmp_path: Path) -> None:
     generator = np.random.default_rng(1)
     with _open_cluster_on_small_disks(tmp_path, [72, 72, 400, 400]) as cluster:
@@ -112,3 +119,28 @@ def test_deletes_on_unequal_disks_do_not_stop_other_tables(tmp_path: Path) -> No
         # Deletes may wait for space, or be refused.
         cluster.try_command("submit", "records", *delete_paths, timeout_seconds=10)
         _assert_other_table_answers(cluster)
+
+
+def test_drop_frees_space_on_a_completely_full_disk(tmp_path: Path) -> None:
+    input_path = tmp_path / "inputs" / "rows.parquet"
+    options = ("--replication-factor=1", "--disk-bandwidth=8MiB")
+    with _open_cluster_on_small_disks(tmp_path, [256], *options) as cluster:
+        node_directory = cluster.directory / "node0"
+        pq.write_table(_create_rows(np.arange(60 * 1024), 1024), input_path)
+        for name in ("dropped", "kept"):
+            cluster.run_command("create-table", name, "--from", input_path, "--key", "id")
+        cluster.run_command("submit", "dropped", input_path)
+        cluster.wait_for_status(_is_durable)
+        # The node needs seconds to flush this, and cannot hold it in memory.
+        kept_rows = _create_rows(np.arange(40 * 1024), 1024)
+        pq.write_table(kept_rows, input_path)
+        cluster.run_command("submit", "kept", input_path)
+        fill_disk(node_directory / "other")
+
+        cluster.run_command("drop-table", "dropped")
+        cluster.wait_for_status(_is_durable)
+        cluster.wait_for_status(lambda _: shutil.disk_usage(node_directory).free > 50 * MIB)
+        _assert_other_table_answers(cluster)
+        cluster.run_command("export", "kept", "--output", tmp_path / "inputs" / "export")
+        exported_rows = pq.read_table(sorted((tmp_path / "inputs" / "export").glob("*.parquet")))
+        assert exported_rows.to_pydict() == kept_rows.to_pydict()
