@@ -24,7 +24,16 @@ class UnnumberedExtentTest : public testing::Test {
   UnnumberedExtentTest() {
     Kill();
     old_contents_ = WriteLeaves();
+    const std::string old_manifest = ReadManifest();
     contents_ = WriteLeaves();
+    EXPECT_TRUE(ReadManifest() == old_manifest);
+  }
+
+  std::string ReadManifest() {
+    const auto file = *harness_.file_system.OpenFile("tree-manifest");
+    const AlignedBuffer buffer(*file->GetSize());
+    EXPECT_EQ(file->Read(0, buffer.span(), IoPriority::kLog), Status::OK());
+    return {buffer.data(), buffer.size()};
   }
 
   void Kill() {
@@ -36,8 +45,10 @@ class UnnumberedExtentTest : public testing::Test {
   // table gives the same index. Returns the contents of the data file.
   std::string WriteLeaves(char table_id = 1) {
     tree::RunWriter writer({.block_bytes = 2 * kKiB, .extent_bytes = kExtentBytes});
+    SeededRandom random(1);
+    ++version_;
     for (uint64_t number = 0; number < kRecordCount; ++number) {
-      const std::string value = harness_.MakeValue(kValueBytes);
+      const std::string value = version_ + random.GenerateString(kValueBytes);
       std::string key = MakeKey(number);
       key[sizeof(uint32_t) - 1] = table_id;
       harness_.model.Write(key, harness_.next_stamp++, value);
@@ -78,6 +89,7 @@ class UnnumberedExtentTest : public testing::Test {
   }
 
   TreeHarness harness_{1, MakeOptions(kMiB)};
+  char version_ = 0;
   std::string old_contents_;
   std::string contents_;
 };
