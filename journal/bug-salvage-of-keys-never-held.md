@@ -10,7 +10,7 @@ its shards. The salvage took a whole shard if any of its bytes were set aside.
 **Fix.** A checkpoint records the keys of which the tree has, or has set aside, a complete copy. Only
 those are salvaged. The others stay unreachable.
 
-**Cost.** One more field in a node's checkpoint, with the bounds of its ranges. An outdated directory
-that release 0.2.0 wrote last lacks it, and cannot be salvaged.
+**Cost.** One more field in a node's checkpoint, with the bounds of its ranges. For directories
+of 0.1.0 and 0.2.0, see `bug-salvage-of-released-directory.md`.
 
 **Test.** `ReturnedCopyTest.SalvageOmitsTheKeysThatTheOldCopyNeverHad`.

@@ -130,6 +130,17 @@ void RememberDirectory(const ControlState& state, wire::NodeRecord& record, uint
   former.set_last_round(state.cluster.planned_round());
 }
 
+// REQUIRES: `record` is still that of a process of a version before 0.3.0.
+void RememberReleasedDirectory(const ControlState& state, wire::NodeRecord& record) {
+  wire::ReleasedDirectory& released = *record.mutable_released_directory();
+  *released.mutable_required_checkpoint() = record.required_checkpoint();
+  released.set_last_incarnation(record.incarnation());
+  // A layout change moves records without a backfill, so it raises no required checkpoint.
+  if (state.cluster.last_layout_id() != 0) released.set_min_round(state.cluster.durable_round());
+  *released.mutable_complete_ranges() = ToWire(
+      state.directory->FindRanges(Directory::Duty::kCompleteReplica, {record.process().id()}));
+}
+
 // Makes the node's record and replicas describe the directory that it has registered with.
 void ReplaceDirectory(ControlState& state, wire::NodeRecord& record,
                       const DirectoryStatus& status) {
@@ -234,6 +245,11 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   }
 
   wire::NodeRecord& record = state.nodes[node];
+  // Processes name their version since 0.3.0.
+  if (state.entry_version >= 3 && previous != nullptr && record.process().version().empty() &&
+      !command.process().version().empty()) {
+    RememberReleasedDirectory(state, record);
+  }
   *record.mutable_process() = command.process();
   record.set_incarnation(AllocateIncarnation(state));
   record.set_nonce(command.nonce());

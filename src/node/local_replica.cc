@@ -23,6 +23,17 @@ uint64_t ComputeReservedBytes(const DiskSpace& space, size_t memory_bytes) {
   return std::min(space.capacity_bytes / 10, kReservedMemoryBudgets * memory_bytes);
 }
 
+// Returns whether `checkpoint` is one of those that `released` describes.
+bool IsDescribedBy(const wire::NodeCheckpoint& checkpoint,
+                   const wire::ReleasedDirectory& released) {
+  const wire::CheckpointVersion& version = checkpoint.version();
+  const wire::CheckpointVersion& required = released.required_checkpoint();
+  return std::pair(version.incarnation(), version.counter()) >=
+             std::pair(required.incarnation(), required.counter()) &&
+         version.incarnation() <= released.last_incarnation() &&
+         checkpoint.round() >= released.min_round();
+}
+
 }  // namespace
 
 LocalReplica::LocalReplica(Runtime& runtime, FileSystem& file_system, ControlReplica& control,
@@ -174,6 +185,10 @@ uint64_t LocalReplica::ComputeInsertLimit() const {
 
 void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   registration_ = record;
+  if (applied_.cluster_id() == state().cluster.cluster_id() &&
+      IsDescribedBy(applied_, record.released_directory())) {
+    *applied_.mutable_salvageable_ranges() = record.released_directory().complete_ranges();
+  }
   applied_.set_format_version(kCheckpointFormatVersion);
   applied_.set_cluster_id(state().cluster.cluster_id());
   applied_.set_node(id_);
@@ -187,6 +202,9 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
       tree_->SetRangeAside(range);
     }
     tree_->DropRange({});
+    *applied_.mutable_salvageable_ranges() =
+        ToWire(FromWire(applied_.salvageable_ranges())
+                   .Intersect(state().directory->FindReplicaRanges(id_)));
     applied_.clear_salvages();
     applied_.set_round(record.registered_round());
     applied_.set_end_stamp(record.registered_stamp());

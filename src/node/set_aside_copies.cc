@@ -55,6 +55,11 @@ Task<> SetAsideCopies::SalvageCopies(bool is_requested) {
     local_.SetSalvages(FindSalvages());
     spdlog::warn("salvaging the copies of {} shards that were set aside",
                  local_.applied().salvages_size());
+    if (local_.applied().salvageable_ranges().empty() && local_.tree().HasSetAsideVersions()) {
+      spdlog::warn(
+          "nothing records which keys the old copy has completely; a version before 0.3.0 may have "
+          "written it before keys were last moved or striped");
+    }
     co_await local_.WriteCheckpoint();
   }
   for (const Salvages salvages = local_.applied().salvages(); const auto& salvage : salvages) {

@@ -1,10 +1,13 @@
 """Cluster directories that released binaries have written open whole."""
 
+import contextlib
 import fcntl
 import json
+import os
 import re
 import shutil
 import struct
+import subprocess
 import tarfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,8 +15,8 @@ from pathlib import Path
 import loaded_fixture
 import pytest
 import release_fixture
-from local_cluster import LocalCluster
-from model import Model, assert_rows_equal, read_export
+from local_cluster import BINARY, LocalCluster
+from model import Model, assert_rows_equal, convert_to_rows, read_export
 
 import buftree
 
@@ -135,11 +138,17 @@ def _replace_blocks(path: Path) -> int:
     return replaced_count
 
 
-def _create_final_models() -> dict[str, Model]:
+def _create_models(batches: list[release_fixture.TableBatch]) -> dict[str, Model]:
     models = release_fixture.create_models()
-    for batch in release_fixture.create_tree_batches() + release_fixture.create_log_batches():
+    for batch in batches:
         models[batch.table].apply_batch(batch.operations)
     return models
+
+
+def _create_final_models() -> dict[str, Model]:
+    return _create_models(
+        release_fixture.create_tree_batches() + release_fixture.create_log_batches()
+    )
 
 
 def test_released_block_at_another_offset_is_not_served(
@@ -151,3 +160,69 @@ def test_released_block_at_another_offset_is_not_served(
     cluster.start(release_fixture.NODE_COUNT)
     with buftree.connect(cluster.directory) as client:
         _check_exports(client, _create_final_models())
+
+
+def _wait_for_checkpoints(cluster: LocalCluster) -> None:
+    cluster.wait_for_status(
+        lambda status: (
+            status["planned_sequence"] == status["sequence"]
+            and status["durable_round"] == status["planned_round"]
+        )
+    )
+
+
+@contextlib.contextmanager
+def _run_server(cluster: LocalCluster, name: str, arguments: list[str]) -> Iterator[None]:
+    with (
+        (cluster.directory / "logs" / f"{name}.log").open("a") as log,
+        subprocess.Popen([BINARY, *arguments], stdout=log, stderr=log) as process,
+    ):
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def test_released_directory_can_be_salvaged(port_lock: None, private_cluster: LocalCluster) -> None:
+    cluster, node_count = private_cluster, release_fixture.NODE_COUNT
+    _extract_archive("cluster-0.2.0", cluster)
+    directory = cluster.directory / "node0"
+    old_directory = shutil.copytree(directory, cluster.directory / "old-node0")
+    cluster.start(node_count, "--flush-interval=200ms", "--repair-delay=1h")
+    _wait_for_checkpoints(cluster)
+    # This refill completes backfills that the old directory has not seen.
+    cluster.kill_processes(cluster.find_pids("node0"))
+    shutil.rmtree(directory)
+    cluster.start(node_count)
+    cluster.wait_for_status(lambda status: status["underreplicated_shard_count"] == 0)
+    _wait_for_checkpoints(cluster)
+
+    [pid] = cluster.find_pids("node0")
+    arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:-1]
+    cluster.kill_processes([pid])
+    shutil.rmtree(directory)
+    old_directory.rename(directory)
+    # Node 1 answers, but no record can be copied from it.
+    os.truncate(cluster.directory / "node1" / "tree-data", 0)
+    with _run_server(cluster, "node0", arguments):
+        cluster.wait_for_status(
+            lambda status: (
+                status["processes"][0]["state"] == "up"
+                and status["processes"][0]["counters"].get("set_aside_bytes")
+            )
+        )
+        cluster.kill_processes(cluster.find_pids("node1"))
+        cluster.wait_for_status(
+            lambda status: (
+                status["processes"][1]["state"] == "down" and status["unreachable_shard_count"]
+            )
+        )
+    with _run_server(cluster, "node0", [*arguments, "--salvage"]):
+        cluster.wait_for_status(lambda status: status["unreachable_shard_count"] == 0)
+        with buftree.connect(cluster.directory) as client:
+            rows = set(convert_to_rows(read_export(client, "payments")))
+
+    # Only the batches that were in the log may be lost.
+    old_rows = _create_models(release_fixture.create_tree_batches())["payments"].get_records()
+    new_rows = _create_final_models()["payments"].get_records()
+    assert {*old_rows} & {*new_rows} <= rows <= {*old_rows, *new_rows}
