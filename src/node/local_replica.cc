@@ -237,6 +237,13 @@ void LocalReplica::FinishRound(const wire::RoundPlan& plan) {
   changed_.NotifyAll();
 }
 
+void LocalReplica::RemoveSalvageableRanges(const RangeSet& ranges) {
+  const RangeSet salvageable_ranges = FromWire(applied_.salvageable_ranges());
+  if (salvageable_ranges.Intersect(ranges).IsEmpty()) return;
+  *applied_.mutable_salvageable_ranges() = ToWire(salvageable_ranges.Subtract(ranges));
+  StartCheckpoint();
+}
+
 wire::CheckpointVersion LocalReplica::StartCheckpoint() {
   applied_.mutable_version()->set_counter(applied_.version().counter() + 1);
   SaveAppliedState();

@@ -89,6 +89,9 @@ class LocalReplica {
   // They become durable with the next checkpoint.
   void SetSalvages(Salvages salvages) { *applied_.mutable_salvages() = std::move(salvages); }
 
+  // Records that the old copy of `ranges` is deleted before this node has a new one.
+  void RemoveSalvageableRanges(const RangeSet& ranges);
+
   // See node/damaged_tree.h.
   bool has_damaged_tree() const { return has_damaged_tree_; }
   Task<> RemoveDamagedTree();

@@ -166,6 +166,7 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges) {
     if (local_.tree().EstimateBytes(range) > 0) stored_ranges.Add(range);
   }
   ranges = local_.FindUnreplacedRanges(stored_ranges);
+  local_.RemoveSalvageableRanges(stored_ranges.Subtract(ranges));
   if (ranges.IsEmpty()) co_return;
   // Only versions on disk can be set aside.
   co_await local_.WriteCheckpoint();

@@ -30,9 +30,9 @@ Task<> SetAsideCopies::ReleaseReplacedCopies() {
     // Nothing records which keys a damaged tree held, so every shard counts.
     const RangeSet all_keys((KeyRange()));
     const RangeSet unreplaced_ranges = local_.FindUnreplacedRanges(all_keys);
-    for (const KeyRange& range : all_keys.Subtract(unreplaced_ranges)) {
-      tree.ReleaseSetAsideVersions(range);
-    }
+    const RangeSet replaced_ranges = all_keys.Subtract(unreplaced_ranges);
+    local_.RemoveSalvageableRanges(replaced_ranges.Subtract(local_.GetCompleteRanges()));
+    for (const KeyRange& range : replaced_ranges) tree.ReleaseSetAsideVersions(range);
     if (local_.has_damaged_tree() && unreplaced_ranges.IsEmpty()) {
       co_await local_.RemoveDamagedTree();
     }
@@ -76,10 +76,7 @@ Salvages SetAsideCopies::FindSalvages() const {
   for (const size_t index : directory.FindReplicaShards(local_.id())) {
     const wire::Shard& shard = directory.GetShard(index);
     const wire::Replica& replica = *FindReplica(shard, local_.id());
-    if (IsComplete(replica) || !state_.GetAddresses(GetCompleteNodes(shard)).empty() ||
-        local_.tree().EstimateSetAsideBytes(directory.GetRange(index)) == 0) {
-      continue;
-    }
+    if (IsComplete(replica) || !state_.GetAddresses(GetCompleteNodes(shard)).empty()) continue;
     // The shard may include keys that came to the node after the checkpoint of an outdated copy.
     for (const KeyRange& range :
          salvageable_ranges.Intersect(RangeSet(directory.GetRange(index)))) {

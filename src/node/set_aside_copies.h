@@ -16,7 +16,8 @@ class SetAsideCopies {
  private:
   Task<> ReleaseReplacedCopies();
   Task<> SalvageCopies(bool is_requested);
-  // Returns the backfills that have a copy set aside, and whose sources are all down.
+  // Returns the backfills that have an old copy, which may be empty, and whose sources are all
+  // down.
   Salvages FindSalvages() const;
   Task<> FinishSalvage(wire::Salvage salvage);
 
