@@ -7,7 +7,6 @@ import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import CancelledError
 
-from buftree._batch_reader import read_batches
 from buftree._errors import InvalidInputError
 from buftree._upload import Batch, BatchSource
 
@@ -24,8 +23,6 @@ class BatchQueue:
             )
         self.max_in_flight = max_in_flight
         self.result_deadline = result_deadline
-        # Set if the caller has stopped by itself, and so is not told which batches are unsaved.
-        self.abandonment = threading.Event()
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._sources: collections.deque[BatchSource] = collections.deque()
@@ -41,7 +38,7 @@ class BatchQueue:
     def read_iterable(self, batches: Iterable[Batch]) -> None:
         """Adds batches as there is space. Returns when they end or the queue is closed."""
         try:
-            for batch in read_batches(batches, self.abandonment):
+            for batch in batches:
                 # The iterable may refill the batch's buffers once it is resumed.
                 source = BatchSource(batch, copies_rows=self.max_in_flight > 1)
                 with self._changed:

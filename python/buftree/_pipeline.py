@@ -79,7 +79,6 @@ def run_pipeline(
         target=batch_queue.read_iterable, args=(batches,), name="buftree-read", daemon=True
     ).start()
     threading.Thread(target=run_submission, name="buftree-submit", daemon=True).start()
-    item: _Item = None
     try:
         while (item := items.get()) is not None:
             if isinstance(item, BaseException):
@@ -87,8 +86,6 @@ def run_pipeline(
             yield item
             free_slots.release()
     finally:
-        if not isinstance(item, BaseException):
-            batch_queue.abandonment.set()
         batch_queue.close()
         free_slots.release()
         remaining_items = [items.get() for _ in range(items.qsize())]

@@ -1,13 +1,11 @@
 """Pipelines of the Python client whose source blocks, or whose consumer crashes."""
 
 import contextlib
-import gc
 import queue
 import sqlite3
 import subprocess
 import sys
 import threading
-import weakref
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -177,59 +175,53 @@ def test_ended_execute_many_discards_the_results_of_batches_in_flight(
     assert [pin for pin in client.list_pins() if pin["table"] == counters] == []
 
 
-def _abandon_blocked_generator(
-    client: buftree.Client, table: str, source: queue.SimpleQueue
-) -> Iterator[pa.Table]:
-    """Returns a generator that an ended execute_many is reading. It raises an item's exception."""
+def test_generator_that_a_failed_pipeline_is_reading_is_refused(
+    client: buftree.Client, counters: str
+) -> None:
+    source = queue.SimpleQueue()
     is_waiting = threading.Event()
 
-    def generate_batches() -> Iterator[pa.Table]:
-        yield _create_batch(0)
+    def fail_once_waiting() -> pa.Table:
+        assert is_waiting.wait(TIMEOUT_SECONDS)
+        return pa.table({"unknown": [1]})
+
+    def generate_batches() -> Iterator[object]:
+        yield fail_once_waiting
         is_waiting.set()
-        while (item := source.get(timeout=TIMEOUT_SECONDS)) is not None:
-            if isinstance(item, Exception):
-                raise item
-            yield item
+        with contextlib.suppress(queue.Empty):
+            yield source.get(timeout=TIMEOUT_SECONDS)
+
+    batches = generate_batches()
+    with pytest.raises(buftree.InvalidInputError):
+        list(client.execute_many(counters, batches))
+    with pytest.raises(ValueError, match="generator already executing"):
+        list(client.execute_many(counters, batches))
+    source.put(_create_batch(1))
+
+
+def test_batch_that_an_ended_pipeline_took_is_not_applied_after_later_ones(
+    client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, pa.schema({"id": pa.int64(), "version": pa.int64()}), ["id"])
+    is_waiting, has_ended = threading.Event(), threading.Event()
+    reading_threads = []
+
+    def generate_batches() -> Iterator[pa.Table]:
+        yield pa.table({"id": [1], "version": [0]})
+        reading_threads.append(threading.current_thread())
+        is_waiting.set()
+        has_ended.wait(TIMEOUT_SECONDS)
+        yield pa.table({"id": [1], "version": [1]})
+        yield pa.table({"id": [1], "version": [2]})
 
     batches = generate_batches()
     results = client.execute_many(table, batches)
     next(results)
     assert is_waiting.wait(TIMEOUT_SECONDS)
     results.close()
-    return batches
-
-
-def test_next_pipeline_gets_the_batch_that_an_ended_one_was_waiting_for(
-    client: buftree.Client, counters: str
-) -> None:
-    source = queue.SimpleQueue()
-    batches = _abandon_blocked_generator(client, counters, source)
-    for item in (_create_batch(1), _create_batch(2), None):
-        source.put(item)
-    results = client.execute_many(counters, batches)
-    assert [result["count"].to_pylist() for result in results] == [[0], [1]]
-
-
-def test_next_call_gets_the_error_that_an_ended_pipeline_was_waiting_for(
-    client: buftree.Client, counters: str
-) -> None:
-    source = queue.SimpleQueue()
-    batches = _abandon_blocked_generator(client, counters, source)
-    source.put(OSError("the source has failed"))
-    with pytest.raises(OSError, match="the source has failed"):
-        client.submit_many(counters, batches)
-
-
-@pytest.mark.parametrize("fails", [False, True])
-def test_generator_of_an_ended_pipeline_is_freed(
-    client: buftree.Client, counters: str, fails: bool
-) -> None:
-    source = queue.SimpleQueue()
-    reference = weakref.ref(_abandon_blocked_generator(client, counters, source))
-    source.put(OSError() if fails else _create_batch(1))
-
-    def is_freed() -> bool:
-        gc.collect()
-        return reference() is None
-
-    wait_until(is_freed, lambda: gc.get_referrers(reference()))
+    has_ended.set()
+    reading_threads[0].join(TIMEOUT_SECONDS)
+    client.submit(table, next(batches))
+    assert list(client.execute_many(table, batches)) == []
+    result = client.execute(table, pa.table({"op": ["lookup"], "id": [1]}))
+    assert result["version"].to_pylist() == [2]
