@@ -6,5 +6,7 @@
   such a cast leaves.
 - **Fix.** Tables and record batches of pyarrow are read directly. The test also showed that `Client.sort` failed for any table with views, whose
   size Arrow cannot compute. It now converts them first, as it did for a reader.
+- **Failed attempt.** The C interface had also reduced unregistered extension types to their storage. Without it, an independent test got
+  `TypeError` for a subclass of `pyarrow.ExtensionType`, which is unhashable. The client now sends the storage, also of a registered type.
 - **Cost.** `Client.sort` copies a table once more, 16 MiB at a time; not measured.
-- **Test.** `test_cast_to_views_of_short_strings_is_accepted`.
+- **Tests.** `test_cast_to_views_of_short_strings_is_accepted` and `test_extension_type_of_python_is_accepted`.

@@ -83,13 +83,28 @@ def copy_messages(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
         yield pa.concat_batches([message])
 
 
+def _get_storage_type(data_type: pa.DataType) -> pa.DataType:
+    """The cluster ignores extension types, and those defined in Python are unhashable."""
+    while isinstance(data_type, pa.BaseExtensionType):
+        data_type = data_type.storage_type
+    return data_type
+
+
+def _get_storage(column: pa.Array) -> pa.Array:
+    while isinstance(column.type, pa.BaseExtensionType):
+        column = column.storage
+    return column
+
+
 def _get_message_field(field: pa.Field) -> pa.Field:
     """Replaces the types whose slices share a buffer that every message would have to carry."""
-    if not pa.types.is_dictionary(field.type):
-        return field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type))
-    value_type = field.type.value_type
-    if field.name == "op" and value_type not in _VIEW_REPLACEMENTS:
-        return field
+    data_type = _get_storage_type(field.type)
+    if not pa.types.is_dictionary(data_type):
+        return field.with_type(_VIEW_REPLACEMENTS.get(data_type, data_type))
+    value_type = _get_storage_type(data_type.value_type)
+    is_plain = value_type == data_type.value_type and value_type not in _VIEW_REPLACEMENTS
+    if field.name == "op" and is_plain:
+        return field.with_type(data_type)
     return field.with_type((_PLAIN_REPLACEMENTS | _VIEW_REPLACEMENTS).get(value_type, value_type))
 
 
@@ -98,10 +113,13 @@ def _get_message_schema(reader: pa.RecordBatchReader) -> pa.Schema:
 
 
 def _convert_column(column: pa.Array, field: pa.Field) -> pa.Array:
-    if pa.types.is_dictionary(column.type) and column.type.value_type in _VIEW_REPLACEMENTS:
+    column = _get_storage(column)
+    if pa.types.is_dictionary(column.type) and not pa.types.is_dictionary(field.type):
+        dictionary = _get_storage(column.dictionary)
         # Arrow cannot decode a dictionary of views.
-        dictionary = column.dictionary.cast(_VIEW_REPLACEMENTS[column.type.value_type])
-        column = dictionary.take(column.indices)
+        if dictionary.type in _VIEW_REPLACEMENTS:
+            dictionary = dictionary.cast(_VIEW_REPLACEMENTS[dictionary.type])
+        column = pa.DictionaryArray.from_arrays(column.indices, dictionary, safe=False)
     return column.cast(field.type)
 
 

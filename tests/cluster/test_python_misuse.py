@@ -137,6 +137,42 @@ with buftree.connect(sys.argv[1]) as client:
     assert read_export(client, scores)["name"].to_pylist() == ["DE", None]
 
 
+class _LabelType(pa.ExtensionType):
+    def __init__(self, storage_type: pa.DataType) -> None:
+        super().__init__(storage_type, "test.label")
+
+    def __arrow_ext_serialize__(self) -> bytes:
+        return b""
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, storage_type, serialized):
+        return cls(storage_type)
+
+
+def _wrap_in_extension(storage: pa.Array) -> pa.Array:
+    return pa.ExtensionArray.from_storage(_LabelType(storage.type), storage)
+
+
+@pytest.mark.parametrize(
+    "encode_values",
+    [
+        _wrap_in_extension,
+        lambda values: _wrap_in_extension(pa.array(values.to_pylist(), pa.string_view())),
+        lambda values: _wrap_in_extension(values.dictionary_encode()),
+        lambda values: pa.DictionaryArray.from_arrays([0, 1], _wrap_in_extension(values)),
+    ],
+    ids=["plain", "of_views", "of_dictionary", "in_dictionary"],
+)
+def test_extension_type_of_python_is_accepted(
+    client: buftree.Client, scores: str, encode_values
+) -> None:
+    columns = {"op": pa.array(["insert"] * 2), "name": pa.array(["a" * 20, None])}
+    columns = {name: encode_values(values) for name, values in columns.items()}
+    client.submit(scores, pa.table({"id": [1, 2]} | columns))
+    client.submit(scores, pa.table({"id": [3, 4]} | columns).to_reader())
+    assert read_export(client, scores)["name"].to_pylist() == ["a" * 20, None] * 2
+
+
 def test_sequences_may_be_many_numpy_integers(client: buftree.Client, scores: str) -> None:
     sequence = np.uint64(client.submit(scores, pa.table({"op": ["lookup"], "id": [1]})).sequence)
     assert client.read_result(scores, sequence).num_rows == 0
