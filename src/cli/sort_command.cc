@@ -99,6 +99,16 @@ Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options,
   return files;
 }
 
+Result<uint64_t> SumFileSizes(const std::vector<InputFile>& files) {
+  uint64_t total_bytes = 0;
+  for (const InputFile& file : files) {
+    ARROW_ASSIGN_OR_RAISE(const auto contents, file.OpenContents());
+    ARROW_ASSIGN_OR_RAISE(const int64_t size, contents->GetSize());
+    total_bytes += size;
+  }
+  return total_bytes;
+}
+
 void DrawProgress(ProgressBar& bar, const SortInput& input, const SortProgress& progress) {
   const auto divide = [](uint64_t done, uint64_t total) {
     return std::min(1.0, static_cast<double>(done) / static_cast<double>(total + 1));
@@ -153,6 +163,11 @@ Status RunSort(const SortCommandOptions& options) {
   LimitReadAhead(limits.read_ahead_chunk_count);
   SpillingPool ipc_pool(limits.ipc_bytes, options.temporary_directory);
   ARROW_ASSIGN_OR_RAISE(const std::vector<InputFile> files, OpenFiles(options, ipc_pool));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t file_bytes, SumFileSizes(files));
+  // Such an input must not need a temporary file, even if it is one record batch.
+  if (file_bytes <= limits.unspilled_input_bytes) {
+    ipc_pool.set_max_heap_bytes(limits.unspilled_input_bytes);
+  }
   ARROW_ASSIGN_OR_RAISE(const SortInput input,
                         OpenSortInput(files, options.key_names, limits.GetSplitBytes()));
   ARROW_RETURN_NOT_OK(CheckFitsFormat(input, options.output.extension));

@@ -71,12 +71,42 @@ PropertiesPointer MakeWriterProperties(const arrow::Schema& schema, const Parque
   return builder.build();
 }
 
-// Also checks the children's values that lie outside a slice.
-Status CheckNestedSecondsFitMilliseconds(const arrow::ArrayData& column, const std::string& name) {
-  for (const auto& child : column.child_data) {
-    const int64_t index = FindOverflowingTimestamp(*arrow::MakeArray(child));
-    if (index < child->length) {
-      return Status::Invalid("column '", name, "': ", child->GetValues<int64_t>(1)[index],
+bool HasNestedTimestamps(const arrow::DataType& type) {
+  return std::ranges::any_of(type.fields(), [](const auto& field) {
+    return field->type()->id() == arrow::Type::TIMESTAMP || HasNestedTimestamps(*field->type());
+  });
+}
+
+template <typename ListArray>
+Result<arrow::ArrayVector> FlattenList(const arrow::Array& column) {
+  ARROW_ASSIGN_OR_RAISE(auto values, static_cast<const ListArray&>(column).Flatten());
+  return arrow::ArrayVector{std::move(values)};
+}
+
+// Returns the children without the values under a null or outside a slice, which are not written.
+Result<arrow::ArrayVector> FlattenColumn(const arrow::Array& column) {
+  switch (column.type_id()) {
+    case arrow::Type::STRUCT:
+      return static_cast<const arrow::StructArray&>(column).Flatten();
+    case arrow::Type::LIST:
+    case arrow::Type::MAP:
+      return FlattenList<arrow::ListArray>(column);
+    case arrow::Type::LARGE_LIST:
+      return FlattenList<arrow::LargeListArray>(column);
+    case arrow::Type::FIXED_SIZE_LIST:
+      return FlattenList<arrow::FixedSizeListArray>(column);
+    default:
+      return Status::NotImplemented("Parquet cannot store the type ", column.type()->ToString());
+  }
+}
+
+Status CheckNestedSecondsFitMilliseconds(const arrow::Array& column, const std::string& name) {
+  if (!HasNestedTimestamps(*column.type())) return Status::OK();
+  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayVector children, FlattenColumn(column));
+  for (const auto& child : children) {
+    const int64_t index = FindOverflowingTimestamp(*child);
+    if (index < child->length()) {
+      return Status::Invalid("column '", name, "': ", child->data()->GetValues<int64_t>(1)[index],
                              " seconds overflow Parquet's milliseconds");
     }
     ARROW_RETURN_NOT_OK(CheckNestedSecondsFitMilliseconds(*child, name));
@@ -89,7 +119,7 @@ Status CheckSecondsFitMilliseconds(const arrow::RecordBatch& rows,
                                    const std::vector<int>& key_indices) {
   for (int index = 0; index < rows.num_columns(); ++index) {
     ARROW_RETURN_NOT_OK(
-        CheckNestedSecondsFitMilliseconds(*rows.column_data(index), rows.column_name(index)));
+        CheckNestedSecondsFitMilliseconds(*rows.column(index), rows.column_name(index)));
     const int64_t row = FindOverflowingTimestamp(*rows.column(index));
     if (row == rows.num_rows()) continue;
     std::string key;

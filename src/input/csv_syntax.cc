@@ -38,10 +38,6 @@ bool StartsWithFieldEnd(std::string_view text, char delimiter) {
   return true;
 }
 
-bool StartsWithIntegerField(std::string_view line, char delimiter) {
-  return !TakeWhile(line, IsDigit).empty() && line.starts_with(delimiter);
-}
-
 // Whether every non-empty line of `lines` is a whole row if quotes are ordinary characters.
 bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_count,
                            size_t required_field_count) {
@@ -53,7 +49,6 @@ bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_
   const std::string_view last_line = lines.substr(lines.find_last_of("\r\n") + 1);
   const bool has_uneven_lines =
       std::ranges::count(first_line, delimiter) != std::ranges::count(last_line, delimiter);
-  const bool has_integer_field = StartsWithIntegerField(first_line, delimiter);
   size_t line_count = 0;
   size_t address_line_count = 0;
   while (!lines.empty()) {
@@ -68,10 +63,9 @@ bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_
     // A stack trace has lines that start with a tab.
     if (line.starts_with(delimiter)) continue;
     ++line_count;
-    // "2 High Street," has enough fields only by its last comma, and differs from the first row.
-    if (delimiter == ',' &&
-        std::cmp_less(std::ranges::count(values, delimiter) + 1, required_field_count) &&
-        (has_uneven_lines || (has_integer_field && !StartsWithIntegerField(line, delimiter)))) {
+    // "2 High Street," has enough fields only by its last comma. Rows have equal comma counts.
+    if (delimiter == ',' && has_uneven_lines &&
+        std::cmp_less(std::ranges::count(values, delimiter) + 1, required_field_count)) {
       ++address_line_count;
     }
   }

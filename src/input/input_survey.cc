@@ -181,9 +181,14 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
            (!options().is_repeated &&
             (collect_peer_separators(false).has_comma || collect_peer_separators(true).has_comma));
   };
+  // A repeated file is searched to its end, because a peer may have caused that in the first run.
+  // Otherwise that run stopped at the first chunk without a doubt, and never saw a later one.
+  bool has_chunk_without_doubt = false;
   const FileSummary file = SummarizeFile(file_, expected_names_, [&](const FileSummary& summary) {
-    return !summary.columns.contains(column_name) ||
-           (get_column(summary).IsUndecided() && is_point_doubtful(summary));
+    if (!summary.columns.contains(column_name)) return true;
+    if (!get_column(summary).IsUndecided()) return false;
+    has_chunk_without_doubt |= !is_point_doubtful(summary);
+    return options().is_repeated || !has_chunk_without_doubt;
   });
 
   const DecimalSeparator own_separator = get_column(file).GetSeparator();
@@ -195,6 +200,7 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
   if (peers.has_comma && !peers.has_point && !others.has_point && file.SuggestsComma()) {
     return SeparatorEvidence::kComma;
   }
+  if (has_chunk_without_doubt) return SeparatorEvidence::kNoComma;
   return is_point_doubtful(file) ? SeparatorEvidence::kInconclusive : SeparatorEvidence::kNoComma;
 }
 

@@ -23,6 +23,9 @@ class SpillingPool final : public arrow::MemoryPool {
   // An empty `directory` is $TMPDIR.
   SpillingPool(uint64_t max_heap_bytes, std::filesystem::path directory);
 
+  // REQUIRES: no other thread uses the pool.
+  void set_max_heap_bytes(uint64_t max_heap_bytes) { max_heap_bytes_ = max_heap_bytes; }
+
   Status Allocate(int64_t size, int64_t alignment, uint8_t** output) override;
   Status Reallocate(int64_t old_size, int64_t new_size, int64_t alignment,
                     uint8_t** buffer) override;
@@ -39,7 +42,7 @@ class SpillingPool final : public arrow::MemoryPool {
   Result<uint8_t*> MapTemporaryFile(int64_t size) const;
   void RunPageReleaser(const std::stop_token& stop);
 
-  const uint64_t max_heap_bytes_;
+  uint64_t max_heap_bytes_;
   const std::filesystem::path directory_;
   arrow::ProxyMemoryPool heap_{arrow::default_memory_pool()};
   std::mutex mutex_;

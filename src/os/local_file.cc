@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <format>
@@ -22,10 +23,14 @@ Status PrepareOutputDirectory(const std::filesystem::path& directory) {
 }
 
 Result<AnonymousFile> AnonymousFile::Create(const std::filesystem::path& directory) {
-  std::string path = directory / ".buftree-XXXXXX";
-  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
+  int descriptor = open((directory / ".").c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
+  // NFS and most FUSE mounts lack O_TMPFILE. There a signal before the unlink leaves an empty file.
+  if (descriptor < 0 && errno == EOPNOTSUPP) {
+    std::string path = directory / ".buftree-XXXXXX";
+    descriptor = mkostemp(path.data(), O_CLOEXEC);
+    if (descriptor >= 0) unlink(path.c_str());
+  }
   if (descriptor < 0) return MakeSystemError("create a temporary file in", directory);
-  unlink(path.c_str());
   AnonymousFile file;
   ARROW_ASSIGN_OR_RAISE(file.output, arrow::io::FileOutputStream::Open(descriptor));
   ARROW_ASSIGN_OR_RAISE(file.input,

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from local_cluster import run_buftree
 from pyarrow import flight
@@ -62,6 +63,8 @@ def test_write_parquet_names_the_overflowing_row(gateway, table, tmp_path):
     ("data_type", "wrap_value"),
     [
         (pa.list_(pa.timestamp("s")), lambda value: [value]),
+        (pa.large_list(pa.timestamp("s")), lambda value: [value]),
+        (pa.list_(pa.timestamp("s"), 1), lambda value: [value]),
         (pa.struct({"times": pa.list_(pa.timestamp("s"))}), lambda value: {"times": [value]}),
         (pa.map_(pa.string(), pa.timestamp("s")), lambda value: [("a", value)]),
     ],
@@ -74,3 +77,21 @@ def test_sort_refuses_nested_seconds_that_overflow(tmp_path, data_type, wrap_val
         arguments = ("sort", tmp_path / "input", "--key", "id", "--output", tmp_path / str(seconds))
         process = run_buftree(*arguments, expected_exit_code=exit_code)
     assert f"{seconds} seconds overflow" in process.stderr
+
+
+def test_sort_ignores_overflowing_seconds_under_a_null(tmp_path):
+    seconds = pa.array([1_706_659_200 * 10**9, 1_706_659_200], pa.timestamp("s"))
+    mask = pa.array([True, False])
+    columns = {
+        "struct": pa.StructArray.from_arrays([seconds], ["time"], mask=mask),
+        "list": pa.ListArray.from_arrays([0, 1, 2], seconds, mask=mask),
+        "fixed_size_list": pa.FixedSizeListArray.from_arrays(seconds, 1, mask=mask),
+    }
+    rows = pa.table({"id": [1, 2]} | columns)
+    with pa.ipc.new_file(tmp_path / "input", rows.schema) as writer:
+        writer.write_table(rows)
+    run_buftree("sort", tmp_path / "input", "--key", "id", "--output", tmp_path / "sorted")
+    # pyarrow cannot read a null list of a fixed size from Parquet.
+    names = ["id", "struct", "list"]
+    output = pq.read_table(tmp_path / "sorted", columns=names)
+    assert output.to_pylist() == rows.select(names).to_pylist()

@@ -45,6 +45,37 @@ def test_appended_file_does_not_make_a_saved_one_ambiguous(
     assert read_export(client, table)["rate"].to_pylist() == list(map(Decimal, expected_rates))
 
 
+@pytest.mark.parametrize(
+    ("first_row", "last_row", "saved_file_count"),
+    [
+        # The second file makes the first run search for the decimal comma of the last row.
+        ("1,234\t1", "0,500\t1", 2),
+        # The first run never sees the comma of the other column.
+        ("1.234\t1", "1.234\t0,5", 1),
+    ],
+)
+def test_repetition_finds_the_decimal_separator_of_the_first_run(
+    cluster: LocalCluster,
+    client: buftree.Client,
+    table: str,
+    tmp_path: Path,
+    first_row: str,
+    last_row: str,
+    saved_file_count: int,
+) -> None:
+    schema = pa.schema({"id": pa.int64(), "kg": pa.decimal128(12, 3), "note": pa.string()})
+    client.create_table(table, schema, ["id"])
+    paths = [tmp_path / "first.tsv", tmp_path / "second.tsv"]
+    paths[0].write_text("id\tkg\tnote\n" + f"1\t{first_row}\n" * 300_000 + f"2\t{last_row}\n")
+    paths[1].write_text("id\tkg\tnote\n3\t0,250\t1\n")
+    saved, repeated = (
+        parse_json_lines(cluster.run("submit", table, *files, "--session", table).stdout)
+        for files in (paths[:saved_file_count], paths)
+    )
+    assert repeated[:saved_file_count] == saved
+    assert read_export(client, table)["kg"][0].as_py() == Decimal("1.234")
+
+
 def test_repetition_of_a_forgotten_session_is_not_advised(
     cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
 ) -> None:

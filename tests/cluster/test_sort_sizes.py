@@ -115,3 +115,14 @@ def test_input_below_a_third_of_the_memory_is_not_spilled(tmp_path):
     )
     run_buftree(*arguments, "--memory", "64MiB", "--temp-dir", unusable_directory)
     assert np.array_equal(pq.read_table(tmp_path / "sorted")["k"], keys)
+
+
+@pytest.mark.parametrize("open_writer", [pa.ipc.new_file, pa.ipc.new_stream])
+def test_record_batch_below_a_third_of_the_memory_is_not_spilled(tmp_path, open_writer):
+    keys = np.arange(20 * MIB // 8)
+    rows = pa.record_batch({"k": keys[::-1]})
+    with open_writer(tmp_path / "input", rows.schema) as writer:
+        writer.write_batch(rows)
+    arguments = ("sort", tmp_path / "input", "--key", "k", "--output", tmp_path / "sorted")
+    run_buftree(*arguments, "--memory", "64MiB", "--temp-dir", tmp_path / "input" / "unusable")
+    assert np.array_equal(pq.read_table(tmp_path / "sorted")["k"], keys)

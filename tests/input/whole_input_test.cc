@@ -83,7 +83,7 @@ TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
 
 TEST_F(WholeInputTest, ReadsAnAddressWhoseLinesEndWithCommas) {
   for (const char* row : {"1,\"Flat 1,\n2 High Street,\nHeadingley,\nLeeds, LS1\"",
-                          "1,\"Ann\r\n2 High Street,\r\nHeadingley,\r\nLeeds, LS1\"",
+                          "1,\"Ann,\r\n2 High Street,\r\nHeadingley,\r\nLeeds, LS1\"",
                           "1,\"Flat 1,\n2,\nHigh Street, Headingley,\nLeeds,\nLS1,\""}) {
     EXPECT_EQ(CountRows(std::format("id,name\n{}\n2,none\n", row)), 2) << row;
   }
@@ -96,6 +96,13 @@ TEST_F(WholeInputTest, RefusesStrayQuotesAroundRowsThatEndWithCommas) {
     EXPECT_THAT(ReadTable(std::string("id,name\n") + rows),
                 IsInvalidWith("has a quoted value whose lines"))
         << rows;
+  }
+}
+
+TEST_F(WholeInputTest, RefusesAQuotedValueWhoseLinesAllHaveTheFieldCountOfTheHeader) {
+  for (const char* text : {"id,name,cents\n1,bolt,\"a\nA2,nut,\nA3,nut,\nA4,pipe,12\"\n",
+                           "id,name\n1,\"Ann\r\n2 High Street,\r\nHeadingley,\r\nLeeds, LS1\"\n"}) {
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("has a quoted value whose lines")) << text;
   }
 }
 
