@@ -12,6 +12,8 @@
 - **Failed attempts.** Under a long `--node-timeout`, paused nodes ended the streams too, which `test_late_results_stay_late_after_a_takeover`
   showed. Failures now count only while the node reports to the coordinator. At first an export only changed its error after the usual 10 s. Its waiting reads held the gateway's memory, so uploads
   behind them took 40 s. A read of replicas that are known to be unreachable now fails at once.
+  An independent test of the fix found that a gateway with one broken link kept refusing streams after the other nodes had returned from an
+  outage, because it probed only while a stream waited. It now also probes while it refuses them.
 - **Cost.** Two new calls. A gateway whose streams wait for rows makes one probe in 1 to 2 s. An idle cluster does not probe, so it notices
   a broken link only when it is used. Speed was not measured.
 - **Tests.** `DisconnectedGatewayTest`, `tests/cluster/test_unreachable_addresses.py`.

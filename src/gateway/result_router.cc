@@ -47,11 +47,13 @@ ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
   scope_.Spawn(EndStreamsWithoutNodes(rpc.runtime()));
 }
 
+bool ResultRouter::IsCutOff() const {
+  return std::max(last_delivery_time_, link_.prober().last_success_time()) < cut_off_time_ &&
+         link_.prober().CountDisconnectedNodes() > 0;
+}
+
 Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owner) {
-  if (std::max(last_delivery_time_, link_.prober().last_success_time()) < cut_off_time_ &&
-      link_.prober().CountDisconnectedNodes() > 0) {
-    co_return MakeCutOffError();
-  }
+  if (IsCutOff()) co_return MakeCutOffError();
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
   streams_[stream_id] = std::make_shared<Stream>(table_id, owner);
   ++stream_counts_[owner];
@@ -211,8 +213,8 @@ Task<> ResultRouter::EndStreamsWithoutNodes(Runtime& runtime) {
   for (size_t node_index = link_.options().process.id;;) {
     co_await Sleep(runtime, kNodeCheckInterval);
     const Time now = runtime.GetTime();
-    const auto& nodes = link_.state().nodes;
-    if (nodes.empty() || std::ranges::none_of(std::views::values(streams_), is_waiting)) {
+    // While streams are refused, only a probe can show that a node has returned.
+    if (!IsCutOff() && std::ranges::none_of(std::views::values(streams_), is_waiting)) {
       idle_time = now;
       continue;
     }
@@ -220,8 +222,9 @@ Task<> ResultRouter::EndStreamsWithoutNodes(Runtime& runtime) {
     if (std::max(contact_time, prober.last_success_time()) + kNodeCheckInterval > now) continue;
     // Rows take a detour around one broken link, so other nodes are probed too after a failure.
     if (prober.last_success_time() < std::exchange(probe_time, now)) ++node_index;
-    const auto offset = static_cast<ptrdiff_t>(node_index % nodes.size());
-    prober.StartProbing(std::next(nodes.begin(), offset)->first, now);
+    auto nodes = std::views::keys(link_.state().nodes) | std::ranges::to<std::vector>();
+    std::erase_if(nodes, [&](NodeId node) { return link_.state().IsDown(node); });
+    if (!nodes.empty()) prober.StartProbing(nodes[node_index % nodes.size()], now);
     if (!prober.AreAllProbesFailingSince(contact_time)) continue;
     for (const auto& stream : std::views::values(streams_) | std::views::filter(is_waiting)) {
       stream->link_error = MakeCutOffError();

@@ -45,6 +45,8 @@ class ResultRouter {
     Status link_error;
   };
 
+  // Returns whether EndStreamsWithoutNodes has ended the streams, and no link has worked since.
+  bool IsCutOff() const;
   Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
   // The owners that have streams divide the capacity equally, and so do the streams of one owner.
   size_t GetOwnerShare() const;

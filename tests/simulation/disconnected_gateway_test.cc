@@ -26,8 +26,10 @@ Task<Status> AwaitResults(Gateway& gateway, uint64_t sequence) {
   BUFTREE_CO_ASSIGN(const uint64_t id, co_await gateway.OpenResultStream(table.id, 0));
   BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(id, std::vector(1, sequence)));
   while (true) {
-    BUFTREE_CO_ASSIGN(const ResultEvents events, co_await gateway.ReadResults(id, seconds(1)));
-    if (!events.completed_sequences.empty()) co_return Status::OK();
+    const Result<ResultEvents> events = co_await gateway.ReadResults(id, seconds(1));
+    if (events.ok() && events->completed_sequences.empty()) continue;
+    co_await gateway.CloseResultStream(id);
+    co_return events.status();
   }
 }
 
@@ -102,6 +104,22 @@ TEST_F(DisconnectedGatewayTest, EndsAStreamThatNoNodeCanReach) {
   EXPECT_TRUE(IsRefusal(CallGateway<uint64_t>(0, open_stream).status()));
   cluster_->network().Heal();
   WaitForDisconnectedNodes(0);
+  EXPECT_EQ(ReadResults(sequence), Status::OK());
+}
+
+TEST_F(DisconnectedGatewayTest, ServesStreamsAgainOnceOneNodeReturns) {
+  ClusterShape shape = MakeShape();
+  shape.coordinator.repair_delay = std::chrono::hours(1);
+  StartCluster(shape);
+  SubmitUntilSaved(MakeInserts(0, kKeyCount));
+  const uint64_t sequence = SubmitLookup(1).ValueOrDie();
+  DisconnectNodes({0});
+  for (const uint32_t node : {1, 2, 3}) cluster_->KillProcess(GetNode(node));
+  EXPECT_THAT(ReadResults(sequence).message(), StartsWith(kCutOffFromNodesMessage));
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 3; });
+  StartAllProcesses();
+  WaitForStatus([](const Json& status) { return CountNodes(status, "up") == 4; });
+  RunFor(seconds(5));
   EXPECT_EQ(ReadResults(sequence), Status::OK());
 }
 
