@@ -46,12 +46,18 @@ Status CompareWithIndex(const Extent& extent, size_t granule, std::string_view b
     if (MatchesIndex(decoder, extent.index(), granule, block.data() == bytes.data())) {
       return Status::OK();
     }
+    // Unlike any other error, a valid block of another write shows that the file is outdated. The
+    // other granules prove nothing then: an earlier one with the same size, keys and stamps
+    // matches.
+    extent.file().EndChecksumMigration(ChecksumMigration::kFailed);
     return MakeCorruption("a block of the extent at offset ", extent.offset(),
                           " does not have the keys and stamps of its index");
   });
 }
 
-Status VerifyContents(const Extent& extent, size_t granule, std::string_view bytes) {
+}  // namespace
+
+Status VerifyGranule(const Extent& extent, size_t granule, std::string_view bytes) {
   const ExtentIndex& index = extent.index();
   if (index.granule_checksums == nullptr) {
     return VisitBlocks(
@@ -67,29 +73,6 @@ Status VerifyContents(const Extent& extent, size_t granule, std::string_view byt
     recorded_checksum = checksum;
   }
   return recorded_checksum == checksum ? Status::OK() : MakeCorruption("granule checksum mismatch");
-}
-
-// Returns whether `bytes` is a sequence of whole blocks of which some fail their checksum, as after
-// a flipped bit. Earlier contents of the same pages are either valid or no such sequence.
-bool HasOnlyChecksumErrors(std::string_view bytes, uint64_t write_number) {
-  bool has_error = false;
-  const Status status = VisitBlocks(bytes, [&](std::string_view block) {
-    has_error |= !VerifyBlock(block, write_number).ok();
-    return Status::OK();
-  });
-  return status.ok() && has_error;
-}
-
-}  // namespace
-
-Status VerifyGranule(const Extent& extent, size_t granule, std::string_view bytes) {
-  Status status = VerifyContents(extent, granule, bytes);
-  // The other granules prove nothing then: an earlier block with the same size, keys and stamps
-  // matches its index.
-  if (!status.ok() && !HasOnlyChecksumErrors(bytes, extent.index().write_number)) {
-    extent.file().EndChecksumMigration(ChecksumMigration::kFailed);
-  }
-  return status;
 }
 
 }  // namespace buftree::tree

@@ -188,11 +188,7 @@ void Scrubber::CheckDataFile() {
   const uint64_t file_bytes = context_.data_file->recovered_bytes();
   ExtentList extents = CollectExtents(store_, {});
   for (const ExtentPtr& extent : extents) {
-    const Damage damage = FindTruncation(*extent, file_bytes);
-    if (damage.ranges.IsEmpty()) continue;
-    RecordDamage(store_, damage, store_.GetDropCount());
-    // An older file may be shorter.
-    context_.data_file->EndChecksumMigration(ChecksumMigration::kFailed);
+    RecordDamage(store_, FindTruncation(*extent, file_bytes), store_.GetDropCount());
   }
   // A data file that is older than the manifest lacks at least the newest extent.
   std::ranges::stable_sort(extents, std::greater(), [](const ExtentPtr& extent) {

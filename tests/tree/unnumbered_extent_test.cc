@@ -51,7 +51,7 @@ class UnnumberedExtentTest : public testing::Test {
       const std::string value = version_ + random.GenerateString(kValueBytes);
       std::string key = MakeKey(number);
       key[sizeof(uint32_t) - 1] = table_id;
-      harness_.model.Write(key, harness_.next_stamp++, value);
+      if (table_id == 1) harness_.model.Write(key, harness_.next_stamp++, value);
       writer.Append({key, value, 0, EntryKind::kInsert});
     }
     writer.Finish();
@@ -123,9 +123,12 @@ TEST_F(UnnumberedExtentTest, BlockOfOtherKeysIsRefusedBeforeTheMigrationReachesI
       harness_.ScanEntries({{MakeKey(kRecordCount - 500)}, harness_.next_stamp}).status()));
 }
 
-TEST_F(UnnumberedExtentTest, OneMissingExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
+TEST_F(UnnumberedExtentTest, OneForeignExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
+  const std::string other_contents = WriteLeaves(/*table_id=*/2);
+  contents_ = WriteLeaves();
+  const uint64_t offset = contents_.size() / kExtentBytes / 2 * kExtentBytes;
   WriteData(0, old_contents_);
-  WriteData(contents_.size() / kExtentBytes / 2 * kExtentBytes, std::string(kExtentBytes, '\0'));
+  WriteData(offset, other_contents.substr(offset, kExtentBytes));
   OpenAndMigrate();
   EXPECT_TRUE(IsReadRefused(0));
   EXPECT_TRUE(IsReadRefused(kRecordCount - 1));
@@ -135,6 +138,20 @@ TEST_F(UnnumberedExtentTest, OneMissingExtentMakesAllOthersDamagedUntilTheCurren
   WriteData(0, contents_);
   OpenAndMigrate();
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
+TEST_F(UnnumberedExtentTest, ZeroedAndTruncatedPagesDamageOnlyTheirGranules) {
+  ASSERT_TRUE(harness_.file_system.CreateFile("tree-data").ok());
+  WriteData(0, contents_.substr(0, contents_.size() - (2 * kExtentBytes)));
+  WriteData(0, std::string(2 * kExtentBytes, '\0'));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    OpenAndMigrate();
+    EXPECT_TRUE(IsReadRefused(0));
+    EXPECT_TRUE(IsReadRefused(kRecordCount - 1));
+    harness_.ExpectScanMatchesModel({MakeKey(400), MakeKey(kRecordCount - 400)},
+                                    harness_.next_stamp);
+    Kill();
+  }
 }
 
 TEST_F(UnnumberedExtentTest, FlippedBitDamagesOnlyItsGranule) {
