@@ -205,6 +205,9 @@ void ReportDamage(ControlState& state, const wire::ReportDamage& command) {
     wire::Replica* replica = FindReplica(shard, node);
     if (replica != nullptr && IsComplete(*replica)) replica->set_is_damaged(true);
   });
+  EditShards(state, FromWire(command.readable_ranges()), [&](wire::Shard& shard) {
+    if (wire::Replica* replica = FindReplica(shard, node)) replica->clear_is_damaged();
+  });
 }
 
 bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeId node,

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -46,6 +47,18 @@ RangeSet DamageRepairer::FindUnmarkedRanges() const {
       .Subtract(FindDamagedRanges(*state_.directory, local_.id()));
 }
 
+RangeSet DamageRepairer::FindReadableShards() const {
+  const Directory& directory = *state_.directory;
+  RangeSet ranges;
+  for (const KeyRange& marked_range : FindDamagedRanges(directory, local_.id())) {
+    for (const size_t index : directory.FindShards(marked_range)) {
+      const KeyRange range = directory.GetRange(index);
+      if (!local_.tree().GetDamagedRanges().Overlaps(range.lower, range.upper)) ranges.Add(range);
+    }
+  }
+  return ranges;
+}
+
 Task<> DamageRepairer::RepairRanges() {
   for (RangeSet counted_ranges;;) {
     counted_ranges = counted_ranges.Intersect(local_.tree().GetDamagedRanges());
@@ -71,7 +84,17 @@ Task<> DamageRepairer::RepairRanges() {
     for (const KeyRange& range : local_.tree().GetDamagedRanges().Subtract(kept_ranges)) {
       local_.tree().SetRangeAside(range);
     }
-    // A mark may cover more than the damage, or come from a delayed report. A new copy clears it.
+    wire::Command command;
+    wire::ReportDamage* damage = command.mutable_report_damage();
+    damage->set_node(local_.id());
+    damage->set_incarnation(local_.incarnation());
+    if (const RangeSet readable_ranges = FindReadableShards().Subtract(GetDamagedRanges());
+        !readable_ranges.IsEmpty()) {
+      *damage->mutable_readable_ranges() = ToWire(readable_ranges);
+      std::ignore = co_await client_.Propose(command);
+      damage->clear_readable_ranges();
+    }
+    // A mark may cover more than the damage. A new copy clears it.
     RangeSet ranges = FindDamagedRanges(*state_.directory, local_.id());
     ranges.Add(GetDamagedRanges());
     if (ranges.IsEmpty()) {
@@ -79,10 +102,6 @@ Task<> DamageRepairer::RepairRanges() {
       continue;
     }
 
-    wire::Command command;
-    wire::ReportDamage* damage = command.mutable_report_damage();
-    damage->set_node(local_.id());
-    damage->set_incarnation(local_.incarnation());
     // Pages that a failing sync has lost also read as damage. That ends the process here, and
     // recovery keeps the copy.
     co_await local_.WriteCheckpoint();

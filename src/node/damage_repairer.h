@@ -11,7 +11,8 @@
 namespace buftree {
 
 // Has the tree's damaged ranges copied again. Where that is impossible, it has them marked in the
-// directory, so that the other keys of their shards can be copied from this node.
+// directory, so that the other keys of their shards can be copied from this node, until they are
+// readable again.
 class DamageRepairer {
  public:
   DamageRepairer(Runtime& runtime, ControlClient& client, LocalReplica& local,
@@ -27,6 +28,8 @@ class DamageRepairer {
   RangeSet GetDamagedRanges() const;
   // Returns what the directory should mark as damaged, and does not yet.
   RangeSet FindUnmarkedRanges() const;
+  // Returns the shards that the directory marks as damaged, although they have no damage.
+  RangeSet FindReadableShards() const;
   Task<> RepairRanges();
 
   Runtime& runtime_;

@@ -282,6 +282,18 @@ TEST_F(LastCopyTest, TreeWithAnUnreadableManifestIsUsedAgainOnceItIsReadable) {
   ExpectExportFromNodeOne();
 }
 
+TEST_F(LastCopyTest, DamagedRangeIsServedOnceItIsReadableAgain) {
+  RunFor(seconds(10));
+  cluster_->KillProcess(GetNode(0));
+  GetNode(1).disk.FailReads("tree-data");
+  StartExport();
+  WaitForStatus([](const Json& status) { return status["damaged_shard_count"] > 0; });
+  GetNode(1).disk.ClearReadFaults();
+  RunFor(seconds(60));
+  EXPECT_EQ(GetStatus()["damaged_shard_count"], 0);
+  ExpectExportFromNodeOne();
+}
+
 TEST_F(LastCopyTest, DamagedRangeIsKeptIfTheOtherCopyHasJustBeenLost) {
   cluster_->KillProcess(GetNode(0));
   GetNode(1).disk.FailReads("tree-data");

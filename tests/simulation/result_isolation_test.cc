@@ -102,6 +102,10 @@ TEST_F(ResultIsolationTest, DamagedLastCopyDelaysOnlyTheBatchesThatNeedIt) {
   RunFor(seconds(30));
   EXPECT_FALSE(history_.results.contains(blocked_sequence));
   EXPECT_THAT(history_.results.size(), testing::AnyOf(8, 9));
+
+  GetNode(0).disk.ClearReadFaults();
+  RunFor(seconds(60));
+  EXPECT_EQ(history_.results.size(), 11);
 }
 
 }  // namespace
