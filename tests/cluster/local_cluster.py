@@ -217,7 +217,14 @@ class LocalCluster:
         snapshot_path = self.directory.parent / "snapshot.db"
         # The write follows every append that was in flight. Taking a snapshot commits.
         for arguments in (["put", "/barrier", ""], ["snapshot", "save", str(snapshot_path)]):
-            subprocess.run(["etcdctl", *options, *arguments], check=True, capture_output=True)
+            command = ["etcdctl", *options, *arguments]
+            # The server fails a request during an election.
+            wait_until(
+                lambda command=command: (
+                    subprocess.run(command, capture_output=True).returncode == 0
+                ),
+                lambda command=command: command,
+            )
 
     def assert_healthy(self) -> None:
         """Fails if a process has exited by itself or has logged a sanitizer report."""

@@ -1,13 +1,14 @@
 """Repetitions of `submit --session`."""
 
 import os
+import select
 import subprocess
 from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, parse_json_lines
+from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, parse_json_lines, wait_until
 from model import read_export
 from plain_flight import PlainClient
 
@@ -76,6 +77,10 @@ def test_repetition_finds_the_decimal_separator_of_the_first_run(
     assert read_export(client, table)["kg"][0].as_py() == Decimal("1.234")
 
 
+def _is_drained(pipe) -> bool:
+    return not select.select([pipe], [], [], 0)[0]
+
+
 def test_repetition_of_a_forgotten_session_is_not_advised(
     cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
 ) -> None:
@@ -92,7 +97,11 @@ def test_repetition_of_a_forgotten_session_is_not_advised(
             assert "sequence" in process.stdout.readline()
             plain = PlainClient(cluster.get_gateway_addresses()[0])
             plain.call_action("close_session", session=table)
-            pipe_path.write_text("id\n2\n")
+            # Opening the pipe for reading too never blocks, also if `submit` has exited.
+            with os.fdopen(os.open(pipe_path, os.O_RDWR), "w") as pipe:
+                pipe.write("id\n2\n")
+                pipe.flush()
+                wait_until(lambda: process.poll() is not None or _is_drained(pipe), list)
             _, errors = process.communicate(timeout=TIMEOUT_SECONDS)
         finally:
             process.kill()

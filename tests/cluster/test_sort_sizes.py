@@ -73,6 +73,14 @@ def test_one_large_record_batch_fits_the_memory(tmp_path, open_writer, compressi
     assert pq.read_table(tmp_path / "sorted") == pa.table(rows[::-1])
 
 
+def test_pages_of_a_spilled_record_batch_are_released(tmp_path):
+    rows = pa.record_batch({"key": np.zeros(30_000_000, np.int64)})
+    options = pa.ipc.IpcWriteOptions(compression="zstd")
+    with pa.ipc.new_file(tmp_path / "input", rows.schema, options=options) as writer:
+        writer.write_batch(rows)
+    assert measure_peak_mib(tmp_path, "key") < 1.5 * MEMORY_MIB
+
+
 def test_submit_does_not_hold_a_large_record_batch(cluster, client, table, tmp_path):
     rows = pa.record_batch({"id": [1], "unused": ["x" * 400 * MIB]})
     options = pa.ipc.IpcWriteOptions(compression="zstd")

@@ -14,6 +14,7 @@ from local_cluster import LocalCluster, reserve_address, run_buftree, wait_until
 import buftree
 
 _ROWS = pa.table({"id": [1]})
+_PROBLEM = "cannot exchange data with nodes that are up"
 
 
 @contextlib.contextmanager
@@ -37,13 +38,6 @@ def _restart_unreachable(cluster: LocalCluster, process: dict[str, Any]) -> Iter
             child.kill()
 
 
-def _wait_for_problem(cluster: LocalCluster, problem: str) -> None:
-    def read_status() -> str:
-        return cluster.run("status").stdout
-
-    wait_until(lambda: problem in read_status(), read_status)
-
-
 def test_results_avoid_a_gateway_that_the_nodes_cannot_reach(
     private_cluster: LocalCluster, tmp_path: Path
 ) -> None:
@@ -57,16 +51,27 @@ def test_results_avoid_a_gateway_that_the_nodes_cannot_reach(
     with _restart_unreachable(private_cluster, gateway):
         process = run_buftree(*command, cluster=gateway["address"], expected_exit_code=3)
         assert "none can deliver results" in process.stderr
-        _wait_for_problem(private_cluster, "cannot exchange data with nodes that are up: gateway0")
+        wait_until(
+            lambda: f"{_PROBLEM}: gateway0" in private_cluster.run("status").stdout,
+            private_cluster.get_status,
+        )
         private_cluster.run(*command)
     assert pq.read_table(tmp_path / "results")["id"].to_pylist() == [1]
 
 
 def test_cluster_with_an_unreachable_node_is_not_healthy(private_cluster: LocalCluster) -> None:
     private_cluster.start(2)
-    with buftree.connect(private_cluster.directory, retry_timeout=0) as client:
+    with buftree.connect(private_cluster.directory) as client:
         client.create_table("records", _ROWS.schema, ["id"])
-        with _restart_unreachable(private_cluster, private_cluster.get_processes("node")[1]):
-            with pytest.raises(buftree.RefusedError):
+    with (
+        _restart_unreachable(private_cluster, private_cluster.get_processes("node")[1]),
+        buftree.connect(private_cluster.directory, retry_timeout=0) as client,
+    ):
+
+        def is_refused_and_reported() -> bool:
+            with pytest.raises((buftree.RefusedError, buftree.UnknownOutcomeError)) as error:
                 client.submit("records", _ROWS)
-            _wait_for_problem(private_cluster, "cannot exchange data with nodes that are up")
+            output = private_cluster.run("status").stdout
+            return error.type is buftree.RefusedError and _PROBLEM in output
+
+        wait_until(is_refused_and_reported, private_cluster.get_status)

@@ -1,0 +1,43 @@
+"""Nodes stay within a small --memory with large records."""
+
+import numpy as np
+import pyarrow as pa
+from local_cluster import MIB, TIMEOUT_SECONDS, LocalCluster
+
+import buftree
+
+_MEMORY_MIB = 64
+
+
+def _assert_nodes_within_memory(cluster: LocalCluster) -> None:
+    assert max(cluster.get_node_counters("peak_memory_bytes")) <= _MEMORY_MIB * MIB
+
+
+def test_long_keys_of_large_records_stay_within_memory(private_cluster: LocalCluster) -> None:
+    private_cluster.start(1, "--replication-factor", 1, "--memory", f"{_MEMORY_MIB}MiB")
+    random = np.random.default_rng(1)
+    values = pa.array([b"x" * 33_000] * 100)
+    with buftree.connect(private_cluster.directory, retry_timeout=TIMEOUT_SECONDS) as client:
+        client.create_table("documents", pa.schema({"k": pa.binary(), "v": pa.binary()}), ["k"])
+        for _ in range(40):
+            keys = ([random.bytes(1000) for _ in values] for _ in range(10))
+            batches = (pa.table({"k": batch_keys, "v": values}) for batch_keys in keys)
+            client.submit_many("documents", batches, max_in_flight=2)
+            _assert_nodes_within_memory(private_cluster)
+
+
+def test_largest_records_stay_within_small_memory(private_cluster: LocalCluster) -> None:
+    private_cluster.start(4, "--memory", f"{_MEMORY_MIB}MiB", "--group-size", 2, "--disk-iops", 200)
+    random = np.random.default_rng(1)
+    whole_range = pa.table({"op": ["range"], "k": pa.array([None], pa.int64())})
+    with buftree.connect(private_cluster.directory, retry_timeout=TIMEOUT_SECONDS) as client:
+        client.create_table("documents", pa.schema({"k": pa.int64(), "v": pa.binary()}), ["k"])
+        for _ in range(8):
+            keys = (random.integers(0, 300, 10) for _ in range(6))
+            batches = (
+                pa.table({"k": batch_keys, "v": [random.bytes(1_040_000) for _ in batch_keys]})
+                for batch_keys in keys
+            )
+            client.submit_many("documents", batches)
+            client.execute("documents", whole_range)
+            _assert_nodes_within_memory(private_cluster)
