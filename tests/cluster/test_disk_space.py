@@ -131,6 +131,12 @@ def test_drop_frees_space_on_a_completely_full_disk(tmp_path: Path) -> None:
             cluster.run_command("create-table", name, "--from", input_path, "--key", "id")
         cluster.run_command("submit", "dropped", input_path)
         cluster.wait_for_status(_is_durable)
+        # The next batch is admitted only once the log has released this one.
+        cluster.wait_for_status(
+            lambda status: (
+                status["processes"][0]["counters"].get("log_disk_bytes", 4 * MIB) < 4 * MIB
+            )
+        )
         # The node needs seconds to flush this, and cannot hold it in memory.
         kept_rows = _create_rows(np.arange(40 * 1024), 1024)
         pq.write_table(kept_rows, input_path)
