@@ -8,3 +8,5 @@
 - **Left:** until its first start by this version, a copy's `cluster.json` has the original's addresses and nothing to tell so.
 - **Cost:** a further step in the first start after an upgrade; its time was not measured.
 - **Test:** `test_copy_of_an_older_version_has_its_own_gateway_addresses`.
+- **Open:** an independent test of the fix dropped the original's table through such a copy, while it was stopped. A client could compare the
+  nodes' `data_directory` in `status`; that was not attempted (`test_known_issues_copies.py`).

@@ -6,3 +6,6 @@
 - **Fix:** it does so only for a process that `deploy start` has marked with the same file and machine.
 - **Cost:** none.
 - **Test:** `test_stop_leaves_another_cluster_with_the_same_addresses`.
+- **Correction,** after an independent test of the fix: after a log rotation, a gateway was left running if 0.2.0 had started it, or if the
+  cluster file was named through a symbolic link. The path is now canonical, and a gateway without the variable is recognized by its address
+  (`test_stop_finds_a_gateway_through_a_symbolic_link_after_a_log_rotation`).

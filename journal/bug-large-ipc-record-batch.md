@@ -16,3 +16,6 @@
   whole batch at once.
 - **Tests.** `test_one_large_record_batch_fits_the_memory`, `test_submit_does_not_hold_a_large_record_batch`,
   `test_record_batch_below_a_third_of_the_memory_is_not_spilled`, `SpillingPoolTest` and `AnonymousFileTest`.
+- **Correction,** after an independent test of the fix: `sort` destroyed its pool while Arrow's I/O threads could still release buffers, so 37 of
+  200 runs with an unknown `--key` crashed after their error. The pool now lasts until the process ends
+  (`test_error_after_opening_an_arrow_file_is_no_crash`).

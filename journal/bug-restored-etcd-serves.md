@@ -19,3 +19,8 @@
   directory was also copied or empty, they are refused until enough nodes start. One field in the control state, one in `status`, and the
   file `INODE`. The time added to an ordinary start was not measured.
 - **Tests:** `RestoredLogTest`, `LogIsNotCalledIntactWhileItsNodesAreDown`, `test_restored_etcd_reuses_no_sequence_number`.
+- **Corrections,** after an independent test of the fix. A drained node was awaited, so with one lost host nothing was served; it no longer is
+  (`DrainedHostDoesNotCountAsMissing`). Each start of etcd sets the directory's change time, so a kill during a start passed for a restore; only
+  the inode now counts from a start until the member is verified (`MemberDirectoryTest`).
+- **Open:** a copy from before the upgrade has no `INODE`, as a directory at its first upgrade, so it does not count as restored. No fix was
+  attempted (`test_known_issues_copies.py`).

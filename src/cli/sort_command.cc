@@ -161,7 +161,8 @@ Status RunSort(const SortCommandOptions& options) {
   progress.SetProgress(std::nullopt, "finding the column types");
   const SortLimits limits(options.memory_bytes, options.thread_count);
   LimitReadAhead(limits.read_ahead_chunk_count);
-  SpillingPool ipc_pool(limits.ipc_bytes, options.temporary_directory);
+  // Never deleted, because Arrow's I/O threads may release its buffers after an early return.
+  static auto& ipc_pool = *new SpillingPool(limits.ipc_bytes, options.temporary_directory);
   ARROW_ASSIGN_OR_RAISE(const std::vector<InputFile> files, OpenFiles(options, ipc_pool));
   ARROW_ASSIGN_OR_RAISE(const uint64_t file_bytes, SumFileSizes(files));
   // Such an input must not need a temporary file, even if it is one record batch.

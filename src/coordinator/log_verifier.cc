@@ -19,7 +19,9 @@ std::optional<wire::LogVerification> LogVerifier::PlanVerification() const {
     const bool is_replaced =
         !state_.directory->HasReplicas(node) &&
         Duration(state_.cluster.time() - record.state_time()) >= options_.repair_delay;
-    if (record.mode() != wire::NODE_MODE_REMOVED &&
+    const bool is_drained =
+        record.mode() != wire::NODE_MODE_ACTIVE && !state_.directory->HasReplicas(node);
+    if (record.mode() != wire::NODE_MODE_REMOVED && !is_drained &&
         !(state_.IsDown(node) && (has_missed_commit || is_replaced))) {
       verification.add_nodes(node);
     }

@@ -84,7 +84,13 @@ std::string MemberDirectory::DescribeInode() const {
 bool MemberDirectory::AreFilesReplaced() const {
   const std::string inode = DescribeInode();
   // Version 0.2.0 recorded none.
-  return inode.empty() || ReadWholeFile(GetInodePath()).ValueOr(inode) != inode;
+  return inode.empty() || !inode.starts_with(ReadWholeFile(GetInodePath()).ValueOr(inode));
+}
+
+Status MemberDirectory::ForgetChangeTime() const {
+  if (AreFilesReplaced()) return Status::OK();
+  const std::string inode = DescribeInode();
+  return ReplaceFile(GetInodePath(), inode.substr(0, inode.find(' ') + 1));
 }
 
 Status MemberDirectory::SetTlsPeerUrl(bool uses_tls) const {

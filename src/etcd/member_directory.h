@@ -16,7 +16,8 @@ namespace buftree {
 //   etcd.previous/   the files that a rebuild replaces, until the replacement is verified
 //   IDENTITY-<coordinator id>-<cluster id>[-all]
 //                    empty; its name is the ClusterIdentity, and is replaced atomically
-//   INODE            the inode number and change time of etcd/member/ when it was last verified
+//   INODE            the inode number and change time of etcd/member/ when it was last verified;
+//                    only the former from a start of etcd until then
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
 //   SURVIVOR         exists from when this member became the only voter until all members vote
@@ -39,6 +40,8 @@ class MemberDirectory {
   // after a restore from a copy. A rollback of the whole file system goes unnoticed.
   bool AreFilesReplaced() const;
   Status RecordInode() const { return ReplaceFile(GetInodePath(), DescribeInode()); }
+  // Each start of etcd sets the change time, so only the inode counts until the next RecordInode.
+  Status ForgetChangeTime() const;
 
   bool HasTlsPeerUrl() const { return PathExists(GetTlsMarkerPath()); }
   Status SetTlsPeerUrl(bool uses_tls) const;

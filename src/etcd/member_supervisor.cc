@@ -420,6 +420,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
         MakeEtcdCommand(options_, directory_.GetEtcdPath(), directory_.HasTlsPeerUrl());
     if (forces_new_cluster) command.arguments.emplace_back("--force-new-cluster");
     spdlog::info("starting etcd on its own directory");
+    ReportDelay(directory_.ForgetChangeTime());
     if (NeedsTlsPeerUrl()) spdlog::warn("etcd's peer port has no TLS until all coordinators run");
     is_voter_running_ = true;
     is_forcing_new_cluster_ = forces_new_cluster;

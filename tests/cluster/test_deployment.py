@@ -201,6 +201,20 @@ def test_stop_leaves_another_cluster_with_the_same_addresses(deployment: Deploym
     assert sorted(processes.find_pids()) == pids
 
 
+def test_stop_finds_a_gateway_through_a_symbolic_link_after_a_log_rotation(
+    deployment: Deployment,
+) -> None:
+    machine = f"{deployment.subnet}.1"
+    deployment.start_machine(machine)
+    (log_path,) = deployment.directory.rglob("gateway*.log")
+    log_path.rename(log_path.with_suffix(".old"))
+    processes = LocalCluster(deployment.directory)
+    link_path = deployment.path.with_name("link.toml")
+    link_path.symlink_to(deployment.path)
+    run_buftree("deploy", "stop", link_path, "--machine", machine)
+    assert processes.find_pids() == []
+
+
 def test_start_reports_why_a_process_exits(deployment: Deployment) -> None:
     error = deployment.run("start", "--machine", f"{deployment.subnet}.3", expected_exit_code=1)
     assert "coordinator2 exited while starting" in error

@@ -1,5 +1,6 @@
 """A `sort` that fails or is interrupted leaves a complete output or none, and keeps its input."""
 
+import concurrent.futures
 import json
 import os
 import subprocess
@@ -9,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import BINARY, TIMEOUT_SECONDS
+from local_cluster import BINARY, TIMEOUT_SECONDS, run_buftree
 
 
 @pytest.fixture(scope="module")
@@ -82,3 +83,12 @@ def test_input_within_the_output_directory_is_refused(tmp_path, input_path):
         assert _run_sort("-", directory, "--overwrite", stdin=part) == 2
     assert _run_sort(replaced_path, directory, "--overwrite") == 2
     assert sorted(directory.rglob("*")) == paths
+
+
+def test_error_after_opening_an_arrow_file_is_no_crash(tmp_path):
+    rows = pa.table({"key": [2, 1]})
+    with pa.ipc.new_file(tmp_path / "input", rows.schema) as writer:
+        writer.write_table(rows)
+    arguments = ("sort", tmp_path / "input", "--key=other", "--output", tmp_path / "sorted")
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: run_buftree(*arguments, expected_exit_code=2), range(100)))

@@ -116,6 +116,13 @@ TEST_F(RestoredLogTest, IntactLogServesOnceOnlyOneHostIsMissing) {
   ReadTable();
 }
 
+TEST_F(RestoredLogTest, DrainedHostDoesNotCountAsMissing) {
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(2, NodeMode::kDraining)), Status::OK());
+  WaitForStatus([](const Json& status) { return status["processes"][2]["mode"] == "drained"; });
+  RestartWithoutNodes({0, 2});
+  EXPECT_EQ(OpenSession(), Status::OK());
+}
+
 TEST_F(RestoredLogTest, ReplacedHostDoesNotCountAsMissing) {
   KillNodes(0);
   RunFor(seconds(60));

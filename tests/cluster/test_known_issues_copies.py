@@ -1,0 +1,57 @@
+"""Open bugs of copies of directories that 0.2.0 wrote last."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from bounded_cluster import BoundedCluster, open_bounded_cluster
+
+
+@pytest.mark.xfail(
+    reason="commands on a stopped copy of a 0.2.0 cluster reach the running original",
+    raises=AssertionError,
+)
+def test_command_on_a_stopped_copy_leaves_the_original(tmp_path: Path) -> None:
+    with open_bounded_cluster(tmp_path) as cluster:
+        cluster.run_command("cluster", "start", "--nodes=2")
+        cluster.create_table("records")
+        copy = BoundedCluster(tmp_path / "copy")
+        copy.directory.mkdir()
+        config = json.loads((cluster.directory / "cluster.json").read_text())
+        # Version 0.2.0 did not record it.
+        del config["directory"]
+        (copy.directory / "cluster.json").write_text(json.dumps(config))
+        copy.try_command("drop-table", "records")
+        assert "records" in cluster.run_command("list-tables")
+
+
+@pytest.mark.xfail(
+    reason="coordinator directories from before the upgrade do not count as restored",
+    raises=AssertionError,
+)
+def test_restored_release_directories_reuse_no_sequence_number(tmp_path: Path) -> None:
+    with open_bounded_cluster(tmp_path, 150) as cluster:
+        cluster.run_command("cluster", "start", "--nodes=4", "--hosts=4")
+        cluster.create_table("records")
+        command_lines = cluster.read_command_lines()
+        cluster.run_command("cluster", "stop")
+        directories = list(cluster.directory.glob("coordinator?"))
+        for directory in directories:
+            shutil.copytree(directory, directory.with_suffix(".copy"))
+            # Version 0.2.0 did not write it.
+            (directory.with_suffix(".copy") / "INODE").unlink(missing_ok=True)
+
+        def submit_without_nodes(stopped_nodes: set[str]) -> str:
+            names = command_lines.keys() - stopped_nodes
+            cluster.launch_servers({name: command_lines[name] for name in names})
+            arguments = ("submit", "records", "-", "--retry-timeout=40s")
+            process = cluster.try_command(*arguments, input_text="id\n")
+            cluster.kill_servers()
+            return process.stdout if process else ""
+
+        assert '"sequence":1' in submit_without_nodes({"node1", "node3"})
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.with_suffix(".copy").rename(directory)
+        assert '"sequence":1' not in submit_without_nodes({"node0", "node2"}), "issued twice"
