@@ -46,8 +46,10 @@ std::vector<std::string> SampleReservoir::TakeSamples() {
   std::vector<std::string> keys;
   double credit = step_weight / 2;
   for (const Sample& sample : samples_) {
-    for (credit += sample.weight; credit >= step_weight; credit -= step_weight) {
+    credit += sample.weight;
+    while (credit >= step_weight) {
       keys.push_back(sample.key);
+      credit -= step_weight;
     }
   }
   *this = {};
