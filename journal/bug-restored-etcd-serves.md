@@ -24,3 +24,7 @@
   the inode now counts from a start until the member is verified (`MemberDirectoryTest`).
 - **Open:** a copy from before the upgrade has no `INODE`, as a directory at its first upgrade, so it does not count as restored. No fix was
   attempted (`test_known_issues_copies.py`).
+- **Open,** the price of the two corrections, as a further independent test showed. The log under verification says which nodes are drained, so a drain
+  that was cancelled after the copy hides a witness (`test_known_issues_copies.py`); by reading, so does a node that was added later. And a copy
+  from after an interrupted start has no change time, so its restore in place goes unnoticed (no test). The corrections are kept, because the
+  outages took only ordinary faults, and these cases take a restore of all three directories with two hosts down.

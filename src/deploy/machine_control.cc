@@ -18,32 +18,32 @@ namespace {
 
 // A process with a wrong address, directory or certificate exits within this time.
 constexpr std::chrono::seconds kStartupTime(1);
-constexpr char kOriginPrefix[] = "BUFTREE_DEPLOYED_FROM=";
 
 // Returns the environment entry with which StartMachine marks its processes. No edit changes it.
 std::string FormatOriginVariable(const Deployment& deployment, const Machine& machine) {
   std::error_code ignored_error;
-  return std::format("{}{} {}", kOriginPrefix, machine.name,
+  return std::format("BUFTREE_DEPLOYED_FROM={} {}", machine.name,
                      std::filesystem::weakly_canonical(deployment.path, ignored_error).string());
 }
 
-// Every entry follows a NUL.
-std::string ReadEnvironment(const ProcessHandle& process) {
-  return '\0' + ReadWholeFile(std::format("/proc/{}/environ", process.pid())).ValueOr("");
-}
-
 bool HasVariable(const ProcessHandle& process, const std::string& variable) {
-  return ReadEnvironment(process).contains('\0' + variable + '\0');
+  const std::string entries =
+      ReadWholeFile(std::format("/proc/{}/environ", process.pid())).ValueOr("");
+  return ('\0' + entries).contains('\0' + variable + '\0');
 }
 
-bool HasOrigin(const ProcessHandle& process) {
-  return ReadEnvironment(process).contains('\0' + std::string(kOriginPrefix));
+// Holds also after a rotation of the log file.
+bool LogsToDirectory(const ProcessHandle& process, const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  const std::filesystem::path log_path =
+      std::filesystem::read_symlink(std::format("/proc/{}/fd/2", process.pid()), ignored_error);
+  return std::filesystem::equivalent(log_path.parent_path(), directory, ignored_error);
 }
 
 // An edit of the cluster file can change the directory or the address of a running process. It is
 // recognized by either, or by the log file that StartMachine gave it. Another cluster may use the
-// same address, so that counts only for a process that was started from this file, or for a
-// gateway, which has no directory, that names no other file.
+// same address, so that counts only for a process that was started from this file, or that logs
+// to this machine's directory.
 bool IsInstanceOf(const RunningProcess& running, const DeployedProcess& process,
                   const Deployment& deployment, const Machine& machine) {
   if (running.arguments.front() != process.role) return false;
@@ -52,7 +52,7 @@ bool IsInstanceOf(const RunningProcess& running, const DeployedProcess& process,
     if (argument.starts_with("--dir=") ||
         (argument.starts_with("--listen=") && !process.is_removed &&
          (HasVariable(running.handle, FormatOriginVariable(deployment, machine)) ||
-          (process.role == "gateway" && !HasOrigin(running.handle))))) {
+          LogsToDirectory(running.handle, GetLogPath(machine.directory, process).parent_path())))) {
       return true;
     }
   }

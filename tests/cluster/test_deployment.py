@@ -201,6 +201,22 @@ def test_stop_leaves_another_cluster_with_the_same_addresses(deployment: Deploym
     assert sorted(processes.find_pids()) == pids
 
 
+def test_stop_leaves_a_gateway_that_it_did_not_start(deployment: Deployment) -> None:
+    machine = f"{deployment.subnet}.1"
+    deployment.start_machine(machine)
+    processes = LocalCluster(deployment.directory)
+    command_lines = (Path(f"/proc/{pid}/cmdline").read_text() for pid in processes.find_pids())
+    (command_line,) = (line for line in command_lines if "\0gateway\0" in line)
+    deployment.run("stop", "--machine", machine)
+    with subprocess.Popen(command_line.split("\0")[:-1], stderr=subprocess.DEVNULL) as gateway:
+        try:
+            wait_until(lambda: gateway.pid in processes.find_pids(), gateway.poll)
+            deployment.run("stop", "--machine", machine)
+            assert gateway.poll() is None
+        finally:
+            gateway.kill()
+
+
 def test_stop_finds_a_gateway_through_a_symbolic_link_after_a_log_rotation(
     deployment: Deployment,
 ) -> None:
