@@ -87,14 +87,15 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
   command.set_owner(stream->owner);
   command.mutable_sequences()->Assign(sequences.begin(), sequences.end());
   BUFTREE_CO_RETURN_NOT_OK(CheckSubscribe(open, command));
+  std::vector<uint64_t> earlier_sequences;
   // Rows may arrive before the outcome does.
   for (const uint64_t sequence : sequences) {
     const wire::BatchRecord& batch = *open.FindBatch(sequence);
     stream->events.subscribed.push_back({sequence, batch.first_stamp(), batch.operation_count()});
-    stream->open_sequences.erase(sequence);
+    if (stream->open_sequences.erase(sequence) == 1) earlier_sequences.push_back(sequence);
   }
   const Status status = (co_await link_.Execute(std::move(request))).status();
-  if (status.ok()) stream->open_sequences.insert_range(sequences);
+  stream->open_sequences.insert_range(status.ok() ? sequences : earlier_sequences);
   stream->checked_revision.reset();
   changed_.NotifyAll();
   co_return status;

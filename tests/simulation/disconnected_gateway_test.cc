@@ -1,4 +1,4 @@
-// A gateway that reaches the coordinators, but not the nodes.
+// A gateway that reaches the coordinators, but not the nodes, and its result streams.
 
 #include "gateway/node_prober.h"
 #include "simulation/cluster_fixture.h"
@@ -37,6 +37,35 @@ Task<Result<ExportChunk>> ReadFirstChunk(Gateway& gateway, std::string table_nam
   BUFTREE_CO_ASSIGN(const ExportInfo info,
                     co_await gateway.BeginExport(std::move(table_name), {}, {}, 0));
   co_return co_await gateway.ReadExport(info.id, info.ranges.front());
+}
+
+Task<> ConfirmLater(Gateway& gateway, Runtime& runtime, Duration delay, uint64_t sequence) {
+  co_await Sleep(runtime, delay);
+  EXPECT_EQ(co_await gateway.ConfirmResults(std::vector(1, sequence)), Status::OK());
+}
+
+Task<> TrySubscribe(Gateway& gateway, uint64_t stream_id, std::vector<uint64_t> sequences) {
+  std::ignore = co_await gateway.SubscribeToResults(stream_id, std::move(sequences));
+}
+
+// Subscribes to a batch, and again together with one that is confirmed after `delay`. Returns
+// whether the first batch completes.
+Task<Result<bool>> SubscribeBesideConfirmation(Gateway& gateway, Runtime& runtime,
+                                               std::string table_name, Duration delay) {
+  BUFTREE_CO_ASSIGN(const uint64_t first, co_await CommitLookup(gateway, table_name));
+  BUFTREE_CO_ASSIGN(const uint64_t second, co_await CommitLookup(gateway, table_name));
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetResultTable(first));
+  BUFTREE_CO_ASSIGN(const uint64_t id, co_await gateway.OpenResultStream(table.id, 0));
+  BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(id, std::vector(1, first)));
+  std::vector<Task<>> tasks;
+  tasks.push_back(TrySubscribe(gateway, id, {first, second}));
+  tasks.push_back(ConfirmLater(gateway, runtime, delay, second));
+  co_await AwaitAll(runtime, std::move(tasks));
+  for (int count = 0; count < 30; ++count) {
+    BUFTREE_CO_ASSIGN(const ResultEvents events, co_await gateway.ReadResults(id, seconds(1)));
+    if (std::ranges::contains(events.completed_sequences, first)) co_return true;
+  }
+  co_return false;
 }
 
 class DisconnectedGatewayTest : public ClusterFixture {
@@ -131,6 +160,19 @@ TEST_F(DisconnectedGatewayTest, KeepsAStreamWhileTheNodesArePaused) {
     cluster_->runtime().Schedule(seconds(40), [runtime] { runtime->Resume(); });
   }
   EXPECT_EQ(ReadResults(sequence), Status::OK());
+}
+
+using SubscriptionTest = DisconnectedGatewayTest;
+
+TEST_F(SubscriptionTest, FailedSubscriptionLeavesTheEarlierOne) {
+  Runtime& runtime = *cluster_->GetProcess(Role::kGateway, 0).runtime;
+  for (int step = 0; step < 10; ++step) {
+    const auto call = [&](Gateway& gateway) {
+      return SubscribeBesideConfirmation(gateway, runtime, table_name_,
+                                         std::chrono::microseconds(100 * step));
+    };
+    EXPECT_TRUE(CallGateway<bool>(0, call).ValueOrDie()) << step;
+  }
 }
 
 TEST_F(DisconnectedGatewayTest, RefusesToExport) {
