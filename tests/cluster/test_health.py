@@ -146,6 +146,8 @@ def test_late_results_stay_late_after_a_takeover(
     ):
         sequence = views.client.submit("numbers", pa.table({"op": ["range"]})).sequence
         views.wait_for_metric("buftree_result_deadline_seconds", "", 1)
+        # A node that is paused before it has reported its segments as complete lacks them.
+        views.wait_for_state("no spare host")
         first, second = cluster.get_processes("node")
         with cluster.pause_process(first["pid"]), cluster.pause_process(second["pid"]):
             result = stream.subscribe(sequence)
