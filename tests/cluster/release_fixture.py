@@ -10,6 +10,7 @@ The existing archives depend on every value here, so the batches must not change
 import json
 import shutil
 import subprocess
+import tarfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
@@ -180,6 +181,11 @@ def _write_cluster(cluster: LocalCluster) -> None:
         assert status["durable_round"] < status["planned_round"]
         print(json.dumps(status, indent=1))
     cluster.kill_processes(cluster.find_pids())
+
+
+def extract_archive(name: str, cluster: LocalCluster) -> None:
+    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
+        archive.extractall(cluster.directory, filter="tar")
 
 
 def write_archive(prefix: str, write_cluster: Callable[[LocalCluster], None]) -> None:

@@ -8,7 +8,6 @@ import re
 import shutil
 import struct
 import subprocess
-import tarfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -31,11 +30,6 @@ def port_lock() -> Iterator[None]:
         yield
 
 
-def _extract_archive(name: str, cluster: LocalCluster) -> None:
-    with tarfile.open(release_fixture.FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
-        archive.extractall(cluster.directory, filter="tar")
-
-
 def _assert_no_node_was_reset(cluster: LocalCluster) -> None:
     """A node that discarded its files would have been refilled from the other copy."""
     for path in cluster.directory.glob("logs/node*"):
@@ -47,12 +41,14 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
         assert_rows_equal(read_export(client, name), model.get_records())
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize(
+    "archive_name", ["cluster-0.1.0", "cluster-0.2.0", "cluster-0.3.0", "upgraded-0.3.0"]
+)
 def test_released_directory_opens_whole(
-    port_lock: None, private_cluster: LocalCluster, version: str
+    port_lock: None, private_cluster: LocalCluster, archive_name: str
 ) -> None:
     cluster, node_count = private_cluster, release_fixture.NODE_COUNT
-    _extract_archive(f"cluster-{version}", cluster)
+    release_fixture.extract_archive(archive_name, cluster)
     cluster.start(node_count, "--flush-interval", "200ms")
     models = release_fixture.create_models()
     batches = release_fixture.create_tree_batches() + release_fixture.create_log_batches()
@@ -90,12 +86,12 @@ def test_released_directory_opens_whole(
         _check_exports(client, models)
 
 
-@pytest.mark.parametrize("version", ["0.2.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
 def test_directory_written_under_load_opens_whole(
     port_lock: None, private_cluster: LocalCluster, version: str
 ) -> None:
     cluster, table = private_cluster, loaded_fixture.TABLE
-    _extract_archive(f"loaded-{version}", cluster)
+    release_fixture.extract_archive(f"loaded-{version}", cluster)
     report = json.loads((cluster.directory / loaded_fixture.REPORT_NAME).read_text())
     assert report["status"]["hot_ranges"]
     assert report["status"]["backfilling_shard_count"] > 0
@@ -155,7 +151,7 @@ def test_released_block_at_another_offset_is_not_served(
     port_lock: None, private_cluster: LocalCluster
 ) -> None:
     cluster = private_cluster
-    _extract_archive("cluster-0.2.0", cluster)
+    release_fixture.extract_archive("cluster-0.2.0", cluster)
     assert _replace_blocks(cluster.directory / "node0" / "tree-data") > 0
     cluster.start(release_fixture.NODE_COUNT)
     with buftree.connect(cluster.directory) as client:
@@ -185,7 +181,7 @@ def _run_server(cluster: LocalCluster, name: str, arguments: list[str]) -> Itera
 
 def test_released_directory_can_be_salvaged(port_lock: None, private_cluster: LocalCluster) -> None:
     cluster, node_count = private_cluster, release_fixture.NODE_COUNT
-    _extract_archive("cluster-0.2.0", cluster)
+    release_fixture.extract_archive("cluster-0.2.0", cluster)
     directory = cluster.directory / "node0"
     old_directory = shutil.copytree(directory, cluster.directory / "old-node0")
     cluster.start(node_count, "--flush-interval=200ms", "--repair-delay=1h")

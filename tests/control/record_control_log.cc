@@ -337,11 +337,16 @@ class LogRecorder {
       const bool is_former = !node.former_directories().empty() && DrawOneIn(3);
       command.mutable_register_node()->set_directory_id(
           is_former ? DrawElement(node.former_directories()).id() : node.directory_id());
+      if (DrawOneIn(2)) command.mutable_register_node()->mutable_process()->set_version("0.3.0");
+      command.mutable_register_node()->set_forbids_reset(DrawOneIn(10));
     } else if (command.has_record_progress()) {
       command.mutable_record_progress()->set_state_limit_bytes(uint64_t{8} << 20);
     } else if (command.has_report_damage() && DrawOneIn(2)) {
       wire::ReportDamage& report = *command.mutable_report_damage();
-      report.mutable_kept_ranges()->Swap(report.mutable_ranges());
+      report.mutable_ranges()->Swap(DrawOneIn(3) ? report.mutable_readable_ranges()
+                                                 : report.mutable_kept_ranges());
+    } else if (command.has_complete_backfill() && DrawOneIn(20)) {
+      command.mutable_complete_backfill()->set_is_salvaged(true);
     } else if (command.has_complete_backfill() && DrawOneIn(8)) {
       const wire::CompleteBackfill completion = command.complete_backfill();
       wire::SetBackfillSuspension& suspension = *command.mutable_set_backfill_suspension();
