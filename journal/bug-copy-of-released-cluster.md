@@ -5,8 +5,18 @@
 - **Cause:** a copy is recognized by the path in `cluster.json`, which no earlier version wrote. It kept the gateways' ports.
 - **Fix:** without that path, `cluster start` first runs the coordinators and one gateway on a new port, and reads the nodes' last
   directories from `status`. A copied or moved cluster then gets new gateway ports, and one in its old place keeps them.
-- **Left:** until its first start by this version, a copy's `cluster.json` has the original's addresses and nothing to tell so.
 - **Cost:** a further step in the first start after an upgrade; its time was not measured.
 - **Test:** `test_copy_of_an_older_version_has_its_own_gateway_addresses`.
-- **Open:** an independent test of the fix dropped the original's table through such a copy, while it was stopped. A client could compare the
-  nodes' `data_directory` in `status`; that was not attempted (`test_known_issues_copies.py`).
+
+## A command on the stopped copy changed the running original
+
+- **Found by** an independent test of that fix, which dropped the original's table with `--cluster COPY`.
+- **Cause:** until its first start by a later version, the copy's `cluster.json` has the original's addresses and no path.
+- **Fix:** for a directory without a path, both clients read the process list. They refuse it if none of its gateways runs, and a
+  process runs from another directory with the same gateway addresses.
+- **Not chosen:** refusing every such directory without a visible process would also refuse the original, from another PID namespace
+  or before its start.
+- **Left:** the check is made once, when a client connects. It misses an original that starts later, or that the client cannot see.
+  The old path is stored only inside the control log.
+- **Cost:** one scan of `/proc` for each client of such a directory; not measured.
+- **Test:** `test_stopped_copy_of_an_older_version_does_not_reach_its_original`.

@@ -171,11 +171,15 @@ bool IsMovedOrCopied(const std::filesystem::path& directory) {
          !std::filesystem::equivalent(directory, recorded.get<std::string>(), ignored_error);
 }
 
+bool HaveSameGateways(const std::filesystem::path& directory, const std::filesystem::path& other) {
+  const nlohmann::json addresses = ReadConfigField(directory, "gateways");
+  return !addresses.is_null() && addresses == ReadConfigField(other, "gateways");
+}
+
 std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory) {
   if (!IsMovedOrCopied(directory)) return std::nullopt;
   const std::filesystem::path original = ReadConfigField(directory, "directory").get<std::string>();
-  if (ReadConfigField(directory, "gateways") != ReadConfigField(original, "gateways"))
-    return std::nullopt;
+  if (!HaveSameGateways(directory, original)) return std::nullopt;
   return original;
 }
 

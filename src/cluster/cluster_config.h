@@ -58,6 +58,9 @@ bool LacksRecordedPath(const std::filesystem::path& directory);
 // Returns whether the cluster in `directory` was last started under another path.
 bool IsMovedOrCopied(const std::filesystem::path& directory);
 
+// Returns whether both directories hold a cluster, with equal gateway addresses.
+bool HaveSameGateways(const std::filesystem::path& directory, const std::filesystem::path& other);
+
 // Returns the directory of which `directory` is a copy, if that still exists and both have the same
 // gateway addresses.
 std::optional<std::filesystem::path> FindOriginalDirectory(const std::filesystem::path& directory);

@@ -216,6 +216,13 @@ Result<std::vector<std::string>> ResolveGatewayAddresses(const std::string& clus
     return Status::Invalid("--cluster '", cluster, "' is a copy of '", original->string(),
                            "' and has its gateway addresses; `cluster start` gives it its own");
   }
+  if (LacksRecordedPath(cluster)) {
+    ARROW_ASSIGN_OR_RAISE(const auto copy, FindRunningCopy(cluster));
+    if (copy) {
+      return Status::Invalid("--cluster '", cluster, "' is not running, and its gateway addresses ",
+                             "would reach its copy or original in '", copy->string(), "'");
+    }
+  }
   if (config) return GetFlightAddresses(*config);
   auto addresses = cluster | std::views::split(',') | std::ranges::to<std::vector<std::string>>();
   for (const std::string& address : addresses) {

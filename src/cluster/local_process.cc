@@ -26,16 +26,22 @@ void AppendOptions(const std::map<std::string, std::string>& options, LocalProce
   for (const auto& [name, value] : options) process.arguments.push_back(name + "=" + value);
 }
 
-// Returns the name of the process with these arguments, if it belongs to the cluster.
-std::optional<std::string> ParseProcessName(const std::filesystem::path& directory,
-                                            const std::vector<std::string>& arguments) {
+// Returns the --dir of the process with these arguments, if it belongs to any local cluster.
+std::optional<std::filesystem::path> ParseDataDirectory(const std::vector<std::string>& arguments) {
   if (arguments.size() < 2 || !arguments[1].starts_with(kDirectoryOption)) return std::nullopt;
   const std::string& role = arguments[0];
   if (role != "coordinator" && role != "node" && role != "gateway") return std::nullopt;
-  const std::filesystem::path data_directory = arguments[1].substr(kDirectoryOption.size());
-  std::string name = data_directory.filename();
-  if (data_directory.parent_path() != directory || !name.starts_with(role)) return std::nullopt;
-  return name;
+  std::filesystem::path data_directory = arguments[1].substr(kDirectoryOption.size());
+  if (!data_directory.filename().string().starts_with(role)) return std::nullopt;
+  return data_directory;
+}
+
+// Returns the name of the process with these arguments, if it belongs to the cluster.
+std::optional<std::string> ParseProcessName(const std::filesystem::path& directory,
+                                            const std::vector<std::string>& arguments) {
+  const auto data_directory = ParseDataDirectory(arguments);
+  if (!data_directory || data_directory->parent_path() != directory) return std::nullopt;
+  return data_directory->filename().string();
 }
 
 }  // namespace
@@ -97,6 +103,27 @@ Result<ProcessHandles> FindRunningProcesses(const std::filesystem::path& directo
     handles.emplace(*parse_name(process.arguments), std::move(process.handle));
   }
   return handles;
+}
+
+Result<std::optional<std::filesystem::path>> FindRunningCopy(
+    const std::filesystem::path& directory) {
+  const auto has_same_gateways = [&](const auto& arguments) {
+    const auto data_directory = ParseDataDirectory(arguments);
+    return data_directory && HaveSameGateways(directory, data_directory->parent_path());
+  };
+  RaiseOpenFileLimit();
+  ARROW_ASSIGN_OR_RAISE(const auto processes, FindProcesses(has_same_gateways));
+  std::optional<std::filesystem::path> copy;
+  for (const RunningProcess& process : processes) {
+    const std::filesystem::path owner = ParseDataDirectory(process.arguments)->parent_path();
+    std::error_code ignored_error;
+    if (!std::filesystem::equivalent(directory, owner, ignored_error)) {
+      copy = owner;
+    } else if (process.arguments[0] == "gateway") {
+      return std::nullopt;
+    }
+  }
+  return copy;
 }
 
 Result<ProcessHandle> SpawnProcess(const std::filesystem::path& directory,

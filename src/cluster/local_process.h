@@ -39,6 +39,11 @@ std::vector<LocalProcess> ListLocalProcesses(const std::filesystem::path& direct
 // stale.
 Result<ProcessHandles> FindRunningProcesses(const std::filesystem::path& directory);
 
+// Returns another directory with the same gateway addresses from which processes are running,
+// unless a gateway of `directory` is running. `directory` need not be canonical.
+Result<std::optional<std::filesystem::path>> FindRunningCopy(
+    const std::filesystem::path& directory);
+
 // Starts `process` with its log in `directory`, which overrides these fields of `options`.
 Result<ProcessHandle> SpawnProcess(const std::filesystem::path& directory,
                                    const LocalProcess& process, SpawnOptions options);

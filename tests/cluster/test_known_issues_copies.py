@@ -1,29 +1,10 @@
 """Open bugs of copied and restored directories."""
 
-import json
 import shutil
 from pathlib import Path
 
 import pytest
 from bounded_cluster import BoundedCluster, open_bounded_cluster
-
-
-@pytest.mark.xfail(
-    reason="commands on a stopped copy of a 0.2.0 cluster reach the running original",
-    raises=AssertionError,
-)
-def test_command_on_a_stopped_copy_leaves_the_original(tmp_path: Path) -> None:
-    with open_bounded_cluster(tmp_path) as cluster:
-        cluster.run_command("cluster", "start", "--nodes=2")
-        cluster.create_table("records")
-        copy = BoundedCluster(tmp_path / "copy")
-        copy.directory.mkdir()
-        config = json.loads((cluster.directory / "cluster.json").read_text())
-        # Version 0.2.0 did not record it.
-        del config["directory"]
-        (copy.directory / "cluster.json").write_text(json.dumps(config))
-        copy.try_command("drop-table", "records")
-        assert "records" in cluster.run_command("list-tables")
 
 
 def _copy_coordinator_directories(cluster: BoundedCluster) -> None:
