@@ -9,8 +9,5 @@
   reader hold up the end of the loop. `release_pins` would not do, because read-only tokens may not call it.
 - **Cost.** One more call after an early end, and an optional field in the protocol. After an error in reading a result, the
   batches in flight are not cancelled, because that would also end the result that the error tells the caller to read.
-- **Open.** An iterator that is closed after its client has no connection to cancel with, and one that is suspended at exit may never
-  run again. No fix was attempted. `Client.close` could cancel, but that would also end a result that an error in another thread's loop tells
-  it to read. `test_known_issues_clients.py` has the expected failure.
 - **Tests.** `test_ended_execute_many_discards_the_results_of_batches_in_flight` and
   `test_read_only_token_cancels_only_its_own_session`.

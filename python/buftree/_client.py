@@ -24,6 +24,7 @@ from buftree._errors import (
     UnknownOutcomeError,
     create_result_error,
 )
+from buftree._exit import exit_handlers
 from buftree._export import Export
 from buftree._gateways import GatewayPool, JsonObject
 from buftree._pipeline import Confirmer, run_pipeline
@@ -109,17 +110,19 @@ class Client:
             committer = BatchCommitter(self._gateways, f"python-{uuid.uuid4()}", resume=True)
         except UnknownOutcomeError as error:
             raise RefusedError(f"no batch was sent: {error}") from error
+        if owns_results:
+            exit_handlers[committer] = lambda: committer.close_session(cancels_queries=True)
         is_abandoned = False
         try:
             yield committer
+            # A closed client has sent no confirmations.
+            is_abandoned = self._gateways.is_closed
         except BaseException as error:
             is_abandoned = not isinstance(error, BuftreeError)
             raise
         finally:
-            # First, so that no batch in flight commits after the cancellation.
-            self._gateways.release_resource("close_session", session=committer.name)
-            if owns_results and is_abandoned:
-                self._gateways.release_resource("cancel", session=committer.name)
+            exit_handlers.pop(committer, None)
+            committer.close_session(cancels_queries=owns_results and is_abandoned)
 
     def open_session(self, name: str, *, resume: bool = False) -> Session:
         """Opens or creates the session `name`, and fences its earlier users.

@@ -49,6 +49,7 @@ class BatchCommitter:
         self.next_counter = 0
         self.gateways = gateways
         self._is_replayable = not resume
+        self._is_closed = False
         self._attempt = self._open_attempt()
         # The batches that were saved under this name before it was opened here.
         self._repeated_batch_count = self._attempt.first_unsaved_counter
@@ -77,6 +78,16 @@ class BatchCommitter:
             raise
         finally:
             queue.close()
+
+    def close_session(self, *, cancels_queries: bool) -> None:
+        """Does nothing if repeated. May be called while another thread commits."""
+        if self._is_closed:
+            return
+        self._is_closed = True
+        # First, so that no batch in flight commits after the cancellation.
+        self.gateways.release_resource("close_session", session=self.name)
+        if cancels_queries:
+            self.gateways.release_resource("cancel", session=self.name)
 
     def _commit_first_batch(
         self, table_reference: JsonObject, queue: BatchQueue, source: BatchSource
@@ -140,7 +151,8 @@ class BatchCommitter:
 
     def _open_attempt(self) -> _Attempt:
         reply = self.gateways.call_action("open_session", session=self.name)
-        if reply["next_counter"] < self.next_counter:
+        # A session that is opened again has forgotten its batches, and would apply the first twice.
+        if self._is_closed or reply["next_counter"] < self.next_counter:
             raise UnknownOutcomeError(f"session {self.name!r} was closed or has expired")
         return _Attempt(reply["attempt"], reply["next_counter"])
 

@@ -71,6 +71,7 @@ class Gateway:
         fork_detector.check_is_not_forked()
         self.address = address
         self.excluded_until = 0.0
+        self._credentials = credentials
         headers = [(b"authorization", b"Bearer " + credentials.token)] if credentials else []
         self.stream_options = flight.FlightCallOptions(headers=headers)
         # gRPC delivers buffers at any address, and Acero and DuckDB need them aligned.
@@ -143,6 +144,14 @@ class Gateway:
             (result,) = client.do_action(request, self._unary_options)
         return decode_json(result.body)
 
+    def call_release_action(self, action: str, body: JsonObject) -> None:
+        """After `close`, uses a temporary connection: a resource may outlive its client."""
+        try:
+            self.call_action(action, body)
+        except ClientClosedError:
+            with contextlib.closing(Gateway(self.address, self._credentials)) as gateway:
+                gateway.call_action(action, body)
+
     def get_flight_info(self, command: JsonObject) -> flight.FlightInfo:
         descriptor = flight.FlightDescriptor.for_command(encode_json(command))
         with self.use_client() as client:
@@ -196,6 +205,7 @@ class GatewayPool:
         # A retry of a batch makes one call of each kind, so a shared counter would skip gateways.
         self._call_counter = itertools.count()
         self._upload_counter = itertools.count()
+        self.is_closed = False
         self.upload_threads = DaemonPool("buftree-upload")
 
     def select_gateway(self, *, is_upload: bool = False) -> Gateway:
@@ -231,7 +241,7 @@ class GatewayPool:
         """Tries several gateways and ignores errors, for a resource that also expires by itself."""
         for _ in range(min(len(self._gateways), _MAX_RELEASE_TRY_COUNT)):
             with contextlib.suppress(BuftreeError):
-                self.select_gateway().call_action(action, body)
+                self.select_gateway().call_release_action(action, body)
                 return
 
     def release_results(self, action: str, sequences: Iterable[int]) -> None:
@@ -246,5 +256,6 @@ class GatewayPool:
             self.release_results("confirm", sequences)
 
     def close(self) -> None:
+        self.is_closed = True
         for gateway in self._gateways:
             gateway.close()

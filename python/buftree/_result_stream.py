@@ -16,6 +16,7 @@ from buftree._errors import (
     ResultExpiredError,
     UnknownOutcomeError,
 )
+from buftree._exit import exit_handlers
 from buftree._gateways import (
     MAX_SEQUENCES_PER_ACTION,
     Gateway,
@@ -67,6 +68,8 @@ class ResultStream:
             target=self._run_reader, name="buftree-results", daemon=True
         )
         self._reader_thread.start()
+        # pyarrow crashes if a call fails after the interpreter has been finalized.
+        exit_handlers[self] = self.close
 
     def subscribe(self, sequence: int) -> Future[pa.Table]:
         """Requests the result of a batch with queries. Does not block or confirm it."""
@@ -88,6 +91,7 @@ class ResultStream:
         if threading.current_thread() is not self._reader_thread:
             self._reader_thread.join()
         self._sorters.shutdown()
+        exit_handlers.pop(self, None)
 
     def __enter__(self) -> Self:
         return self

@@ -62,10 +62,14 @@ class DaemonPool:
 
 
 class BoundedPool(Executor):
-    """Runs calls in order on at most `thread_count` threads, which end when idle. Thread-safe."""
+    """Runs calls in order on at most `thread_count` threads, which end when idle. Thread-safe.
+
+    They are daemon threads if the pool's creator is one, whose calls would otherwise prevent exit.
+    """
 
     def __init__(self, thread_count: int, thread_name: str) -> None:
         self._max_thread_count = thread_count
+        self._is_daemon = threading.current_thread().daemon
         self._thread_name = thread_name
         # Guards the attributes below.
         self._lock = threading.Lock()
@@ -82,7 +86,7 @@ class BoundedPool(Executor):
         with self._lock:
             if self._thread_count < min(self._unfinished_count + 1, self._max_thread_count):
                 threading.Thread(
-                    target=self._run_tasks, name=self._thread_name, daemon=False
+                    target=self._run_tasks, name=self._thread_name, daemon=self._is_daemon
                 ).start()
                 self._thread_count += 1
             self._unfinished_count += 1

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 import pytest
-from local_cluster import TIMEOUT_SECONDS, LocalCluster
+from local_cluster import TIMEOUT_SECONDS
 
 import buftree
 
@@ -38,27 +38,3 @@ def test_ended_pipeline_leaves_the_next_batch_in_its_queue(
     results.close()
     source.put(_ROWS)
     assert not has_taken_batch.wait(30)
-
-
-@pytest.mark.xfail(
-    reason="an execute_many that is closed after its client leaves its results pinned",
-    raises=AssertionError,
-)
-def test_pipeline_that_outlives_its_client_discards_its_results(
-    cluster: LocalCluster, client: buftree.Client, table: str
-) -> None:
-    client.create_table(table, _ROWS.schema, ["id"])
-    is_saved = threading.Event()
-
-    def generate_batches() -> Iterator[pa.Table]:
-        yield from [pa.table({"op": ["lookup"], "id": [1]})] * 2
-        is_saved.set()
-
-    with buftree.connect(cluster.directory) as closed_client:
-        results = closed_client.execute_many(table, generate_batches(), max_in_flight=1)
-        next(results)
-        is_saved.wait(TIMEOUT_SECONDS)
-    results.close()
-    pins = [pin for pin in client.list_pins() if pin["table"] == table]
-    client.release_pins(table=table)
-    assert pins == []

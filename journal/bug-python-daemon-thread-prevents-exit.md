@@ -1,0 +1,9 @@
+# An `execute_many` in a daemon thread prevented the exit
+
+- **Found by** repeated exits, in a test of the fix in `bug-python-pipeline-outlives-client.md`.
+- **Symptom.** A daemon thread looped over an endless source. With 0.3.0, none of 18 programs had exited 20 s after their start.
+- **Cause.** The pools of `bug-python-after-main-thread.md` never had daemon threads, and this loop kept them busy.
+- **Fix.** A pool has daemon threads if its creator is one.
+- **Left.** The thread that takes the first result decides, even if it hands the iterator to a daemon thread.
+- **Cost.** Such a loop may get an error during the exit.
+- **Test.** `test_busy_daemon_thread_does_not_prevent_exit`.

@@ -1,0 +1,139 @@
+"""Iterators and exports of the Python client that outlive it leave no pin."""
+
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pytest
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster
+
+import buftree
+
+_ROWS = pa.table({"id": [1]})
+
+_UNFINISHED_PROGRAM = """
+import sys, threading
+import pyarrow as pa
+import buftree
+
+cluster, table, ending = sys.argv[1:]
+is_saved, has_result = threading.Event(), threading.Event()
+
+def generate_batches():
+    yield from [pa.table({"op": ["lookup"], "id": [1]})] * 3
+    is_saved.set()
+    threading.Event().wait()
+
+def read_first_result():
+    next(results)
+    has_result.set()
+    threading.Event().wait()
+
+client = buftree.connect(cluster)
+results = client.execute_many(table, generate_batches(), max_in_flight=1)
+if ending == "daemon_thread":
+    threading.Thread(target=read_first_result, daemon=True).start()
+    has_result.wait()
+else:
+    next(results)
+is_saved.wait()
+if ending == "closed_client":
+    client.close()
+"""
+
+_OPEN_STREAM_PROGRAM = """
+import atexit, sys, threading
+atexit.register(lambda: print(threading.enumerate()))
+import buftree
+
+stream = buftree.connect(sys.argv[1]).open_result_stream(sys.argv[2])
+"""
+
+# A confirmation that never returns keeps a pool as busy as an endless source does.
+_BUSY_DAEMON_PROGRAM = """
+import sys, threading
+import pyarrow as pa
+import buftree
+
+is_confirming = threading.Event()
+
+def block_confirmation(*arguments):
+    is_confirming.set()
+    threading.Event().wait()
+
+buftree._gateways.GatewayPool.confirm_returned_results = block_confirmation
+batch = pa.table({"op": ["lookup"], "id": [1]})
+results = buftree.connect(sys.argv[1]).execute_many(sys.argv[2], [batch])
+threading.Thread(target=list, args=[results], daemon=True).start()
+is_confirming.wait()
+"""
+
+
+def _run_program(program: str, *arguments: object) -> str:
+    return subprocess.check_output(
+        [sys.executable, "-c", program, *map(str, arguments)],
+        cwd=REPOSITORY / "python",
+        timeout=TIMEOUT_SECONDS,
+        text=True,
+    )
+
+
+def _list_pins(client: buftree.Client, table: str) -> list[dict]:
+    return [pin for pin in client.list_pins() if pin["table"] == table]
+
+
+def test_pipeline_that_outlives_its_client_discards_its_results(
+    secure_cluster: LocalCluster, table: str
+) -> None:
+    is_saved = threading.Event()
+
+    def generate_batches() -> Iterator[pa.Table]:
+        yield from [pa.table({"op": ["lookup"], "id": [1]})] * 2
+        is_saved.set()
+
+    with buftree.connect(secure_cluster.directory) as client:
+        client.create_table(table, _ROWS.schema, ["id"])
+        results = client.execute_many(table, generate_batches(), max_in_flight=1)
+        next(results)
+        assert is_saved.wait(TIMEOUT_SECONDS)
+    results.close()
+    with buftree.connect(secure_cluster.directory) as client:
+        assert _list_pins(client, table) == []
+
+
+def test_export_that_outlives_its_client_ends_its_pin(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    with buftree.connect(cluster.directory) as closed_client:
+        export = closed_client.open_export(table)
+    export.close()
+    assert _list_pins(client, table) == []
+
+
+@pytest.mark.parametrize("ending", ["open_client", "closed_client", "daemon_thread"])
+def test_pipeline_that_is_unfinished_at_exit_discards_its_results(
+    cluster: LocalCluster, client: buftree.Client, table: str, ending: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    _run_program(_UNFINISHED_PROGRAM, cluster.directory, table, ending)
+    assert _list_pins(client, table) == []
+
+
+def test_result_stream_ends_before_the_interpreter(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    output = _run_program(_OPEN_STREAM_PROGRAM, cluster.directory, table)
+    assert "MainThread" in output
+    assert "buftree-results" not in output
+
+
+def test_busy_daemon_thread_does_not_prevent_exit(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    _run_program(_BUSY_DAEMON_PROGRAM, cluster.directory, table)
+    assert _list_pins(client, table) == []
