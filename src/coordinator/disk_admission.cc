@@ -9,6 +9,7 @@
 
 #include "control/disk_reserve.h"
 #include "coordinator/key_samples.h"
+#include "coordinator/node_loads.h"
 
 namespace buftree {
 namespace {
@@ -24,14 +25,6 @@ const wire::ProcessReport* FindLiveReport(const ControlState& state, const Proce
 uint64_t GetHeadroomBytes(const ControlState& state, const wire::ProcessReport& report) {
   return report.insert_limit_bytes() -
          std::min(report.insert_limit_bytes(), state.GetPlannedBytes(report.durable_round()));
-}
-
-// The hosts of a local cluster are one machine, so the address identifies it.
-std::string GetFileSystemId(const wire::NodeRecord& record, const wire::NodeUsage& usage) {
-  const std::string& address = record.process().address();
-  return usage.has_device_id()
-             ? address.substr(0, address.rfind(':') + 1) + std::to_string(usage.device_id())
-             : address;
 }
 
 }  // namespace

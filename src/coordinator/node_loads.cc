@@ -1,10 +1,51 @@
 #include "coordinator/node_loads.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include <xxhash.h>
 
 namespace buftree {
+namespace {
+
+// A disk of this multiple of a node's stored bytes has ample space for its log and its merges.
+constexpr uint64_t kAmpleSpaceFactor = 4;
+
+}  // namespace
+
+// The hosts of a local cluster are one machine, so the address identifies it.
+std::string GetFileSystemId(const wire::NodeRecord& record, const wire::NodeUsage& usage) {
+  const std::string& address = record.process().address();
+  return usage.has_device_id()
+             ? address.substr(0, address.rfind(':') + 1) + std::to_string(usage.device_id())
+             : address;
+}
+
+void LimitCapacitiesByDiskSize(const ControlState& state, NodeLoads& loads) {
+  std::map<std::string, std::vector<NodeLoad*>> loads_by_file_system;
+  uint64_t max_stored_bytes = 0;
+  for (auto& [node, load] : loads) {
+    if (!state.IsLasting(node) || load.usage.file_system_bytes() == 0) continue;
+    loads_by_file_system[GetFileSystemId(state.nodes.at(node), load.usage)].push_back(&load);
+    max_stored_bytes = std::max(max_stored_bytes, load.usage.stored_bytes());
+  }
+  std::vector<std::pair<NodeLoad*, uint64_t>> disk_shares;
+  uint64_t max_share_bytes = 0;
+  for (const std::vector<NodeLoad*>& users : std::views::values(loads_by_file_system)) {
+    for (NodeLoad* load : users) {
+      disk_shares.emplace_back(load, load->usage.file_system_bytes() / users.size());
+      max_share_bytes = std::max(max_share_bytes, disk_shares.back().second);
+    }
+  }
+  // Shares are equal while every disk is ample, and proportional to the sizes once none is.
+  const uint64_t ample_bytes = std::min(max_share_bytes, kAmpleSpaceFactor * max_stored_bytes);
+  for (const auto& [load, byte_count] : disk_shares) {
+    if (byte_count >= ample_bytes) continue;
+    load->capacity = std::min(load->capacity,
+                              static_cast<double>(byte_count) / static_cast<double>(ample_bytes));
+  }
+}
 
 NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& monitor) {
   NodeLoads loads;
@@ -18,6 +59,7 @@ NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& moni
     load.usage = report->usage();
     load.durable_round = report->durable_round();
   }
+  LimitCapacitiesByDiskSize(state, loads);
   for (const size_t index : state.directory->FindShards()) {
     const wire::Shard& shard = state.directory->GetShard(index);
     const bool is_stable = IsStable(shard);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "control/calls.pb.h"
@@ -14,7 +15,8 @@ namespace buftree {
 
 // What one node holds and copies, for decisions about placement.
 struct NodeLoad {
-  // Its speed as a fraction of a healthy node's. Its shares of data and queries follow this.
+  // Its speed or its disk space, whichever is less, as a fraction of an unconstrained node's. Its
+  // shares of data and queries follow this.
   double capacity = 1;
   // Whether it has reported, is up and active, and has disk space.
   bool is_target = false;
@@ -39,6 +41,12 @@ struct NodeLoad {
 using NodeLoads = std::map<NodeId, NodeLoad>;
 
 NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& monitor);
+
+// Lowers the capacity of the nodes whose disks are too small for an equal share of the data.
+void LimitCapacitiesByDiskSize(const ControlState& state, NodeLoads& loads);
+
+// Returns a value that is equal for the nodes that share a file system.
+std::string GetFileSystemId(const wire::NodeRecord& record, const wire::NodeUsage& usage);
 
 // Returns the first node of the routing group of `node`, or 0 without the routing level.
 inline NodeId GetGroupId(const ControlState& state, NodeId node) {

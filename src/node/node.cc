@@ -125,6 +125,7 @@ class NodeProcess final : public Node {
                 }),
         scope_(rpc_.runtime()) {
     if (options.device_id) usage_.set_device_id(*options.device_id);
+    usage_.set_file_system_bytes(file_system.GetDiskSpace().ValueOr(DiskSpace()).capacity_bytes);
     scope_.Spawn(WatchRegistration());
     scope_.Spawn(Register());
     scope_.Spawn(WarnWhileUnanswered(cluster_id));

@@ -190,6 +190,27 @@ TEST_F(LevellingTest, ReplicaLeavesItsGroupOnlyIfTheGroupsDiffer) {
   EXPECT_THAT(PlanMoves(), SizeIs(2));
 }
 
+TEST_F(LevellingTest, DiskSizesMatterOnlyIfTheyDifferAndOneIsNotAmple) {
+  StartCluster();
+  const auto compute_capacities = [&](uint64_t first_gib, uint64_t other_gib) {
+    for (auto& [node, load] : loads_) {
+      load.capacity = 1;
+      load.usage.set_device_id(node);
+      load.usage.set_file_system_bytes((node == 0 ? first_gib : other_gib) * kGiB);
+    }
+    LimitCapacitiesByDiskSize(state_, loads_);
+    return std::pair(loads_.at(0).capacity, loads_.at(1).capacity);
+  };
+  EXPECT_EQ(compute_capacities(5, 5), std::pair(1.0, 1.0));
+  EXPECT_EQ(compute_capacities(16, 1000), std::pair(1.0, 1.0));
+  EXPECT_EQ(compute_capacities(10, 5), std::pair(1.0, 0.5));
+  EXPECT_EQ(compute_capacities(8, 1000), std::pair(0.5, 1.0));
+  const std::vector<Move> moves = PlanMoves();
+  ASSERT_FALSE(moves.empty());
+  EXPECT_EQ(moves[0].kind, Move::Kind::kReplica);
+  EXPECT_EQ(moves[0].from, 0);
+}
+
 TEST_F(LevellingTest, LargeClusterStartsFewMovesFromItsFullestNodes) {
   StartCluster(1000);
   for (const NodeId node : std::views::keys(loads_)) SetBytes(node, 1 + node / 1000.0, 1);

@@ -97,6 +97,27 @@ TEST_F(DiskSpaceTest, DeletesWaitForTheSpaceOfTheSmallerDisks) {
   ExpectService();
 }
 
+TEST_F(DiskSpaceTest, LevellingDoesNotFillAnAddedSmallerDisk) {
+  StartOnSmallDisks(3, kGiB);
+  for (uint64_t index = 0; index < 12'000; index += 100) {
+    SubmitUntilSaved(MakeLargeInserts(index, index + 100));
+  }
+  // An equal share would be about 23 MiB.
+  constexpr uint64_t kSmallDiskBytes = 20 * kMiB;
+  Process& node = cluster_->AddNode();
+  cluster_->KillProcess(node);
+  node.disk.SetCapacity(kSmallDiskBytes);
+  cluster_->StartProcess(node);
+
+  for (uint64_t index = 0; index < 60; ++index) {
+    RunFor(seconds(10));
+    ASSERT_TRUE(Submit(MakeInserts(index, index + 1)));
+  }
+  EXPECT_GT(node.disk.GetUsedBytes(), kSmallDiskBytes / 8);
+  EXPECT_LT(node.disk.GetUsedBytes(), kSmallDiskBytes / 2);
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+}
+
 // The parameter tells whether the nodes have more updates to apply than their memory holds.
 class FullDiskTest : public DiskSpaceTest, public testing::WithParamInterface<bool> {
  protected:
