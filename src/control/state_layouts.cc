@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "control/control_state.h"
+#include "control/unfilled_ranges.h"
 #include "control/unreachable_keys.h"
 #include "record/entry.h"
 
@@ -72,6 +73,14 @@ RangeSet ControlState::GetIncompleteRanges(uint32_t layout_id) const {
   RangeSet ranges;
   for (const wire::LayoutChange& change : GetChangesUpTo(*this, layout_id)) {
     if (!IsReady(change)) ranges.Add(GetTarget(change));
+  }
+  return ranges;
+}
+
+RangeSet FindUnfilledRanges(const ControlState& state, uint64_t round) {
+  RangeSet ranges;
+  for (const wire::LayoutChange& change : state.layout_changes) {
+    if (!state.IsReady(change) || round < change.last_round()) ranges.Add(GetTarget(change));
   }
   return ranges;
 }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
 #include "control/horizon.h"
+#include "control/unfilled_ranges.h"
 #include "node/damaged_tree.h"
 
 namespace buftree {
@@ -32,6 +34,27 @@ bool IsDescribedBy(const wire::NodeCheckpoint& checkpoint,
              std::pair(required.incarnation(), required.counter()) &&
          version.incarnation() <= released.last_incarnation() &&
          checkpoint.round() >= released.min_round();
+}
+
+// A striping that has settled stays listed until a round has removed its unstriped keys.
+void UpdateUnsettledStripings(const ControlState& state, wire::NodeCheckpoint& checkpoint) {
+  std::vector<wire::Striping> stripings;
+  for (const wire::Striping& striping : checkpoint.unsettled_stripings()) {
+    if (state.FindLayoutChange(striping.id()) == nullptr) stripings.push_back(striping);
+  }
+  for (const wire::LayoutChange& change : state.layout_changes) {
+    const auto layout = state.GetLayout(change.striping().id() - 1);
+    for (const Layout::Interval& interval :
+         layout->SplitRange(FromWire(change.striping().range()))) {
+      if (interval.striping != nullptr) continue;
+      *stripings.emplace_back(change.striping()).mutable_range() = ToWire(interval.range);
+    }
+  }
+  const RangeSet ranges = FromWire(checkpoint.salvageable_ranges());
+  std::erase_if(stripings, [&](const wire::Striping& striping) {
+    return !ranges.Overlaps(striping.range().lower(), striping.range().upper());
+  });
+  checkpoint.mutable_unsettled_stripings()->Assign(stripings.begin(), stripings.end());
 }
 
 }  // namespace
@@ -202,9 +225,7 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
       tree_->SetRangeAside(range);
     }
     tree_->DropRange({});
-    *applied_.mutable_salvageable_ranges() =
-        ToWire(FromWire(applied_.salvageable_ranges())
-                   .Intersect(state().directory->FindReplicaRanges(id_)));
+    *applied_.mutable_salvageable_ranges() = ToWire(FindSalvageableRangesAtReset());
     applied_.clear_salvages();
     applied_.set_round(record.registered_round());
     applied_.set_end_stamp(record.registered_stamp());
@@ -225,16 +246,39 @@ Task<> LocalReplica::WaitForBackup() {
 void LocalReplica::FinishRound(const wire::RoundPlan& plan) {
   applied_.set_round(plan.number());
   applied_.set_end_stamp(plan.end_stamp());
-  const auto round = state().FindRound(plan.number());
-  const auto previous = state().FindRound(plan.number() - 1);
-  if (round != nullptr && (previous == nullptr || previous->directory != round->directory)) {
-    RangeSet ranges = FromWire(applied_.salvageable_ranges())
-                          .Intersect(round->directory->GetRanges(Directory::Duty::kReplica, {id_}));
-    ranges.Add(round->directory->GetRanges(Directory::Duty::kCompleteReplica, {id_}));
-    *applied_.mutable_salvageable_ranges() = ToWire(ranges);
-  }
+  if (const auto round = state().FindRound(plan.number())) UpdateSalvageableRanges(*round);
   SaveAppliedState();
   changed_.NotifyAll();
+}
+
+void LocalReplica::UpdateSalvageableRanges(const Round& round) {
+  const uint64_t number = round.plan.number();
+  const auto previous = state().FindRound(number - 1);
+  RangeSet unfilled_ranges = FindUnfilledRanges(state(), number);
+  if (previous != nullptr && previous->directory == round.directory &&
+      unfilled_ranges == unfilled_ranges_) {
+    return;
+  }
+  unfilled_ranges_ = unfilled_ranges;
+  RangeSet ranges = FromWire(applied_.salvageable_ranges())
+                        .Intersect(round.directory->GetRanges(Directory::Duty::kReplica, {id_}));
+  // A former data directory replays rounds that count on the backfills of its replacement.
+  ranges.Add(round.directory->GetRanges(Directory::Duty::kCompleteReplica, {id_})
+                 .Intersect(GetCompleteRanges()));
+  *applied_.mutable_salvageable_ranges() = ToWire(ranges.Subtract(unfilled_ranges));
+  UpdateUnsettledStripings(state(), applied_);
+}
+
+RangeSet LocalReplica::FindSalvageableRangesAtReset() const {
+  RangeSet ranges =
+      FromWire(applied_.salvageable_ranges()).Intersect(state().directory->FindReplicaRanges(id_));
+  for (const wire::Striping& striping : applied_.unsettled_stripings()) {
+    // If this node has these keys after the striping has settled, they have returned from stripes.
+    if (state().FindLayoutChange(striping.id()) == nullptr) {
+      ranges.Remove(FromWire(striping.range()));
+    }
+  }
+  return ranges;
 }
 
 void LocalReplica::RemoveSalvageableRanges(const RangeSet& ranges) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -100,6 +101,8 @@ class LocalReplica {
   LocalReplica(Runtime& runtime, FileSystem& file_system, ControlReplica& control,
                const NodeOptions& options);
 
+  void UpdateSalvageableRanges(const Round& round);
+  RangeSet FindSalvageableRangesAtReset() const;
   wire::CheckpointVersion StartCheckpoint();
   bool IsDurable(const wire::CheckpointVersion& version) const;
   Status ReadDurableState();
@@ -124,6 +127,8 @@ class LocalReplica {
   uint64_t awaited_backup_index_ = 0;
   bool has_damaged_tree_ = false;
   bool lacks_space_for_copies_ = false;
+  // As of this process's last update of the salvageable ranges.
+  std::optional<RangeSet> unfilled_ranges_;
   wire::NodeCheckpoint applied_;
   wire::NodeCheckpoint durable_;
   TaskScope scope_;

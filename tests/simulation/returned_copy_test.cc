@@ -27,6 +27,10 @@ class ReturnedCopyTest : public PlacedTableFixture {
     RestartOn(0, directory);
     WaitForStatus(
         [](const Json& status) { return GetNodeCounter(status, 0, "set_aside_bytes") > 0; });
+    LoseSourceAndSalvage();
+  }
+
+  void LoseSourceAndSalvage() {
     KillNodes(1);
     RunFor(seconds(30));
 
@@ -35,6 +39,33 @@ class ReturnedCopyTest : public PlacedTableFixture {
     cluster_->StartProcess(GetNode(0));
     RunFor(seconds(30));
   }
+
+  void WaitUntilLayoutIsSettled() {
+    ASSERT_TRUE(cluster_->simulator().RunUntil(
+        [this] { return proposer_->state().layout_changes.empty(); }, kTimeout));
+    RunFor(seconds(20));
+  }
+
+  // Returns the directory of node 0 from before the gateways have copied any record.
+  SimulatedFileSystem::Snapshot TakeSnapshotDuringLayoutChange(uint32_t stripe_count) {
+    for (const uint32_t id : {0, 1})
+      cluster_->KillProcess(cluster_->GetProcess(Role::kGateway, id));
+    EXPECT_EQ(proposer_->ChangeLayout(upper_half_, stripe_count, {0, 1}), Status::OK());
+    RunFor(seconds(5));
+    auto directory = GetNode(0).disk.TakeSnapshot();
+    for (const uint32_t id : {0, 1})
+      cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
+    WaitUntilLayoutIsSettled();
+    return directory;
+  }
+
+  void ExpectOnlyLowerHalfIsServed() {
+    EXPECT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, kKeyCount / 2)));
+    EXPECT_FALSE(Submit(MakeBatch(Operation::Type::kLookup, kKeyCount - 1, kKeyCount)));
+    FetchResults();
+  }
+
+  const KeyRange upper_half_ = MakeRange(kKeyCount / 2, kKeyCount);
 };
 
 TEST_F(ReturnedCopyTest, DirectoryCountsForTheShardsWhoseRepairHasBegun) {
@@ -76,6 +107,83 @@ TEST_F(ReturnedCopyTest, SalvageOmitsTheKeysThatTheOldCopyNeverHad) {
   EXPECT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, kKeyCount / 2)));
   EXPECT_FALSE(Submit(MakeBatch(Operation::Type::kLookup, kKeyCount - 1, kKeyCount)));
   FetchResults();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsAStripeThatWasStillBeingFilled) {
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(TakeSnapshotDuringLayoutChange(/*stripe_count=*/1)));
+  ExpectOnlyLowerHalfIsServed();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsARangeThatWasStillBeingUnstriped) {
+  ChangeLayoutAndSettle(upper_half_, /*stripe_count=*/1, {2, 3});
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(TakeSnapshotDuringLayoutChange(/*stripe_count=*/0)));
+  ExpectOnlyLowerHalfIsServed();
+}
+
+TEST_F(ReturnedCopyTest, SalvageIncludesAFilledStripeOfAnUnsettledChange) {
+  // The unconfirmed result keeps the change from settling.
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, 1)));
+  ASSERT_EQ(proposer_->ChangeLayout(upper_half_, /*stripe_count=*/1, {0, 1}), Status::OK());
+  RunFor(seconds(20));
+  ASSERT_FALSE(proposer_->state().layout_changes.empty());
+  const auto directory = GetNode(0).disk.TakeSnapshot();
+  FetchResults();
+  WaitUntilLayoutIsSettled();
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(directory));
+  ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
+  ReadTable();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsARangeWhoseUpdatesWentToStripes) {
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, 1)));
+  ASSERT_EQ(proposer_->ChangeLayout(upper_half_, /*stripe_count=*/1, {2, 3}), Status::OK());
+  ASSERT_TRUE(Submit(MakeInserts(kKeyCount - 1, kKeyCount)));
+  RunFor(seconds(20));
+  ASSERT_FALSE(proposer_->state().layout_changes.empty());
+  const auto directory = GetNode(0).disk.TakeSnapshot();
+  FetchResults();
+  WaitUntilLayoutIsSettled();
+  ChangeLayoutAndSettle(upper_half_, /*stripe_count=*/0, {0, 1});
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(directory));
+  ExpectOnlyLowerHalfIsServed();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsARangeThatWasStillBeingMoved) {
+  MoveRange(upper_half_, {2, 1});
+  cluster_->network().Partition({GetNode(0).address}, {GetNode(1).address, GetNode(2).address});
+  ASSERT_EQ(proposer_->Propose(MakeSetReplicas(upper_half_, {0, 1})), Status::OK());
+  RunFor(seconds(5));
+  const auto directory = GetNode(0).disk.TakeSnapshot();
+  cluster_->network().Heal();
+  MoveRange(upper_half_, {0, 1});
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(directory));
+  ExpectOnlyLowerHalfIsServed();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsARangeThatOnlyAnotherDirectoryHasReceived) {
+  MoveRange(GetTableRange(1), {0, 3});
+  MoveRange(upper_half_, {1, 2});
+  const auto directory = GetNode(0).disk.TakeSnapshot();
+  // The refill from node 3 cannot end, so the former directory stays usable.
+  cluster_->network().Partition({GetNode(0).address}, {GetNode(3).address});
+  RestartOn(0, {});
+  // Unlike a move, a repair does not wait for the refill.
+  KillNodes(2);
+  RunFor(seconds(5));
+  ASSERT_EQ(proposer_->Propose(MakeSetReplicas(upper_half_, {1, 0})), Status::OK());
+  RunFor(seconds(20));
+  const Directory& shards = *proposer_->state().directory;
+  ASSERT_THAT(GetCompleteNodes(shards.GetShard(shards.FindShard(upper_half_.lower))),
+              testing::UnorderedElementsAre(0, 1));
+
+  cluster_->network().Partition({GetNode(0).address}, {GetNode(1).address});
+  RestartOn(0, directory);
+  RunFor(seconds(5));
+  ASSERT_FALSE(proposer_->state().nodes.at(0).was_reset());
+  cluster_->KillProcess(GetNode(1));
+  cluster_->network().Heal();
+  LoseSourceAndSalvage();
+  ExpectOnlyLowerHalfIsServed();
 }
 
 }  // namespace
