@@ -51,7 +51,8 @@ class BufferTreeImpl final : public BufferTree {
         scanner_(context_, store_, false),
         repair_scanner_(context_, store_, true),
         dispatcher_(context_, store_, merger_, queries_, sweeper_),
-        scrubber_(context_, store_, checkpointer_, contents.checkpoint.needs_verification),
+        scrubber_(context_, store_, checkpointer_, contents.checkpoint.needs_verification,
+                  contents.checkpoint.outdated_granule_offset),
         scope_(runtime) {
     // The first write may extend a truncated data file, which the next start would not notice.
     if (!store_.damaged_ranges().IsEmpty() && !contents.checkpoint.needs_verification) {

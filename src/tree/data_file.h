@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <utility>
@@ -26,7 +27,7 @@ enum class ChecksumMigration : uint8_t {
   kComplete,
   // The checksums are not stored yet, because the data file may still prove to be outdated.
   kRunning,
-  // It may be outdated, so all those extents are damaged until the next start.
+  // It is outdated, so all those extents are damaged until a start finds the current file.
   kFailed,
 };
 
@@ -64,6 +65,16 @@ class DataFile {
     auto expected = ChecksumMigration::kRunning;
     return checksum_migration_.compare_exchange_strong(expected, outcome);
   }
+  // Makes a running migration fail, because the granule at `offset` contradicts its index.
+  void FailChecksumMigration(uint64_t offset) {
+    outdated_granule_offset_ = offset;
+    EndChecksumMigration(ChecksumMigration::kFailed);
+  }
+  // Returns that offset if the migration has failed.
+  std::optional<uint64_t> GetOutdatedGranuleOffset() const {
+    if (checksum_migration_ != ChecksumMigration::kFailed) return std::nullopt;
+    return outdated_granule_offset_.load();
+  }
 
   bool HasReleasedPages() const;
 
@@ -89,6 +100,7 @@ class DataFile {
   std::atomic<size_t> index_bytes_ = 0;
   std::atomic<uint64_t> write_number_ = 0;
   std::atomic<ChecksumMigration> checksum_migration_ = ChecksumMigration::kComplete;
+  std::atomic<uint64_t> outdated_granule_offset_ = 0;
   uint64_t recovered_bytes_ = 0;
 
   mutable std::mutex mutex_;

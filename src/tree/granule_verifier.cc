@@ -49,7 +49,7 @@ Status CompareWithIndex(const Extent& extent, size_t granule, std::string_view b
     // Unlike any other error, a valid block of another write shows that the file is outdated. The
     // other granules prove nothing then: an earlier one with the same size, keys and stamps
     // matches.
-    extent.file().EndChecksumMigration(ChecksumMigration::kFailed);
+    extent.file().FailChecksumMigration(extent.offset() + extent.index().GetBeginOffset(granule));
     return MakeCorruption("a block of the extent at offset ", extent.offset(),
                           " does not have the keys and stamps of its index");
   });

@@ -117,6 +117,9 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
     contents.checkpoint = {record.checkpoint().state(),
                            Horizon(record.checkpoint().horizon(), std::move(exceptions)),
                            record.checkpoint().needs_verification()};
+    if (record.checkpoint().has_outdated_granule_offset()) {
+      contents.checkpoint.outdated_granule_offset = record.checkpoint().outdated_granule_offset();
+    }
     contents.generations.Expire(contents.checkpoint.horizon);
     return Status::OK();
   }
@@ -259,6 +262,9 @@ class CommitWriter {
     stored::ManifestRecord record;
     record.mutable_checkpoint()->set_state(checkpoint.state);
     record.mutable_checkpoint()->set_needs_verification(checkpoint.needs_verification);
+    if (checkpoint.outdated_granule_offset) {
+      record.mutable_checkpoint()->set_outdated_granule_offset(*checkpoint.outdated_granule_offset);
+    }
     record.mutable_checkpoint()->set_horizon(checkpoint.horizon.GetMaxStamp({}));
     for (const RangeHorizon& step : checkpoint.horizon.SelectSteps()) {
       if (step.stamp == record.checkpoint().horizon()) continue;

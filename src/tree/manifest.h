@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -19,6 +20,8 @@ struct Checkpoint {
   Horizon horizon{0};
   // The next process must verify all blocks, because damage is not recorded otherwise.
   bool needs_verification = false;
+  // See DataFile::GetOutdatedGranuleOffset.
+  std::optional<uint64_t> outdated_granule_offset;
 };
 
 // Turns a disk-full error into a plain one. After a failed sync, a retry proves nothing.

@@ -92,6 +92,21 @@ ExtentList CollectSetAsideExtents(const VersionStore& store, const KeyRange& ran
   return extents;
 }
 
+ExtentList CollectAllExtents(const VersionStore& store) {
+  ExtentList extents = CollectExtents(store, {});
+  extents.append_range(CollectSetAsideExtents(store, {}));
+  return extents;
+}
+
+// Returns whether the byte at `offset` belongs to an undamaged extent without a write number.
+bool HasIntactUnnumberedExtent(const VersionStore& store, uint64_t offset) {
+  return std::ranges::any_of(CollectAllExtents(store), [offset](const ExtentPtr& extent) {
+    return extent->index().write_number == 0 && extent->offset() <= offset &&
+           offset < extent->offset() + extent->summary().bytes &&
+           FindDamage(*extent, IoPriority::kForeground).ranges.IsEmpty();
+  });
+}
+
 bool LacksChecksums(const Extent& extent) {
   return std::ranges::any_of(extent.index().GetGranuleChecksums(),
                              [](uint32_t checksum) { return checksum == 0; });
@@ -100,10 +115,8 @@ bool LacksChecksums(const Extent& extent) {
 // Returns whether there are extents without a write number, and the manifest had none of their
 // checksums.
 bool NeedsChecksumMigration(const VersionStore& store) {
-  ExtentList extents = CollectExtents(store, {});
-  extents.append_range(CollectSetAsideExtents(store, {}));
   bool has_granules = false;
-  for (const ExtentPtr& extent : extents) {
+  for (const ExtentPtr& extent : CollectAllExtents(store)) {
     for (const uint32_t checksum : extent->index().GetGranuleChecksums()) {
       if (checksum != 0) return false;
       has_granules = true;
@@ -127,9 +140,12 @@ RunId FindNextRunId(const VersionStore& store, RunId run_id) {
 }  // namespace
 
 Scrubber::Scrubber(TreeContext& context, VersionStore& store, Checkpointer& checkpointer,
-                   bool needs_verification)
+                   bool needs_verification, std::optional<uint64_t> outdated_granule_offset)
     : context_(context), store_(store), checkpointer_(checkpointer), scope_(context.runtime) {
   if (NeedsChecksumMigration(store)) context.data_file->BeginChecksumMigration();
+  if (outdated_granule_offset && !HasIntactUnnumberedExtent(store, *outdated_granule_offset)) {
+    context.data_file->FailChecksumMigration(*outdated_granule_offset);
+  }
   CheckDataFile();
   const ChecksumMigration migration = context.data_file->checksum_migration();
   if (migration == ChecksumMigration::kFailed) MarkUnnumberedExtentsDamaged();
@@ -182,6 +198,8 @@ void Scrubber::MarkUnnumberedExtentsDamaged() {
     if (extent->index().write_number == 0) damage.ranges.Add(extent->range());
   }
   RecordDamage(store_, damage, store_.GetDropCount());
+  // A restart might not meet the block that has revealed this.
+  checkpointer_.RequestSnapshot();
 }
 
 void Scrubber::CheckDataFile() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/key_range.h"
 #include "base/task.h"
@@ -19,7 +20,7 @@ class Scrubber {
   // Checks that the data file is neither truncated nor outdated. Blocks.
   // `needs_verification` is that of the recovered Checkpoint.
   Scrubber(TreeContext& context, VersionStore& store, Checkpointer& checkpointer,
-           bool needs_verification);
+           bool needs_verification, std::optional<uint64_t> outdated_granule_offset);
 
   // Verifies the blocks of `range` without a pause, as after damage at the start.
   void RequestVerification(const KeyRange& range);

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tree/manifest.h"
@@ -78,6 +79,14 @@ class UnnumberedExtentTest : public testing::Test {
     EXPECT_EQ(file->Write(offset, buffer.span(), IoPriority::kLog), Status::OK());
   }
 
+  void WriteOutdatedFileWithForeignExtent() {
+    const std::string other_contents = WriteLeaves(/*table_id=*/2);
+    contents_ = WriteLeaves();
+    const uint64_t offset = contents_.size() / kExtentBytes / 2 * kExtentBytes;
+    WriteData(0, old_contents_);
+    WriteData(offset, other_contents.substr(offset, kExtentBytes));
+  }
+
   void OpenAndMigrate() {
     ASSERT_EQ(harness_.OpenTree(), Status::OK());
     harness_.simulator.RunFor(std::chrono::seconds(10));
@@ -124,11 +133,7 @@ TEST_F(UnnumberedExtentTest, BlockOfOtherKeysIsRefusedBeforeTheMigrationReachesI
 }
 
 TEST_F(UnnumberedExtentTest, OneForeignExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
-  const std::string other_contents = WriteLeaves(/*table_id=*/2);
-  contents_ = WriteLeaves();
-  const uint64_t offset = contents_.size() / kExtentBytes / 2 * kExtentBytes;
-  WriteData(0, old_contents_);
-  WriteData(offset, other_contents.substr(offset, kExtentBytes));
+  WriteOutdatedFileWithForeignExtent();
   OpenAndMigrate();
   EXPECT_TRUE(IsReadRefused(0));
   EXPECT_TRUE(IsReadRefused(kRecordCount - 1));
@@ -138,6 +143,45 @@ TEST_F(UnnumberedExtentTest, OneForeignExtentMakesAllOthersDamagedUntilTheCurren
   WriteData(0, contents_);
   OpenAndMigrate();
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
+// Known issue: this input cannot be told from that of
+// ZeroedAndTruncatedPagesDamageOnlyTheirGranules, so the outdated values are served. See
+// journal/bug-outdated-released-block.md.
+TEST_F(UnnumberedExtentTest, OneMissingExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
+  WriteData(0, old_contents_);
+  WriteData(contents_.size() / kExtentBytes / 2 * kExtentBytes, std::string(kExtentBytes, '\0'));
+  OpenAndMigrate();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsReadRefused(0)), "IsReadRefused");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsReadRefused(kRecordCount - 1)), "IsReadRefused");
+  harness_.Checkpoint("refused");
+
+  Kill();
+  WriteData(0, contents_);
+  OpenAndMigrate();
+  // The stored checksums are those of the outdated file.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsReadRefused(0)), "IsReadRefused");
+}
+
+TEST_F(UnnumberedExtentTest, OutdatedFileIsRefusedImmediatelyAfterARestart) {
+  WriteOutdatedFileWithForeignExtent();
+  OpenAndMigrate();
+  Kill();
+  ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  EXPECT_TRUE(IsReadRefused(0));
+}
+
+TEST_F(UnnumberedExtentTest, OutdatedFileStaysRefusedWithoutTheExtentThatRevealedIt) {
+  WriteOutdatedFileWithForeignExtent();
+  OpenAndMigrate();
+  harness_.DropRange({MakeKey(kRecordCount / 4), MakeKey(kRecordCount / 4 * 3)});
+  harness_.Checkpoint("dropped");
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    Kill();
+    OpenAndMigrate();
+    EXPECT_TRUE(IsReadRefused(0));
+    EXPECT_TRUE(IsReadRefused(kRecordCount - 1));
+  }
 }
 
 TEST_F(UnnumberedExtentTest, ZeroedAndTruncatedPagesDamageOnlyTheirGranules) {
