@@ -22,9 +22,5 @@
 - **Corrections,** after an independent test of the fix. A drained node was awaited, so with one lost host nothing was served; it no longer is
   (`DrainedHostDoesNotCountAsMissing`). Each start of etcd sets the directory's change time, so a kill during a start passed for a restore; only
   the inode now counts from a start until the member is verified (`MemberDirectoryTest`).
-- **Open:** a copy from before the upgrade has no `INODE`, as a directory at its first upgrade, so it does not count as restored. No fix was
-  attempted (`test_known_issues_copies.py`).
-- **Open,** the price of the two corrections, as a further independent test showed. The log under verification says which nodes are drained, so a drain
-  that was cancelled after the copy hides a witness (`test_known_issues_copies.py`); by reading, so does a node that was added later. And a copy
-  from after an interrupted start has no change time, so its restore in place goes unnoticed (no test). The corrections are kept, because the
-  outages took only ordinary faults, and these cases take a restore of all three directories with two hosts down.
+- **Later:** three more cases, in `bug-restored-release-directories.md`, `bug-restored-log-omits-later-nodes.md` and
+  `bug-restore-in-place.md`.

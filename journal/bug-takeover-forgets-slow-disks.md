@@ -4,5 +4,8 @@
 - **Symptom.** After a takeover `status` no longer names a slow node, although its disk has not recovered.
 - **Cause.** `SlowDiskDetector` keeps its verdicts only in the active coordinator. The next one needs 5 s of busy time as proof again, and that
   measurement decays on a node that has shed its load. By reading, the balancer then gives the node a full share until it is proven slow again.
-- **Fix.** Open; none was attempted.
-- **Test.** `tests/cluster/test_known_issues_slow_disks.py`, expected to fail.
+- **Fix.** The response to a standby's report carries the capacities of the slow disks, and the standby keeps them.
+- **Not chosen.** A record in the control log needs a new format version. A measurement that does not decay would delay a recovered disk's release.
+- **Left.** After a restart of all coordinators at once, the disks are measured again.
+- **Cost.** One payload, which is empty without slow disks.
+- **Test.** `tests/cluster/test_slow_disk_takeover.py`. It stops the other nodes instead of waiting 100 s for the measurement to decay.

@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -76,6 +77,7 @@ class CoordinatorProcess final : public Coordinator {
     scope_.Spawn(SendReports());
     scope_.Spawn(TimeRounds());
     scope_.Spawn(balancer_.Run());
+    if (options_.on_log_verified) scope_.Spawn(ReportLogVerification());
   }
 
  private:
@@ -99,20 +101,18 @@ class CoordinatorProcess final : public Coordinator {
 
   Task<> RunElections() {
     int timeout_count = 1;
-    // Whether the replica has been at the head of a running log, so that ReadLog notices a loss.
-    bool has_followed_log = false;
     while (true) {
       // After an unknown outcome, the coordinator that was active tries again at once.
       if (timeout_count > 0) {
         co_await standby_monitor_.FollowUntilFailure(timeout_count, [&] {
           is_log_lost_ = false;
-          has_followed_log = true;
+          has_followed_log_ = true;
         });
       }
       timeout_count = 1;
       if (std::exchange(is_recovery_requested_, false) && is_log_lost_) replica_.DiscardState();
       const uint64_t failed_term = state_.GetPosition().term();
-      has_followed_log &= failed_term != 0;
+      has_followed_log_ &= failed_term != 0;
       Status status = co_await ReadLog();
       // The other standby has already taken over.
       if (status.ok() && failed_term != 0 && state_.GetPosition().term() != failed_term &&
@@ -120,8 +120,8 @@ class CoordinatorProcess final : public Coordinator {
         continue;
       }
       if (status.ok()) {
-        status = co_await sequencer_.RunTerm(/*is_cold_start=*/!has_followed_log);
-        has_followed_log |= sequencer_.last_term() == state_.GetPosition().term();
+        status = co_await sequencer_.RunTerm(/*is_cold_start=*/!has_followed_log_);
+        has_followed_log_ |= sequencer_.last_term() == state_.GetPosition().term();
         // An unknown outcome is resolved by reading the log back and starting another term.
         timeout_count = status.ok() ? kDeposedTimeouts : 0;
       }
@@ -169,6 +169,14 @@ class CoordinatorProcess final : public Coordinator {
     co_return state_.GetStoreIndex() == checkpoint->index;
   }
 
+  Task<> ReportLogVerification() {
+    co_await replica_.changed().WaitUntil([this] {
+      return (sequencer_.is_active() || has_followed_log_) && state_.cluster.index() != 0 &&
+             !state_.cluster.has_pending_verification() && !state_.cluster.is_halted();
+    });
+    options_.on_log_verified();
+  }
+
   Task<> TimeRounds() {
     while (true) {
       const wire::LogPosition position = state_.GetPosition();
@@ -190,8 +198,11 @@ class CoordinatorProcess final : public Coordinator {
       *report.mutable_position() = state_.GetPosition();
       *report.mutable_process() = DescribeProcess(options_.process, rpc_.transport());
       AddProcessCounters(report, options_.process, rpc_.transport());
-      const bool is_sent = (co_await client_.Call(std::move(request))).ok();
-      co_await Sleep(runtime_, is_sent ? GetCounterInterval(state_) : client_.GetRetryDelay());
+      const auto reply = co_await client_.Call(std::move(request));
+      if (reply.ok() && !reply->payloads.empty() && !sequencer_.is_active()) {
+        monitor_.slow_disks().LoadCapacities(ViewBytes(reply->payloads.front()));
+      }
+      co_await Sleep(runtime_, reply.ok() ? GetCounterInterval(state_) : client_.GetRetryDelay());
     }
   }
 
@@ -209,6 +220,8 @@ class CoordinatorProcess final : public Coordinator {
   }
 
   Task<Reply<wire::SendReports>> ServeReports(Message<wire::SendReports> request) {
+    const bool is_from_coordinator = std::ranges::contains(
+        request.body.reports(), wire::ROLE_COORDINATOR, &wire::ProcessReport::role);
     std::vector<wire::LogPosition> unknown_positions;
     for (wire::ProcessReport& report : *request.body.mutable_reports()) {
       if (IsUnknownPosition(report.position())) unknown_positions.push_back(report.position());
@@ -222,6 +235,9 @@ class CoordinatorProcess final : public Coordinator {
       BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(std::move(command))).status());
     }
     Message<wire::SendReports::Response> response;
+    if (is_from_coordinator) {
+      response.payloads.push_back(MakeBytes(monitor_.slow_disks().SerializeCapacities()));
+    }
     for (const NodeId node : request.body.probed_nodes()) {
       if (monitor_.HasJustReported(node, runtime_.GetTime()))
         response.body.add_reporting_nodes(node);
@@ -298,6 +314,8 @@ class CoordinatorProcess final : public Coordinator {
   StandbyMonitor standby_monitor_;
   BackgroundQueue background_queue_;
   StatusBuilder status_builder_;
+  // Whether the replica has been at the head of a running log, so that ReadLog notices a loss.
+  bool has_followed_log_ = false;
   // The store lacks entries of the replica's state.
   bool is_log_lost_ = false;
   bool is_recovery_requested_ = false;

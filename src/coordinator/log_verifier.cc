@@ -13,7 +13,7 @@ constexpr int kVerificationTimeouts = 5;
 std::optional<wire::LogVerification> LogVerifier::PlanVerification() const {
   wire::LogVerification verification;
   verification.set_last_incarnation(state_.cluster.last_incarnation());
-  verification.set_is_store_restored(options_.is_store_restored);
+  verification.set_is_store_restored(options_.is_store_restored || options_.is_store_copied());
   for (const auto& [node, record] : state_.nodes) {
     const bool has_missed_commit = state_.history.back().commit_time() > record.state_time();
     const bool is_replaced =
@@ -57,7 +57,7 @@ bool LogVerifier::CanCompleteVerification(Time now) const {
   if (!state_.cluster.has_pending_verification()) return false;
   const wire::LogVerification& verification = state_.cluster.pending_verification();
   return has_surviving_process_ || HasEnoughWitnesses(verification, witnesses_) ||
-         (!verification.is_store_restored() &&
+         (!verification.is_store_restored() && !options_.is_store_copied() &&
           now - term_start_time_ >= kVerificationTimeouts * options_.node_timeout);
 }
 
@@ -73,6 +73,7 @@ bool LogVerifier::HasEnoughWitnesses(const wire::LogVerification& verification,
   for (const NodeId node : verification.nodes()) {
     if (!witnesses.contains(node)) missing_hosts.insert(state_.nodes.at(node).process().host());
   }
+  if (options_.is_store_copied()) return missing_hosts.empty();
   return missing_hosts.size() < state_.cluster.replication_factor();
 }
 

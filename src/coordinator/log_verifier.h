@@ -17,6 +17,9 @@ namespace buftree {
 // node that has not shown its position. It is also verified by a process that has followed it since
 // before the coordinators started.
 //
+// An old copy does not list the nodes that became active later, which may be all but one of those
+// hosts. A store that is known to be a copy therefore waits for every node that it lists.
+//
 // A store that shows no sign of a restore is accepted after a timeout, so that a cluster of which
 // many hosts stay down still serves the keys of the others.
 class LogVerifier {

@@ -57,6 +57,7 @@ class ProcessMonitor {
   double GetDiskCapacity(NodeId node) const { return slow_disks_.GetCapacity(node); }
   // The same for its CPU, if that limits the cluster.
   double GetCpuCapacity(NodeId node) const { return slow_cpus_.GetCapacity(node); }
+  SlowDiskDetector& slow_disks() { return slow_disks_; }
 
  private:
   struct Process {

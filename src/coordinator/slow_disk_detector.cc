@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/slow_disks.pb.h"
+
 namespace buftree {
 namespace {
 
@@ -87,6 +89,25 @@ void SlowDiskDetector::Update(const std::vector<const wire::ProcessReport*>& rep
 double SlowDiskDetector::GetCapacity(NodeId node) const {
   const auto entry = capacities_.find(node);
   return entry != capacities_.end() ? entry->second : 1;
+}
+
+std::string SlowDiskDetector::SerializeCapacities() const {
+  wire::SlowDisks message;
+  for (const auto& [node, capacity] : capacities_) {
+    wire::SlowDisks::Disk& disk = *message.add_disks();
+    disk.set_node(node);
+    disk.set_capacity(capacity);
+  }
+  return message.SerializeAsString();
+}
+
+void SlowDiskDetector::LoadCapacities(std::string_view serialized) {
+  wire::SlowDisks message;
+  if (!message.ParseFromString(serialized)) return;
+  capacities_.clear();
+  for (const wire::SlowDisks::Disk& disk : message.disks()) {
+    capacities_[disk.node()] = disk.capacity();
+  }
 }
 
 }  // namespace buftree

@@ -5,6 +5,7 @@
 #include <format>
 #include <random>
 
+#include <google/protobuf/io/coded_stream.h>
 #include <xxhash.h>
 
 #include "base/check.h"
@@ -321,6 +322,22 @@ class EtcdControlStore final : public ControlStore {
 
 std::unique_ptr<ControlStore> CreateEtcdControlStore(const EtcdStoreOptions& options) {
   return std::make_unique<EtcdControlStore>(options);
+}
+
+uint64_t ParseCheckpointClusterId(std::string_view key, std::string_view value) {
+  if (!key.contains("chunk/") || !key.ends_with("/0000000000000000")) return 0;
+  // A chunk may end within the message, so only its first fields are read.
+  constexpr uint32_t kFormatVersionTag = 0x08;
+  constexpr uint32_t kClusterRecordTag = 0x12;
+  constexpr uint32_t kClusterIdTag = 0x09;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(value.data()),
+                                               static_cast<int>(value.size()));
+  uint64_t number = 0;
+  const bool has_id = input.Skip(kValueHeaderBytes) && input.ReadTag() == kFormatVersionTag &&
+                      input.ReadVarint64(&number) && input.ReadTag() == kClusterRecordTag &&
+                      input.ReadVarint64(&number) && input.ReadTag() == kClusterIdTag &&
+                      input.ReadLittleEndian64(&number);
+  return has_id ? number : 0;
 }
 
 }  // namespace buftree

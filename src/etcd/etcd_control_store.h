@@ -4,6 +4,7 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/control_store.h"
@@ -42,5 +43,9 @@ struct EtcdStoreOptions {
 // Each value is a version byte, the XXH3 of its payload, and the payload. An answer with a value
 // that fails its checksum is discarded, and the next member is asked.
 std::unique_ptr<ControlStore> CreateEtcdControlStore(const EtcdStoreOptions& options);
+
+// Returns the cluster id of a ControlSnapshot if the etcd `key` and `value` are the first chunk of
+// its checkpoint, and otherwise 0.
+uint64_t ParseCheckpointClusterId(std::string_view key, std::string_view value);
 
 }  // namespace buftree

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
 #include <format>
 #include <regex>
@@ -13,6 +16,20 @@ namespace buftree {
 namespace {
 
 constexpr std::string_view kIdentityPrefix = "IDENTITY-";
+constexpr std::array kSentinelNames = {"SENTINEL-0", "SENTINEL-1"};
+
+// Returns the inode number and the change time as one line, or an empty string if `path` is absent.
+std::string DescribeInode(const std::filesystem::path& path) {
+  struct stat info{};
+  if (stat(path.c_str(), &info) != 0) return "";
+  return std::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+}
+
+// Creates an empty file, or durably sets its change time.
+Status TouchEmptyFile(const std::filesystem::path& path) {
+  ARROW_ASSIGN_OR_RAISE(const Descriptor file, OpenDescriptor(path, O_WRONLY | O_CREAT | O_TRUNC));
+  return fsync(file.get()) == 0 ? Status::OK() : MakeSystemError("sync", path);
+}
 
 Status RenameInDirectory(const std::filesystem::path& from, const std::filesystem::path& to) {
   if (std::rename(from.c_str(), to.c_str()) != 0) return MakeSystemError("rename", from);
@@ -75,22 +92,45 @@ Result<RaftPosition> MemberDirectory::ReadPosition() const {
   return ReadRaftPosition(GetEtcdPath());
 }
 
-std::string MemberDirectory::DescribeInode() const {
-  struct stat info{};
-  if (stat((GetEtcdPath() / "member").c_str(), &info) != 0) return "";
-  return std::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+bool MemberDirectory::AreFilesReplaced() const {
+  const std::string inode = DescribeInode(GetMemberPath());
+  const std::string record = ReadInodeRecord();
+  if (inode.empty() || record.empty()) return true;
+  // Version 0.3.0 recorded no sentinel.
+  if (record == inode) return false;
+  return std::ranges::none_of(kSentinelNames, [&](const char* name) {
+    return (DescribeInode(path_ / name) + inode).starts_with(record);
+  });
 }
 
-bool MemberDirectory::AreFilesReplaced() const {
-  const std::string inode = DescribeInode();
-  // Version 0.2.0 recorded none.
-  return inode.empty() || !inode.starts_with(ReadWholeFile(GetInodePath()).ValueOr(inode));
+bool MemberDirectory::AreFilesCopied() const {
+  return HasEtcdFiles() && !ReadInodeRecord().empty() && AreFilesReplaced();
+}
+
+Status MemberDirectory::RecordInode() const {
+  return WriteInodeRecord(DescribeInode(GetMemberPath()));
 }
 
 Status MemberDirectory::ForgetChangeTime() const {
   if (AreFilesReplaced()) return Status::OK();
-  const std::string inode = DescribeInode();
-  return ReplaceFile(GetInodePath(), inode.substr(0, inode.find(' ') + 1));
+  const std::string inode = DescribeInode(GetMemberPath());
+  return WriteInodeRecord(inode.substr(0, inode.find(' ') + 1));
+}
+
+std::string MemberDirectory::ReadInodeRecord() const {
+  const std::string record = ReadWholeFile(GetInodePath()).ValueOr("");
+  return record.contains('\n') ? record : "";
+}
+
+// The sentinels alternate, so that INODE matches one of them after a crash at any step.
+Status MemberDirectory::WriteInodeRecord(const std::string& member_inode) const {
+  std::filesystem::path old_sentinel = path_ / kSentinelNames[0];
+  std::filesystem::path new_sentinel = path_ / kSentinelNames[1];
+  if (ReadInodeRecord().starts_with(DescribeInode(new_sentinel))) old_sentinel.swap(new_sentinel);
+  ARROW_RETURN_NOT_OK(TouchEmptyFile(new_sentinel));
+  ARROW_RETURN_NOT_OK(ReplaceFile(GetInodePath(), DescribeInode(new_sentinel) + member_inode));
+  // This invalidates every copy of the previous INODE.
+  return TouchEmptyFile(old_sentinel);
 }
 
 Status MemberDirectory::SetTlsPeerUrl(bool uses_tls) const {

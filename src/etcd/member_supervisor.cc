@@ -40,6 +40,8 @@ constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kAuditInterval = std::chrono::seconds(5);
 constexpr Duration kAuditRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kCommonIndexInterval = std::chrono::minutes(1);
+// A restore in place is detected if the member has run for this long after the copy.
+constexpr Duration kInodeRecordInterval = std::chrono::seconds(5);
 constexpr Duration kIdentityRetryDelay = std::chrono::milliseconds(100);
 // A member that has not named a leader for this long is not reported as a voter.
 constexpr Duration kVoterTimeout = std::chrono::seconds(2);
@@ -126,6 +128,9 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
         directory_(std::move(directory)),
         handle_refusal_(std::move(handle_refusal)),
         is_restored_(recovery != EtcdRecovery::kNone || directory_.AreFilesReplaced()),
+        has_copied_files_(directory_.AreFilesCopied()),
+        has_replaced_log_(directory_.HasEtcdFiles() && directory_.AreFilesReplaced()),
+        is_store_copied_(is_restored_),
         identity_(identity),
         recovery_(recovery),
         supervisors_(options_.coordinator_addresses, stop_.get_token(), options_.credentials),
@@ -162,6 +167,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   bool IsVoter() const override { return is_verified_ && has_leader_; }
   bool NeedsRebuild() const override { return IsFailing() || directory_.IsMarkedForRebuild(); }
   bool IsRestored() const override { return is_restored_; }
+  bool IsStoreCopied() const override { return is_store_copied_ && !is_log_verified_; }
+  void RecordLogVerification() override { is_log_verified_ = true; }
   int GetDamageCount() const override { return damage_count_; }
   bool IsLeader() const override { return is_voter_running_ && is_leader_; }
 
@@ -183,6 +190,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       response->mutable_last_request()->set_index(log.last_request.index);
       response->mutable_last_request()->set_hash(log.last_request.hash);
       response->set_common_index(log.common_index);
+      response->set_control_cluster_id(log.control_cluster_id);
     }
     response->set_id(options_.id);
     response->set_term(position.ValueOr(RaftPosition{}).term);
@@ -196,6 +204,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       response->set_retained_term(retained_position.term);
       response->set_retained_index(retained_position.index);
     }
+    response->set_has_copied_files(has_copied_files_ && !is_log_verified_);
     response->set_stop_id(stop_id_);
     const std::scoped_lock lock(mutex_);
     response->mutable_observed_stop_ids()->Assign(observed_stop_ids_.begin(),
@@ -263,6 +272,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   Status RunMember() {
     const EtcdRecovery recovery = std::exchange(recovery_, EtcdRecovery::kNone);
     if (recovery != EtcdRecovery::kNone || !rejoin_client_) {
+      RecordStoreOrigin(has_copied_files_);
       return RunOnOwnDirectory(/*forces_new_cluster=*/recovery == EtcdRecovery::kSoleSurvivor);
     }
     ARROW_ASSIGN_OR_RAISE(StartMode mode, ChooseStartMode());
@@ -277,6 +287,11 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     }
     is_voter_running_ = false;
     return RunAsLearner();
+  }
+
+  // Only the first call counts: a member that was rebuilt from a copy later passes for an original.
+  void RecordStoreOrigin(bool is_copied) {
+    if (!std::exchange(is_store_origin_known_, true)) is_store_copied_ = is_copied;
   }
 
   // Returns an error if the member must wait.
@@ -317,6 +332,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   // REQUIRES: etcd is not running.
   Result<std::vector<MemberState>> ObserveStates() {
     ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, CollectOwnClusterStates());
+    RecordStoreOrigin(DependsOnCopiedFiles(states));
     const std::scoped_lock lock(mutex_);
     observed_stop_ids_.clear();
     for (const MemberState& state : states) observed_stop_ids_.push_back(state.stop_id);
@@ -388,7 +404,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       }
     }
     const RaftPosition position = directory_.ReadPosition().ValueOr(RaftPosition{});
-    ARROW_ASSIGN_OR_RAISE(const auto states,
+    ARROW_ASSIGN_OR_RAISE(auto states,
                           supervisors_.CompareWithRunningMembers(options_.id, directory_));
     ARROW_ASSIGN_OR_RAISE(const ClusterIdentity identity, rejoin_client_->ReadIdentity());
     // Only a supervisor creates the identity, so one runs beside each voter.
@@ -404,6 +420,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       // Not Invalid, whose exit code stops restarts: the others may be the ones that are wrong.
       return refusal_ = Status::IOError(MakeForeignDirectoryError(options_).message());
     }
+    states[options_.id].has_copied_files = has_copied_files_;
+    RecordStoreOrigin(DependsOnCopiedFiles(states));
     if (position == RaftPosition{} || IsFailing() || !voter_ids.contains(options_.id)) {
       ARROW_RETURN_NOT_OK(SaveIdentity(identity));
       return StartMode::kRebuild;
@@ -481,6 +499,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       ARROW_RETURN_NOT_OK(AuditOwnMember());
       next_audit_time_ = Clock::now() + (is_verified_ ? kAuditInterval : kAuditRetryDelay);
     }
+    if (is_verified_ && Clock::now() >= next_inode_record_time_) UpdateInodeRecord();
     if (is_verified_ && Clock::now() >= next_identity_time_) {
       const Status status = RecordIdentity();
       if (status.IsInvalid()) return refusal_ = status;
@@ -489,6 +508,14 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     }
     return IsNextToTurnOnTls() ? Status::Cancelled("it restarts to turn on TLS for its peers")
                                : Status::OK();
+  }
+
+  void UpdateInodeRecord() {
+    if (has_replaced_log_ && !is_log_verified_) return;
+    if (const Status status = directory_.RecordInode(); !status.ok()) {
+      spdlog::warn("cannot record the inode of etcd's directory: {}", status.message());
+    }
+    next_inode_record_time_ = Clock::now() + kInodeRecordInterval;
   }
 
   Status SaveIdentity(ClusterIdentity identity) {
@@ -553,7 +580,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     } else if (verdict == AuditVerdict::kVerified && !is_verified_) {
       failure_count_ = std::min<int>(failure_count_, kMaxFailureCount - 1);
       ReportDelay(directory_.RemovePreviousFiles());
-      ReportDelay(directory_.RecordInode());
+      UpdateInodeRecord();
       last_leader_time_ = Clock::now();
       has_leader_ = true;
       is_verified_ = true;
@@ -634,6 +661,12 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   const MemberDirectory directory_;
   const RefusalHandler handle_refusal_;
   const bool is_restored_;
+  // These two describe the directory at the start of the supervisor.
+  const bool has_copied_files_;
+  const bool has_replaced_log_;
+  // Equals `is_restored_` until RecordStoreOrigin, since the coordinator may be active before.
+  std::atomic<bool> is_store_copied_;
+  std::atomic<bool> is_log_verified_ = false;
   std::stop_source stop_;
   std::atomic<bool> is_voter_running_ = false;
   std::atomic<bool> is_verified_ = false;
@@ -655,10 +688,12 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   MemberAuditor auditor_;
   HedgedClient own_member_;
   Status refusal_;
+  bool is_store_origin_known_ = false;
   // Whether `identity_` has been read from etcd since its start.
   bool is_identity_current_ = false;
   Clock::time_point next_identity_time_;
   Clock::time_point next_common_index_time_;
+  Clock::time_point next_inode_record_time_;
   Clock::time_point next_audit_time_;
   std::optional<Clock::time_point> stall_start_time_;
   Clock::time_point next_leader_poll_time_;

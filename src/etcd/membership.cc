@@ -18,8 +18,7 @@ constexpr char kProbeKey[] = "/buftree-supervisor/probe";
 // Longer than an election.
 constexpr CallOptions kProbeCall{.timeout = std::chrono::milliseconds(1500)};
 constexpr CallOptions kSingleCall{.is_hedged = false};
-// It may read the whole write-ahead log.
-constexpr CallOptions kComparisonCall{.timeout = std::chrono::seconds(10), .is_hedged = false};
+// It may read the whole write-ahead log, which has 128 MB or more, from a slow disk.
 constexpr CallOptions kLogCall{.timeout = std::chrono::seconds(30), .is_hedged = false};
 
 std::vector<std::string> GetOtherEndpoints(const MemberOptions& options) {
@@ -165,7 +164,7 @@ Status SupervisorClient::CompareLogs(std::span<MemberState> states, uint32_t own
     request.set_index(index);
     ARROW_ASSIGN_OR_RAISE(const auto entry,
                           supervisors_[id]->Call<supervisor::v2::EntryFingerprint>(
-                              kGetEntryFingerprintMethod, request, kComparisonCall));
+                              kGetEntryFingerprintMethod, request, kLogCall));
     return EntryFingerprint{entry.index(), entry.hash()};
   };
   for (uint32_t id = 0; id < states.size(); ++id) {
@@ -241,9 +240,16 @@ Status SupervisorClient::CopyRetainedLog(uint32_t id, RaftPosition end,
 
 Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_position) {
   supervisor::v2::GetMemberStateRequest request;
-  request.set_includes_position(includes_position);
-  const auto response = supervisors_[id]->Call<supervisor::v2::GetMemberStateResponse>(
-      kGetMemberStateMethod, request, kSingleCall);
+  const auto send_request = [&](const CallOptions& options) {
+    return supervisors_[id]->Call<supervisor::v2::GetMemberStateResponse>(kGetMemberStateMethod,
+                                                                          request, options);
+  };
+  // The first call reads no log, so an unreachable supervisor costs only the short timeout.
+  auto response = send_request(kSingleCall);
+  if (response.ok() && includes_position) {
+    request.set_includes_position(true);
+    response = send_request(kLogCall);
+  }
   if (!response.ok()) {
     return Status::IOError("coordinator ", id, " does not answer: ", response.status().message());
   }
@@ -263,7 +269,9 @@ Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_positi
                             response->observed_stop_ids().end()},
       .identity = {response->identity().id(), response->identity().is_in_every_directory()},
       .log = {{response->last_request().index(), response->last_request().hash()},
-              response->common_index()}};
+              response->common_index(),
+              response->control_cluster_id()},
+      .has_copied_files = response->has_copied_files()};
 }
 
 }  // namespace buftree

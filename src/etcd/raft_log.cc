@@ -21,6 +21,7 @@
 #include "base/bytes.h"
 #include "base/parse_number.h"
 #include "etcd/etcd.pb.h"
+#include "etcd/etcd_control_store.h"
 #include "os/files.h"
 
 namespace buftree {
@@ -127,6 +128,8 @@ struct CommittedEntry {
   bool is_request = false;
   // 0 unless the entry writes kCommonIndexKey.
   uint64_t common_index = 0;
+  // 0 unless the entry begins a checkpoint of the control log.
+  uint64_t control_cluster_id = 0;
 };
 
 CommittedEntry DescribeEntry(RaftPosition position, const std::string& record) {
@@ -134,11 +137,13 @@ CommittedEntry DescribeEntry(RaftPosition position, const std::string& record) {
   etcd::WalEntry entry;
   description.is_request =
       position.term > kBootstrapTerm && entry.ParseFromString(record) && !entry.data().empty();
-  if (etcd::RaftRequest request; entry.data().contains(kCommonIndexKey) &&
-                                 request.ParseFromString(entry.data()) &&
-                                 request.put().key() == kCommonIndexKey) {
-    description.common_index = ParseNumber<uint64_t>(request.put().value()).value_or(0);
+  etcd::RaftRequest request;
+  if (!request.ParseFromString(entry.data())) return description;
+  const etcd::PutRequest& put = request.put();
+  if (put.key() == kCommonIndexKey) {
+    description.common_index = ParseNumber<uint64_t>(put.value()).value_or(0);
   }
+  description.control_cluster_id = ParseCheckpointClusterId(put.key(), put.value());
   return description;
 }
 
@@ -233,9 +238,14 @@ Result<uint64_t> ReadCommitIndex(const std::filesystem::path& data_directory) {
 
 CommittedLogSummary SummarizeCommittedLog(const std::filesystem::path& data_directory) {
   CommittedLogSummary summary;
+  uint64_t checkpoint_entry_index = 0;
   VisitFilesUntilFound(data_directory, [&](const CommittedEntry& entry) {
     if (entry.is_request && entry.fingerprint.index > summary.last_request.index) {
       summary.last_request = entry.fingerprint;
+    }
+    if (entry.control_cluster_id != 0 && entry.fingerprint.index > checkpoint_entry_index) {
+      checkpoint_entry_index = entry.fingerprint.index;
+      summary.control_cluster_id = entry.control_cluster_id;
     }
     summary.common_index = std::max(summary.common_index, entry.common_index);
     return summary.common_index != 0;

@@ -46,6 +46,8 @@ struct CommittedLogSummary {
   EntryFingerprint last_request;
   // The last value of kCommonIndexKey, or 0.
   uint64_t common_index = 0;
+  // The cluster id in the last checkpoint of the control log, or 0 if none was found.
+  uint64_t control_cluster_id = 0;
 };
 
 // These two skip the files that they cannot read, as well as damaged records and all after them in

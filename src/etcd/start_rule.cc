@@ -32,11 +32,22 @@ bool HasDivergedFrom(const MemberState& state, const MemberState& other) {
 
 bool HasRequests(const MemberState& state) { return state.log.last_request.index != 0; }
 
+// Returns whether `state` has an earlier part of the control log that `other` has.
+bool LagsBehind(const MemberState& state, const MemberState& other) {
+  return state.log.control_cluster_id != 0 &&
+         state.log.control_cluster_id == other.log.control_cluster_id &&
+         state.log.last_request.index < other.log.last_request.index &&
+         state.position.term <= other.position.term;
+}
+
 bool LacksEvidenceOfMembership(std::span<const MemberState> states, const MemberState& state) {
+  // A majority has each committed entry, so only a cluster's copy can be far ahead of all others.
+  const bool is_log_missing = !std::ranges::all_of(states, HasRequests);
   return state.identity.id == 0 && std::ranges::none_of(states, [&](const MemberState& other) {
            return &other != &state &&
                   (std::ranges::contains(other.compared_entries, state.log.last_request) ||
-                   std::ranges::contains(state.compared_entries, other.log.last_request));
+                   std::ranges::contains(state.compared_entries, other.log.last_request) ||
+                   LagsBehind(state, other) || (is_log_missing && LagsBehind(other, state)));
          });
 }
 
@@ -87,6 +98,13 @@ Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> sta
   return Status::Invalid(
       "the coordinators' directories belong to different clusters, and no two to the same one. "
       "Correct --dir or the mounts");
+}
+
+bool DependsOnCopiedFiles(std::span<const MemberState> states) {
+  const size_t original_count = std::ranges::count_if(
+      states, [](const MemberState& state) { return HasLog(state) && !state.has_copied_files; });
+  return original_count <= states.size() / 2 &&
+         std::ranges::any_of(states, &MemberState::has_copied_files);
 }
 
 bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id) {

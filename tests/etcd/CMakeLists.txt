@@ -1,1 +1,1 @@
-add_buftree_test(etcd buftree_etcd)
+add_buftree_test(etcd buftree_etcd buftree_control)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_matchers.h"
+#include "control/state.pb.h"
 #include "etcd/etcd_cluster.h"
 
 namespace buftree {
@@ -60,6 +61,42 @@ class ClusterIdentityTest : public testing::TestWithParam<Origin> {
     for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) cluster_.SwapWithSavedDirectory(id);
   }
 
+  void WriteCheckpoint(uint64_t index) {
+    wire::ControlSnapshot snapshot;
+    snapshot.set_format_version(2);
+    snapshot.mutable_cluster()->set_cluster_id(7);
+    const auto store = cluster_.CreateStore("/checkpoints/");
+    WaitUntil([&] { return store->WriteCheckpoint({index, snapshot.SerializeAsString()}).ok(); });
+  }
+
+  // Leaves a stopped cluster without identities that has 20 entries. The write-ahead log of
+  // member 2 has no entry in common with the others'.
+  void CreateClusterWithLaggingMember() {
+    for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) cluster_.StartUnsupervised(id);
+    WriteCheckpoint(1);
+    AppendThrough(*store_, 10);
+    ExpectEqualMembers(cluster_, 10);
+    cluster_.Kill(2);
+
+    // This fills a log file of 64 MB. The put is not executed, so the database stays small.
+    etcd::TransactionRequest filler;
+    etcd::PutRequest& put = *filler.add_on_failure()->mutable_put();
+    put.set_key("filler");
+    put.set_value(std::string(256 * kKiB, 'x'));
+    for (int count = 0; count < 256; ++count) {
+      cluster_.CallEtcd<etcd::Empty>(etcd::kTransactionMethod, filler);
+    }
+    AppendUntilLogIsCompacted(cluster_);
+    WriteCheckpoint(2);
+    AppendThrough(*store_, 20);
+    cluster_.KillAll();
+    // As etcd does two files later.
+    for (const uint32_t id : {0, 1}) {
+      std::filesystem::remove(cluster_.GetDirectory(id) /
+                              "etcd/member/wal/0000000000000000-0000000000000000.wal");
+    }
+  }
+
   RaftPosition ReadPosition(uint32_t id) const {
     return *ReadRaftPosition(cluster_.GetDirectory(id) / "etcd");
   }
@@ -111,6 +148,13 @@ TEST_F(ClusterIdentityTest, ClustersWithoutIdentitiesAreToldApart) {
   CreateCluster(Origin::kUnsupervised, 10);
   cluster_.RestoreDirectory(2);
   ExpectLastMemberIsRefusedAndKept(10);
+}
+
+TEST_F(ClusterIdentityTest, LaggingMemberWithoutAnIdentityJoinsBesideAnEmptyOne) {
+  CreateClusterWithLaggingMember();
+  cluster_.EraseDirectory(1);
+  cluster_.StartAll();
+  ExpectEqualMembers(cluster_, 20);
 }
 
 TEST_F(ClusterIdentityTest, LongerLogOfADivergedCopyIsRefusedAndKept) {

@@ -9,9 +9,12 @@
 #include <gtest/gtest.h>
 
 #include "etcd/etcd.pb.h"
+#include "etcd/etcd_cluster.h"
 #include "etcd/etcd_control_store.h"
 #include "etcd/etcd_methods.h"
 #include "etcd/hedged_client.h"
+#include "etcd/membership.h"
+#include "etcd/supervisor.grpc.pb.h"
 
 namespace buftree {
 namespace {
@@ -86,6 +89,31 @@ TEST(FakeServerTest, AppendToASingleVoterFailsWithoutItsRead) {
   const auto store =
       CreateEtcdControlStore({.endpoints = {server.GetAddress()}, .may_have_single_voter = true});
   EXPECT_FALSE(store->CompareAndAppend({}, 1, "entry").ok());
+}
+
+class SlowDiskSupervisor final : public supervisor::v2::Supervisor::Service {
+  grpc::Status GetMemberState(grpc::ServerContext* /*context*/,
+                              const supervisor::v2::GetMemberStateRequest* request,
+                              supervisor::v2::GetMemberStateResponse* response) override {
+    if (request->includes_position()) {
+      std::this_thread::sleep_for(CallOptions().timeout + std::chrono::seconds(1));
+      response->set_index(7);
+    }
+    return grpc::Status::OK;
+  }
+};
+
+TEST(FakeServerTest, SupervisorThatReadsItsLogSlowlyIsAwaited) {
+  SlowDiskSupervisor service;
+  int port = 0;
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port);
+  builder.RegisterService(&service);
+  const auto server = builder.BuildAndStart();
+  SupervisorClient client(
+      {HostPort{"127.0.0.1", static_cast<uint16_t>(port - kSupervisorPortOffset)}});
+  // A supervisor repeats this call until it succeeds.
+  EXPECT_EQ(RetryUntilOk([&] { return client.CollectStates(); }).front().position.index, 7);
 }
 
 }  // namespace

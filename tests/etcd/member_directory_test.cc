@@ -1,6 +1,9 @@
 #include "etcd/member_directory.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
+#include <format>
 
 #include "base/status_matchers.h"
 #include "os/temporary_directory.h"
@@ -31,6 +34,39 @@ TEST(MemberDirectoryTest, InterruptedStartIsNoRestore) {
   set_change_time();
   ASSERT_THAT(directory.ForgetChangeTime(), IsOk());
   EXPECT_TRUE(directory.AreFilesReplaced());
+}
+
+TEST(MemberDirectoryTest, RecordsOfEarlierVersionsAreNoCopies) {
+  const TemporaryDirectory root;
+  const MemberDirectory directory = MemberDirectory::Open(root.path(), 0).ValueOrDie();
+  const std::filesystem::path member_path = directory.GetEtcdPath() / "member";
+  std::filesystem::create_directories(member_path);
+  EXPECT_TRUE(directory.AreFilesReplaced());
+  EXPECT_FALSE(directory.AreFilesCopied());
+
+  // Version 0.3.0, after an interrupted start and after a complete one.
+  struct stat info{};
+  ASSERT_EQ(stat(member_path.c_str(), &info), 0);
+  std::string record = std::format("{} ", info.st_ino);
+  ASSERT_THAT(ReplaceFile(root.path() / "INODE", record), IsOk());
+  EXPECT_TRUE(directory.AreFilesReplaced());
+  EXPECT_FALSE(directory.AreFilesCopied());
+  record += std::format("{}.{:09}\n", info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+  ASSERT_THAT(ReplaceFile(root.path() / "INODE", record), IsOk());
+  EXPECT_FALSE(directory.AreFilesReplaced());
+}
+
+TEST(MemberDirectoryTest, FailedRecordIsNoRestore) {
+  const TemporaryDirectory root;
+  const MemberDirectory directory = MemberDirectory::Open(root.path(), 0).ValueOrDie();
+  std::filesystem::create_directories(directory.GetEtcdPath() / "member");
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_THAT(directory.RecordInode(), IsOk());
+    std::filesystem::create_directory(root.path() / "INODE.tmp");
+    ASSERT_FALSE(directory.RecordInode().ok());
+    EXPECT_FALSE(directory.AreFilesReplaced());
+    std::filesystem::remove(root.path() / "INODE.tmp");
+  }
 }
 
 }  // namespace

@@ -138,6 +138,33 @@ TEST(ForeignMemberTest, LogWithoutOverlapAndIdentityIsForeign) {
   EXPECT_EQ(*FindForeignMember(states), std::nullopt);
 }
 
+TEST(ForeignMemberTest, ControlClusterIdIsEvidenceOnlyForALaggingLog) {
+  const auto make_state = [](uint64_t term, uint64_t index, uint64_t control_cluster_id) {
+    MemberState state = MakeComparedState(term, index, 0);
+    state.identity = {};
+    state.log.control_cluster_id = control_cluster_id;
+    return state;
+  };
+  const MemberState current = make_state(3, 900, 7);
+  const auto find_foreign_member = [&](const MemberState& third) {
+    return *FindForeignMember(std::array{current, current, third});
+  };
+  EXPECT_EQ(find_foreign_member(make_state(3, 100, 7)), std::nullopt);
+  EXPECT_EQ(find_foreign_member(make_state(3, 100, 8)), 2);
+  EXPECT_EQ(find_foreign_member(make_state(4, 100, 7)), 2);
+  EXPECT_EQ(find_foreign_member(make_state(4, 5000, 7)), 2);
+}
+
+TEST(StartRuleTest, StoreIsACopyOnlyWithoutAMajorityOfOriginalLogs) {
+  const MemberState original{.position = kFresh};
+  const MemberState copy{.position = kStale, .has_copied_files = true};
+  const MemberState empty;
+  EXPECT_FALSE(DependsOnCopiedFiles(std::array{original, original, copy}));
+  EXPECT_FALSE(DependsOnCopiedFiles(std::array{original, empty, empty}));
+  EXPECT_TRUE(DependsOnCopiedFiles(std::array{original, copy, empty}));
+  EXPECT_TRUE(DependsOnCopiedFiles(std::array{copy, copy, copy}));
+}
+
 TEST(ForeignMemberTest, OneMemberKnowsThatEveryDirectoryHasTheIdentity) {
   const std::vector<MemberState> states = {{.position = {3, 900}, .identity = {1, true}},
                                            {.position = {3, 900}, .identity = {1, false}},
