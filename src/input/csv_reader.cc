@@ -1,6 +1,10 @@
 #include "input/csv_reader.h"
 
 #include <algorithm>
+#include <limits>
+#include <mutex>
+#include <optional>
+#include <set>
 #include <string_view>
 #include <utility>
 
@@ -39,11 +43,42 @@ std::string UnescapeNulBytes(std::string_view escaped) {
   return text;
 }
 
-// Parses whole rows. Copies are independent.
+constexpr std::string_view kAmbiguityExplanation =
+    "; a delimiter at the end of only some lines is ambiguous if the last column can be empty";
+
+// Finds rows whose values may be shifted, such as "1,Smith, John,": those with more fields than a
+// row of the same file whose last value can be empty. Takes rows in any order. Thread-safe.
+class ShiftDetector {
+ public:
+  // Returns the description of a row that conflicts with this one, or else records this one.
+  std::optional<std::string> AddRow(int field_count, bool can_end_empty, const auto& describe_row) {
+    const std::scoped_lock lock(mutex_);
+    if (field_count > narrowest_empty_.field_count) return narrowest_empty_.description;
+    if (can_end_empty && field_count < widest_.field_count) return widest_.description;
+    if (field_count > widest_.field_count) widest_ = {field_count, describe_row()};
+    if (can_end_empty && field_count < narrowest_empty_.field_count) {
+      narrowest_empty_ = {field_count, describe_row()};
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct Row {
+    int field_count = 0;
+    std::string description;
+  };
+
+  std::mutex mutex_;
+  Row widest_;
+  Row narrowest_empty_{.field_count = std::numeric_limits<int>::max()};
+};
+
+// Parses whole rows. Copies share only their ShiftDetector.
 class RowParser {
  public:
-  explicit RowParser(HeaderCandidate header)
+  RowParser(HeaderCandidate header, bool is_last_column_nullable)
       : header_(std::move(header)),
+        is_last_column_nullable_(is_last_column_nullable),
         quotes_every_field_(header_.quoted_name_count == header_.names.size()) {}
 
   // Returns at least one block.
@@ -97,15 +132,18 @@ class RowParser {
     std::erase_if(irregular_rows, [&](const IrregularRow& row) {
       return row.text.find_first_not_of(blanks) == std::string_view::npos;
     });
-    if (irregular_rows.empty()) return BuildBlock(parser);
+    ARROW_ASSIGN_OR_RAISE(std::vector<bool> is_nonempty, FindNonemptyRows(parser));
+    ARROW_RETURN_NOT_OK(CheckRegularRows(parser, is_nonempty));
+    if (irregular_rows.empty()) return BuildBlock(parser, is_nonempty);
 
     ARROW_ASSIGN_OR_RAISE(const std::string regular_text,
-                          AdjustTrailingDelimiters(parser, parsed_text, irregular_rows));
+                          AdjustTrailingDelimiters(is_nonempty, parsed_text, irregular_rows));
     arrow::csv::BlockParser second_parser(
         options, GetFieldCount(), /*first_row=*/0,
         parser.num_rows() + static_cast<int32_t>(irregular_rows.size()) + 1);
     ARROW_RETURN_NOT_OK(second_parser.Parse(regular_text, &parsed_size));
-    return BuildBlock(second_parser);
+    ARROW_ASSIGN_OR_RAISE(is_nonempty, FindNonemptyRows(second_parser));
+    return BuildBlock(second_parser, is_nonempty);
   }
 
   int GetFieldCount() const { return static_cast<int>(header_.names.size()); }
@@ -114,21 +152,31 @@ class RowParser {
     return has_escapes_ ? QuoteLineStart(UnescapeNulBytes(text)) : QuoteLineStart(text);
   }
 
-  // Returns `text`, which `parser` has parsed, with the header's field count in each of `rows`.
-  Result<std::string> AdjustTrailingDelimiters(const arrow::csv::BlockParser& parser,
-                                               std::string_view text,
-                                               const std::vector<IrregularRow>& rows) const {
-    ARROW_ASSIGN_OR_RAISE(const std::vector<bool> is_nonempty, FindNonemptyRows(parser));
-    // If the last column can be empty, "1,Smith, John," may be a row whose values are shifted.
-    bool has_empty_last_value = false;
-    size_t regular_row = 0;
+  Status CheckRegularRows(const arrow::csv::BlockParser& parser,
+                          const std::vector<bool>& is_nonempty) const {
+    if (!std::ranges::contains(is_nonempty, true)) return Status::OK();
+    bool can_end_empty = is_last_column_nullable_;
+    size_t row = 0;
     const auto inspect_field = [&](const uint8_t*, uint32_t size, bool is_quoted) {
-      has_empty_last_value |= is_nonempty[regular_row++] && size == 0 && !is_quoted;
+      can_end_empty |= is_nonempty[row++] && size == 0 && !is_quoted;
       return Status::OK();
     };
     ARROW_RETURN_NOT_OK(
         parser.VisitColumn(static_cast<int>(header_.required_field_count) - 1, inspect_field));
-    const bool has_regular_rows = std::ranges::contains(is_nonempty, true);
+    const auto other_row =
+        shift_detector_->AddRow(GetFieldCount(), can_end_empty, [] { return std::string(); });
+    if (!other_row) return Status::OK();
+    return Status::Invalid("a row does not have the header's ", GetFieldCount(),
+                           " fields: ", *other_row, kAmbiguityExplanation);
+  }
+
+  // Returns `text` with the header's field count in each of `rows`. `is_nonempty` describes its
+  // other rows.
+  Result<std::string> AdjustTrailingDelimiters(const std::vector<bool>& is_nonempty,
+                                               std::string_view text,
+                                               const std::vector<IrregularRow>& rows) const {
+    // One row of each kind suffices, which avoids a lock for each row.
+    std::set<std::pair<int, bool>> added_kinds;
     std::string adjusted;
     const char* position = text.data();
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -136,19 +184,25 @@ class RowParser {
       const int surplus = row.field_count - GetFieldCount();
       const auto trailing_count =
           static_cast<int>(row.text.size() - (row.text.find_last_not_of(header_.delimiter) + 1));
+      const int optional_count = row.field_count - static_cast<int>(header_.required_field_count);
+      const bool is_adjustable = optional_count >= 0 && surplus <= trailing_count;
       // Among rows that end with a delimiter, "1,2," may be one that lacks a field.
-      const bool is_ambiguous = surplus > 0 ? surplus <= trailing_count && has_empty_last_value
-                                            : trailing_count > 0 && has_regular_rows;
-      if (std::cmp_less(row.field_count, header_.required_field_count) ||
-          surplus > trailing_count || is_ambiguous) {
+      const bool can_end_empty = surplus > 0
+                                     ? is_last_column_nullable_ || trailing_count > optional_count
+                                     : trailing_count > 0;
+      std::optional<std::string> other_row;
+      if (is_adjustable && added_kinds.insert({row.field_count, can_end_empty}).second) {
+        other_row = shift_detector_->AddRow(row.field_count, can_end_empty,
+                                            [&] { return QuoteRow(row.text); });
+      }
+      if (!is_adjustable || other_row) {
         const auto regular_count =
             std::count(is_nonempty.begin(), is_nonempty.begin() + row.regular_row_count, true);
         return Status::Invalid("row ", row_count_ + regular_count + static_cast<int64_t>(index),
                                " has ", row.field_count, " fields, but the header has ",
                                GetFieldCount(), ": ", QuoteRow(row.text),
-                               is_ambiguous ? "; a delimiter at the end of only some lines is "
-                                              "ambiguous if the last column can be empty"
-                                            : "");
+                               other_row && !other_row->empty() ? ", unlike " + *other_row : "",
+                               other_row ? kAmbiguityExplanation : "");
       }
       adjusted.append(position, row.text.data() - position);
       adjusted.append(row.text.substr(0, row.text.size() - std::max(surplus, 0)));
@@ -208,8 +262,8 @@ class RowParser {
     return FileColumn{header_.names[column], std::move(values), ColumnSource::kText};
   }
 
-  Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser) {
-    ARROW_ASSIGN_OR_RAISE(const std::vector<bool> is_nonempty, FindNonemptyRows(parser));
+  Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser,
+                               const std::vector<bool>& is_nonempty) {
     FileBlock block{.row_count = std::ranges::count(is_nonempty, true),
                     .delimiter = header_.delimiter};
     for (int column = 0; column < parser.num_cols(); ++column) {
@@ -221,6 +275,8 @@ class RowParser {
   }
 
   HeaderCandidate header_;
+  bool is_last_column_nullable_;
+  std::shared_ptr<ShiftDetector> shift_detector_ = std::make_shared<ShiftDetector>();
   int64_t row_count_ = 0;
   bool quotes_every_field_;
   // Whether the text that is being parsed is the result of EscapeNulBytes.
@@ -231,8 +287,8 @@ class RowParser {
 // never closed, taking the rest of the file as one value.
 class CsvReader final : public BlockReader {
  public:
-  CsvReader(TextBuffer buffer, HeaderCandidate header)
-      : buffer_(std::move(buffer)), parser_(std::move(header)) {}
+  CsvReader(TextBuffer buffer, RowParser parser)
+      : buffer_(std::move(buffer)), parser_(std::move(parser)) {}
 
   Result<FileChunk> ReadChunk() override {
     if (buffer_.is_at_end() && buffer_.text().empty() && has_read_chunk_) return nullptr;
@@ -276,14 +332,20 @@ class CsvReader final : public BlockReader {
 }  // namespace
 
 Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
-                                                   const std::vector<std::string>& expected_names) {
+                                                   const std::vector<std::string>& expected_names,
+                                                   const std::vector<std::string>& value_names) {
   TextBuffer buffer(std::move(stream));
   // The second read finds the end of a short file, whose header may lack a newline.
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
-  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header, FindHeader(buffer.text(), expected_names));
+  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header,
+                        FindHeader(buffer.text(), expected_names, value_names));
   buffer.Consume(header.end_offset);
-  return std::make_unique<CsvReader>(std::move(buffer), std::move(header));
+  const std::string& last_name = header.names[header.required_field_count - 1];
+  const bool is_last_column_nullable =
+      !FindColumnName(last_name, expected_names) || FindColumnName(last_name, value_names);
+  return std::make_unique<CsvReader>(std::move(buffer),
+                                     RowParser(std::move(header), is_last_column_nullable));
 }
 
 }  // namespace buftree

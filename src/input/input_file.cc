@@ -91,6 +91,7 @@ Status CheckIsText(std::string_view sample) {
 
 Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
                                                    const std::vector<std::string>& expected_names,
+                                                   const std::vector<std::string>& value_names,
                                                    arrow::MemoryPool* ipc_pool) {
   ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, 8));
   ARROW_ASSIGN_OR_RAISE(const bool is_parquet, IsParquet(*file, ViewBytes(magic)));
@@ -111,7 +112,8 @@ Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
     return Status::Invalid("the file is empty");
   }
   ARROW_RETURN_NOT_OK(CheckIsText(sample));
-  return sample.starts_with('{') ? OpenJsonReader(stream) : OpenCsvReader(stream, expected_names);
+  return sample.starts_with('{') ? OpenJsonReader(stream)
+                                 : OpenCsvReader(stream, expected_names, value_names);
 }
 
 }  // namespace
@@ -153,7 +155,7 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
     ARROW_ASSIGN_OR_RAISE(const FilePointer file, OpenContents());
     std::vector<std::string> names = expected_names;
     for (const auto& [old_name, new_name] : options_.renamed_columns) names.push_back(old_name);
-    return OpenByContent(file, names, options_.ipc_pool);
+    return OpenByContent(file, names, value_names_, options_.ipc_pool);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());
@@ -164,6 +166,16 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenSplit(const FileSplit& split
   ARROW_ASSIGN_OR_RAISE(const FilePointer contents, OpenContents());
   ARROW_ASSIGN_OR_RAISE(auto reader, split.open_reader(contents));
   return AddPartitionColumns(std::move(reader), partition_columns_);
+}
+
+void InputFile::SetValueColumns(std::vector<std::string> names) {
+  // A renamed column may become part of the key.
+  for (const auto& [old_name, new_name] : options_.renamed_columns) {
+    if (const auto index = FindColumnName(old_name, names)) {
+      names.erase(names.begin() + static_cast<ptrdiff_t>(*index));
+    }
+  }
+  value_names_ = std::move(names);
 }
 
 std::vector<std::string> InputFile::RemovePartitionColumnsExcept(

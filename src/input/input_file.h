@@ -35,6 +35,9 @@ class InputFile {
   // names.
   std::vector<std::string> RemovePartitionColumnsExcept(const std::vector<std::string>& names);
 
+  // Names the table's columns outside its key, which a CSV title line may also name.
+  void SetValueColumns(std::vector<std::string> names);
+
   // As stored, which may be compressed.
   Result<std::shared_ptr<arrow::io::RandomAccessFile>> OpenContents() const;
 
@@ -46,6 +49,7 @@ class InputFile {
 
   std::string path_;
   InputOptions options_;
+  std::vector<std::string> value_names_;
   std::vector<PartitionColumn> partition_columns_;
   // Exactly one is set. The copy is of a pipe.
   std::shared_ptr<UnchangedFile> regular_file_;

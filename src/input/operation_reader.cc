@@ -29,9 +29,14 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(const Inpu
                    .listed_names = table.GetArrowSchema()->field_names(),
                    .has_operations = true};
   const std::vector<std::string> names = arrow::Schema(layout.fields).field_names();
-  ARROW_ASSIGN_OR_RAISE(auto reader, file.OpenReader(names));
+  std::vector<std::string> value_names = layout.listed_names;
+  for (const int index : table.GetKeyIndices()) std::erase(value_names, names[index]);
+  value_names.emplace_back(kLimitColumn);
+  InputFile table_file = file;
+  table_file.SetValueColumns(std::move(value_names));
+  ARROW_ASSIGN_OR_RAISE(auto reader, table_file.OpenReader(names));
   return OpenRowReader(std::move(reader), std::move(layout),
-                       std::make_shared<InputSurvey>(file, names));
+                       std::make_shared<InputSurvey>(table_file, names));
 }
 
 }  // namespace buftree

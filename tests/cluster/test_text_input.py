@@ -269,7 +269,7 @@ def test_json_strings_among_numbers_are_null_or_named(tmp_path, sorter):
     [
         "id,note,amount,\n1,a,5\n2,b,6\n",
         "id,note,amount\n1,a,5,\n2,b,6,\n",
-        'id,note,amount\r\n1,a,5\r\n2,b,"6",,\r\n',
+        'note,amount,id\r\na,5,1\r\nb,6,"2",,\r\n',
         "id,note,amount,\n1,a,5,\n2,b,6\n",
     ],
 )
@@ -278,7 +278,12 @@ def test_any_line_may_end_with_a_delimiter(command, content):
 
 
 @pytest.mark.parametrize(
-    "content", ["id,note,amount\n1,a,\n2,b,6,\n", "id,note,amount,\n1,a,5,\n2,6,\n"]
+    "content",
+    [
+        "id,note,amount\n1,a,\n2,b,6,\n",
+        'id,note,amount\r\n1,a,5\r\n2,b,"6",,\r\n',
+        "id,note,amount,\n1,a,5,\n2,6,\n",
+    ],
 )
 def test_a_trailing_delimiter_that_may_hide_shifted_values_is_refused(command, content):
     assert "is ambiguous" in command.get_error(content)

@@ -192,7 +192,7 @@ TEST_F(OperationReaderTest, ErrorsNameTheCause) {
       {"id,shop name\n1,caf\xe9\n", "is not valid UTF-8"},
       {"id,ts\n1,2023-02-29\n", "row 0, column 'ts': value '2023-02-29'"},
       {"id,amount\n1,2\n3\n", "row 1 has 1 fields, but the header has 2"},
-      {"id,amount\n1,2,\n,\n\n , , ,\n2,3\n3,4,5\n", "row 2 has 3 fields, but the header has 2"},
+      {"amount,id\n1,2,\n,\n\n , , ,\n2,3\n3,4,5\n", "row 2 has 3 fields, but the header has 2"},
       {"id,shop name\n1,a\n2,\"b\n3,c\n", "row 1 has a quote that is not closed"},
       {"id,ID\n1,2\n", "column 'id' twice"},
       {"id,amount,\n1,2,3\n", "column 'Unnamed: 2' is not in the table"},

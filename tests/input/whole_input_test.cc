@@ -130,6 +130,38 @@ TEST_F(WholeInputTest, RefusesATableAboveAWiderHeader) {
   EXPECT_EQ(CountRows("Name;Ann;\nPeriod;2024;\n;;\nid;name;cents\n1;a;2\n"), 1);
 }
 
+TEST_F(WholeInputTest, SkipsTitlesThatNameOnlyValueColumns) {
+  const std::string table = "op,id,name,cents\ninsert,7,a,5\n";
+  for (const char* title :
+       {"Name,Ann\nCurrency,EUR\n", "Name,Ann\n2024-01-01 to 2024-01-31\n\n",
+        "Sorted by,Cents\nGenerated,2024-01-31\n\n", "By day, name, cents\nGenerated today\n\n",
+        "Statement\nLimit,5000\nPeriod,January\n"}) {
+    EXPECT_EQ(CountRows(title + table), 1);
+  }
+  for (const char* first_table :
+       {"txn,cents\na,-5\n", "name,cents\na,\"\"\nb,c\n", "txn,name,other\na,b,c\n"}) {
+    EXPECT_THAT(ReadTable(first_table + table), IsInvalidWith("rows above the header"))
+        << first_table;
+  }
+}
+
+TEST_F(WholeInputTest, RefusesAWiderRowIfTheLastColumnCanBeEmpty) {
+  std::string rows;
+  while (rows.size() < 4 * kMiB) rows += std::format("{:1000},1\n", "a");
+  const std::vector<std::string> texts = {"id,name\n2,b\n3,4,\n",
+                                          "id,name\n2,,\n3,4,,\n",
+                                          "id,name\n3,4,,\n2,b,\n",
+                                          MakeLargeCsv() + "3,4,\n",
+                                          "name,id\nb,\n" + rows + "3,4,\n",
+                                          "name,id\n3,4,\n" + rows + "b,\n"};
+  for (const std::string& text : texts) {
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("is ambiguous"));
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("3,4,"));
+  }
+  EXPECT_EQ(CountRows("id,name\n2,,\n3,a,\n"), 2);
+  EXPECT_EQ(CountRows("name,id\na,2,\nb,3\n"), 2);
+}
+
 TEST_F(WholeInputTest, FailsIfTheFileIsModifiedDuringARead) {
   for (const auto mode : {std::ios::trunc, std::ios::app}) {
     const InputFile file = OpenFile(MakeLargeCsv());

@@ -1,0 +1,10 @@
+# A CSV row with an unquoted comma was stored with shifted values
+
+- **Found by** an independent test of the clients.
+- **Symptom.** Below `id,merchant,country,note`, the row `1,Smith, Jones,DE,` was saved with the country ` Jones`.
+- **Cause.** Such a row was refused only if a row of the same MiB had exactly the header's field count and an empty last value.
+- **Fix.** `ShiftDetector` compares the rows of the whole file, of any field count. A last column outside the key can be empty, even if
+  no other row shows that. `test_any_line_may_end_with_a_delimiter` had accepted such a file, against the documented rule.
+- **Cost.** A file in which only some rows have more fields than the header is refused, as in 0.2.0, unless its last column is in the key.
+  One more pass over the last column; not measured. If the rows are in different chunks, the error may quote the row without its index.
+- **Test.** `WholeInputTest.RefusesAWiderRowIfTheLastColumnCanBeEmpty`.
