@@ -16,7 +16,9 @@
   | Alternative | Why not |
   |---|---|
   | Raise an asynchronous exception in the thread | Tried. It arrives only after `SimpleQueue.get` has removed the item |
-  | Read on the calling thread | Deadlocks the source of `test_execute_many_yields_while_its_source_waits` |
+  | Read on the calling thread | Both releases document another thread. It withholds a saved batch's result for as long as a queue is empty, and deadlocks the source of `test_execute_many_yields_while_its_source_waits` |
+  | Read ahead only if the source is ready | An iterator cannot be asked; a ready and a blocking one are equal until `next` is called |
+  | End the loop only once `next` returns | A `break` or an error would block for as long as the queue is empty |
   | Read only when no result is outstanding | That is `execute` in a loop, which exists |
   | Apply the batch | It would overwrite what the program wrote after the loop, which was an earlier bug |
 - **Tests.** The expected failure in `test_known_issues_clients.py`. `test_generator_that_a_failed_pipeline_is_reading_is_refused` and

@@ -142,17 +142,25 @@ class Client:
         columns: Sequence[str] | None = None,
     ) -> pa.Table:
         """Submits `batch`, then reads, confirms and returns its result."""
-        with self._open_temporary_session() as committer:
+        with self._open_temporary_session(owns_results=True) as committer:
             # An invalid selection must not leave the batch applied.
             result_columns = self._select_columns(table, columns)
             acknowledgement = Session(committer, result_columns.id).submit(
                 table, batch, result_deadline=result_deadline
             )
+            # The result must stay readable, even if the client has been closed.
+            committer.close_session(cancels_queries=False)
         if not acknowledgement.has_queries:
             return _results.create_empty_result(result_columns)
         sequence = acknowledgement.sequence
-        with _report_saved_batch(sequence):
-            ((_, result),) = _results.read_results(self._gateways, result_columns, [sequence])
+        try:
+            with _report_saved_batch(sequence):
+                ((_, result),) = _results.read_results(self._gateways, result_columns, [sequence])
+        except BaseException as error:
+            # Only a BuftreeError tells the caller the sequence number.
+            if not isinstance(error, BuftreeError):
+                self._gateways.release_resource("cancel", sequences=[sequence])
+            raise
         self._gateways.confirm_returned_results([sequence])
         return result
 

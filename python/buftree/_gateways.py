@@ -36,6 +36,7 @@ _FAILED_GATEWAY_EXCLUSION_SECONDS = 30.0
 # How the errors of a gateway start that is cut off from the coordinators or nodes.
 _CUT_OFF_PREFIXES = ("the gateway cannot use", "the gateway has not joined", "the gateway was cut")
 _MAX_RELEASE_TRY_COUNT = 4
+_MIN_RETRY_COUNT_TIMEOUT_SECONDS = 60.0
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 1.0
 
@@ -172,13 +173,16 @@ class Gateway:
 
 
 class RetryPolicy:
-    """Allows retries for `timeout` seconds after the first failure, and at least `min_count`."""
+    """Allows retries for `timeout` seconds after the first failure.
+
+    Within _MIN_RETRY_COUNT_TIMEOUT_SECONDS of it, it allows at least `min_count`.
+    """
 
     def __init__(self, timeout: float, min_count: int) -> None:
         self._timeout = timeout
         self._min_count = min_count
         self._failure_count = 0
-        self._deadline = 0.0
+        self._first_failure_time = 0.0
 
     def record_progress(self) -> None:
         self._failure_count = 0
@@ -186,9 +190,13 @@ class RetryPolicy:
     def wait_or_raise(self, error: BuftreeError) -> None:
         """Sleeps until the next retry, or raises `error` if there is none."""
         if self._failure_count == 0:
-            self._deadline = time.monotonic() + self._timeout
+            self._first_failure_time = time.monotonic()
         self._failure_count += 1
-        is_exhausted = self._failure_count > self._min_count and time.monotonic() >= self._deadline
+        elapsed_seconds = time.monotonic() - self._first_failure_time
+        is_exhausted = elapsed_seconds >= self._timeout and (
+            self._failure_count > self._min_count
+            or elapsed_seconds >= _MIN_RETRY_COUNT_TIMEOUT_SECONDS
+        )
         if is_exhausted or isinstance(error, InvalidInputError | ClientClosedError):
             raise error
         time.sleep(min(_MIN_BACKOFF_SECONDS * self._failure_count**2, _MAX_BACKOFF_SECONDS))

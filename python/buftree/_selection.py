@@ -4,6 +4,7 @@ import base64
 import dataclasses
 import datetime
 import decimal
+import numbers
 from collections.abc import Mapping, Sequence
 from typing import TypeAlias
 
@@ -57,6 +58,8 @@ def _format_bound(name: str, value: object) -> str | JsonObject:
             return str.__str__(value)
         case int():
             return int.__repr__(value)
+        case numbers.Integral():
+            return str(int(value))
     raise InvalidInputError(f"key_range[{name!r}] has the unsupported type {type(value).__name__}")
 
 

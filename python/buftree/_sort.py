@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from buftree._errors import InvalidInputError
+from buftree._errors import BuftreeError, InvalidInputError
 from buftree._export_reader import StickyErrorIterator
 from buftree._parts import collect_tables
 from buftree._schema import format_schema, parse_table_info
@@ -45,7 +45,12 @@ def open_sort(
     table = f"_sort_{uuid.uuid4().hex[:16]}"
     table_schema = _add_key_columns(output_schema.empty_table(), key, 0).schema
     column_count = len(output_schema)
-    client.create_table(table, table_schema, table_schema.names[column_count:])
+    try:
+        client.create_table(table, table_schema, table_schema.names[column_count:])
+    except (KeyboardInterrupt, SystemExit):
+        with contextlib.suppress(BuftreeError):
+            client.drop_table(table)
+        raise
     try:
         client.submit_many(table, generate_batches())
         with client.open_export(table) as export:

@@ -137,3 +137,29 @@ def test_busy_daemon_thread_does_not_prevent_exit(
     client.create_table(table, _ROWS.schema, ["id"])
     _run_program(_BUSY_DAEMON_PROGRAM, cluster.directory, table)
     assert _list_pins(client, table) == []
+
+
+def test_interrupted_execute_discards_its_result(
+    client: buftree.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def raise_interrupt(*arguments: object) -> None:
+        raise KeyboardInterrupt
+
+    client.create_table(table, _ROWS.schema, ["id"])
+    monkeypatch.setattr("buftree._results.read_results", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.execute(table, pa.table({"op": ["lookup"], "id": [1]}))
+    assert _list_pins(client, table) == []
+
+
+def test_sort_that_is_interrupted_in_create_table_drops_it(
+    client: buftree.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def create_and_interrupt(*arguments: object) -> None:
+        buftree.Client.create_table(client, *arguments)
+        raise KeyboardInterrupt(arguments[0])
+
+    monkeypatch.setattr(client, "create_table", create_and_interrupt)
+    with pytest.raises(KeyboardInterrupt) as interrupt:
+        client.sort(_ROWS, ["id"])
+    assert str(interrupt.value) not in [info.name for info in client.list_tables()]

@@ -2,6 +2,7 @@
 
 import json
 import time
+import types
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -350,3 +351,51 @@ def test_outage_of_an_idle_result_stream_is_no_error(
         gateway.streams = [[first_message, _create_result_message(complete=[1])]]
         gateway.get_error = ""
         assert stream.subscribe(1).result(TIMEOUT_SECONDS).num_rows == 0
+
+
+def test_slow_refusals_end_after_the_retry_timeout(
+    gateway: ScriptedGateway, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = types.SimpleNamespace(
+        monotonic=lambda: 61 * len(gateway.put_commands), sleep=time.sleep
+    )
+    monkeypatch.setattr("buftree._gateways.time", clock)
+    gateway.put_errors = [("refused", False)] * 20
+    with (
+        buftree.connect([f"127.0.0.1:{gateway.port}"] * 16) as client,
+        pytest.raises(buftree.RefusedError),
+    ):
+        client.submit("names", _BATCH)
+    assert len(gateway.put_commands) == 2
+
+
+@pytest.mark.parametrize("is_export", [False, True])
+@pytest.mark.parametrize("peer", ["nodes", "control log"])
+def test_call_leaves_a_cut_off_gateway(
+    gateway: ScriptedGateway, peer: str, is_export: bool
+) -> None:
+    refused_calls = []
+
+    class CutOffGateway(ScriptedGateway):
+        def do_put(self, *arguments: object) -> None:
+            refused_calls.append(peer)
+            raise flight.FlightServerError(f"refused: the gateway cannot use the {peer}: timeout")
+
+        do_get = do_put
+
+        def do_action(self, context: object, action: flight.Action) -> list[bytes]:
+            return gateway.do_action(context, action)
+
+    with CutOffGateway() as cut_off_gateway:
+        # Each export makes three calls, so they start at either gateway in turn.
+        addresses = [f"127.0.0.1:{server.port}" for server in (gateway, cut_off_gateway)]
+        with buftree.connect(addresses, retry_timeout=0) as client:
+            for _ in range(2):
+                if not is_export:
+                    client.submit("names", _BATCH)
+                    continue
+                gateway.streams = [[_create_export_message("a", "b")]]
+                with client.open_export("names") as export:
+                    assert export.open_reader().read_all() == _BATCH
+    assert refused_calls
+    assert gateway.saved_count == (0 if is_export else 2)

@@ -6,6 +6,7 @@ import random
 from decimal import Decimal
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -207,3 +208,11 @@ def test_invalid_selections_name_their_cause(plain: PlainClient, table: str) -> 
     for selection, message in cases:
         with pytest.raises(FLIGHT_ERRORS, match=f"invalid: .*{message}"):
             plain.begin_export(table=table, **selection)
+
+
+def test_key_range_accepts_numpy_integers(client: buftree.Client, table: str) -> None:
+    rows = pa.table({"id": [1, 2]})
+    client.create_table(table, rows.schema, ["id"])
+    client.submit(table, rows)
+    with client.open_export(table, key_range={"id": np.int64(2)}) as export:
+        assert export.open_reader().read_all()["id"].to_pylist() == [2]
