@@ -17,6 +17,6 @@
 - **Not chosen:** refusing every such directory without a visible process would also refuse the original, from another PID namespace
   or before its start.
 - **Left:** the check is made once, when a client connects. It misses an original that starts later, or that the client cannot see.
-  The old path is stored only inside the control log.
+  The old path is stored only inside the control log. `test_known_issues_clients.py` has the expected failure.
 - **Cost:** one scan of `/proc` for each client of such a directory; not measured.
 - **Test:** `test_stopped_copy_of_an_older_version_does_not_reach_its_original`.

@@ -10,6 +10,7 @@
   only if its tickets are valid for it. The commit time would not do, because records that are merged lose theirs.
 - **Cost.** 9 bytes for each history record and 10 for each pin, and one more call when an export ends; speed not
   measured. A plan of 0.2.0 has no `snapshot`, and is resumed unchecked. `--resume` still accepts a complete export of
-  the other copy as it is, because a cluster forgets the terms of old sequence numbers.
+  the other copy as it is, because a cluster forgets the terms of old sequence numbers. `test_known_issues_clients.py` shows
+  that. Not tried: a `snapshot` in the manifest could be compared while the sequence number is still exportable.
 - **Tests.** `test_export_is_resumed_only_on_a_copy_with_the_same_batches` in `test_export_safety.py`, and
   `ExportRetentionTest.PinHasTheTermThatCommittedItsSequenceAfterRecordsAreMerged`.
