@@ -8,3 +8,6 @@
 - **Cost.** A file in which only some rows have more fields than the header is refused, as in 0.2.0, unless its last column is in the key.
   One more pass over the last column; not measured. If the rows are in different chunks, the error may quote the row without its index.
 - **Test.** `WholeInputTest.RefusesAWiderRowIfTheLastColumnCanBeEmpty`.
+- **Second test.** An independent test of the fix found two gaps. A renamed last column counted as part of the key, which is fixed
+  (`test_shifted_row_is_refused_if_the_last_column_is_renamed`). Open, with no fix tried: if the header ends with a delimiter and the valid rows do not,
+  `RowParser` ignores `is_last_column_nullable_` (`test_known_issues_input.py`).

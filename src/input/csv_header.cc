@@ -4,7 +4,6 @@
 #include <ranges>
 #include <span>
 #include <tuple>
-#include <utility>
 
 #include <arrow/csv/parser.h>
 
@@ -74,41 +73,14 @@ bool IsBetterHeader(const HeaderCandidate& line, const HeaderCandidate& best) {
          (line.delimiter == best.delimiter || best.names.size() == 1);
 }
 
-// Whether `line` names a column that operations need, such as `op` or part of the key.
-bool HasKeyName(const HeaderCandidate& line, const std::vector<std::string>& value_names) {
-  const auto value_name_count = std::ranges::count_if(line.names, [&](const std::string& name) {
-    return FindColumnName(name, value_names).has_value();
-  });
-  return std::cmp_less(value_name_count, line.expected_name_count);
-}
-
-// As StartsAnotherTable, for a line without a key column. It is a title, such as "Merchant,ACME",
-// unless it has rows whose key may merely have another name.
-bool StartsTableWithoutKey(std::span<const HeaderCandidate> lines) {
-  const HeaderCandidate& first = lines.front();
-  const size_t index = first.last_expected_index;
-  return std::ranges::any_of(lines.subspan(1), [&](const HeaderCandidate& row) {
-    if (index >= row.required_field_count) return false;
-    const std::string& value = row.names[index];
-    const bool is_number = std::ranges::any_of(value, IsDigit) &&
-                           value.find_first_not_of("0123456789.,", 1) == std::string::npos;
-    return first.nonempty_name_count > 2 || first.expected_name_count > 1 || is_number;
-  });
-}
-
 // Whether `lines.front()` is the header of another table, with rows among the other `lines`.
 // Titles such as "Currency;EUR" also have a column's name, but labels below it, and then an empty
 // line.
-bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCandidate& header,
-                        const std::vector<std::string>& value_names) {
+bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
   const HeaderCandidate& first = lines.front();
   const auto rows = lines.subspan(1);
   if (first.expected_name_count == 0 ||
       std::ranges::none_of(rows, &HeaderCandidate::nonempty_name_count)) {
-    return false;
-  }
-  if (HasKeyName(header, value_names) && !HasKeyName(first, value_names) &&
-      !StartsTableWithoutKey(lines)) {
     return false;
   }
   const auto shared_name_count = std::ranges::count_if(first.names, [&](const std::string& name) {
@@ -132,8 +104,7 @@ bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCand
 }
 
 // `lines` have one delimiter.
-bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCandidate& header,
-                        const std::vector<std::string>& value_names) {
+bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
   while (!lines.empty() && lines.back().end_offset > header.begin_offset) {
     lines = lines.first(lines.size() - 1);
   }
@@ -141,7 +112,7 @@ bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCand
     const bool is_as_wide =
         lines.front().delimiter == header.delimiter &&
         lines.front().nonempty_name_count >= std::max<size_t>(header.nonempty_name_count, 2);
-    if (is_as_wide || StartsAnotherTable(lines, header, value_names)) return true;
+    if (is_as_wide || StartsAnotherTable(lines, header)) return true;
   }
   return false;
 }
@@ -149,8 +120,7 @@ bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCand
 }  // namespace
 
 Result<HeaderCandidate> FindHeader(std::string_view text,
-                                   const std::vector<std::string>& expected_names,
-                                   const std::vector<std::string>& value_names) {
+                                   const std::vector<std::string>& expected_names) {
   std::vector<Lines> lines_by_delimiter;
   for (const char delimiter : kDelimiters) {
     ARROW_ASSIGN_OR_RAISE(lines_by_delimiter.emplace_back(),
@@ -169,7 +139,7 @@ Result<HeaderCandidate> FindHeader(std::string_view text,
                            QuoteLineStart(text));
   }
   for (const Lines& lines : lines_by_delimiter) {
-    if (!HasRowsAboveHeader(lines, header, value_names)) continue;
+    if (!HasRowsAboveHeader(lines, header)) continue;
     return Status::Invalid("there are rows above the header ", FormatColumnNames(header.names),
                            "; the file starts with ", QuoteLineStart(text));
   }

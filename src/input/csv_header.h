@@ -30,10 +30,8 @@ struct HeaderCandidate {
 };
 
 // Returns the line near the start of `text` that has most of `expected_names`. Returns Invalid if
-// there is none, or if the lines above it are rows and not titles. `value_names` are the
-// expected names outside the key.
+// there is none, or if the lines above it are rows and not titles.
 Result<HeaderCandidate> FindHeader(std::string_view text,
-                                   const std::vector<std::string>& expected_names,
-                                   const std::vector<std::string>& value_names);
+                                   const std::vector<std::string>& expected_names);
 
 }  // namespace buftree

@@ -338,8 +338,7 @@ Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::In
   // The second read finds the end of a short file, whose header may lack a newline.
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
-  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header,
-                        FindHeader(buffer.text(), expected_names, value_names));
+  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header, FindHeader(buffer.text(), expected_names));
   buffer.Consume(header.end_offset);
   const std::string& last_name = header.names[header.required_field_count - 1];
   const bool is_last_column_nullable =

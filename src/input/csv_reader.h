@@ -15,8 +15,8 @@ namespace buftree {
 // bar), is the line near the start that has most of `expected_names`; title lines above it and rows
 // of unquoted white space are skipped. An unquoted empty field is null, and "" is an empty string.
 // If the header has a space after each delimiter, values lose theirs. Any line may end with a
-// delimiter, unless that could hide an unquoted delimiter within a value. `value_names` is as for
-// FindHeader.
+// delimiter, unless that could hide an unquoted delimiter within a value. `value_names` are the
+// expected names outside the key.
 Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
                                                    const std::vector<std::string>& expected_names,
                                                    const std::vector<std::string>& value_names);

@@ -169,13 +169,15 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenSplit(const FileSplit& split
 }
 
 void InputFile::SetValueColumns(std::vector<std::string> names) {
-  // A renamed column may become part of the key.
+  value_names_ = names;
+  // A renamed column is a value column if its new name is one.
   for (const auto& [old_name, new_name] : options_.renamed_columns) {
-    if (const auto index = FindColumnName(old_name, names)) {
-      names.erase(names.begin() + static_cast<ptrdiff_t>(*index));
+    if (FindColumnName(new_name, names)) {
+      value_names_.push_back(old_name);
+    } else if (const auto index = FindColumnName(old_name, value_names_)) {
+      value_names_.erase(value_names_.begin() + static_cast<ptrdiff_t>(*index));
     }
   }
-  value_names_ = std::move(names);
 }
 
 std::vector<std::string> InputFile::RemovePartitionColumnsExcept(

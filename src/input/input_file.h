@@ -35,7 +35,7 @@ class InputFile {
   // names.
   std::vector<std::string> RemovePartitionColumnsExcept(const std::vector<std::string>& names);
 
-  // Names the table's columns outside its key, which a CSV title line may also name.
+  // Names the table's columns outside its key, which can be empty.
   void SetValueColumns(std::vector<std::string> names);
 
   // As stored, which may be compressed.

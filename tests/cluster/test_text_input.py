@@ -289,6 +289,11 @@ def test_a_trailing_delimiter_that_may_hide_shifted_values_is_refused(command, c
     assert "is ambiguous" in command.get_error(content)
 
 
+def test_shifted_row_is_refused_if_the_last_column_is_renamed(command):
+    content = "id,amount,remark\n1,5,a\n2,6,50,\n"
+    assert "is ambiguous" in command.get_error(content, "--rename", "remark=note")
+
+
 @pytest.mark.parametrize(
     "amounts",
     [

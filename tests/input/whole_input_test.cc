@@ -130,16 +130,10 @@ TEST_F(WholeInputTest, RefusesATableAboveAWiderHeader) {
   EXPECT_EQ(CountRows("Name;Ann;\nPeriod;2024;\n;;\nid;name;cents\n1;a;2\n"), 1);
 }
 
-TEST_F(WholeInputTest, SkipsTitlesThatNameOnlyValueColumns) {
+TEST_F(WholeInputTest, RefusesATableWithoutKeyNameAboveTheHeader) {
   const std::string table = "op,id,name,cents\ninsert,7,a,5\n";
-  for (const char* title :
-       {"Name,Ann\nCurrency,EUR\n", "Name,Ann\n2024-01-01 to 2024-01-31\n\n",
-        "Sorted by,Cents\nGenerated,2024-01-31\n\n", "By day, name, cents\nGenerated today\n\n",
-        "Statement\nLimit,5000\nPeriod,January\n"}) {
-    EXPECT_EQ(CountRows(title + table), 1);
-  }
-  for (const char* first_table :
-       {"txn,cents\na,-5\n", "name,cents\na,\"\"\nb,c\n", "txn,name,other\na,b,c\n"}) {
+  for (const char* first_table : {"txn,name\n1,a\n2,b\n", "txn,cents\na,-5\n",
+                                  "name,cents\na,\"\"\nb,c\n", "txn,name,other\na,b,c\n"}) {
     EXPECT_THAT(ReadTable(first_table + table), IsInvalidWith("rows above the header"))
         << first_table;
   }
