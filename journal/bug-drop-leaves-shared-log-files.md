@@ -7,3 +7,6 @@
   `commit-reserve` serves only commits of the manifest.
 - **Fix.** Open; none was attempted.
 - **Test.** `tests/cluster/test_known_issues_disks.py`, expected to fail.
+
+**Failed attempt.** `5a7ec15` punched holes for dead segments when space was short. Its own tests passed, but in
+`DiskSpaceTest.BatchThatExceedsOneDiskIsRefused` a batch was then admitted and filled a disk. That is worse, so it was undone. Admission must be examined first.

@@ -9,3 +9,6 @@
 - **Not chosen.** Cancelling in `Client.close` would also end a result that an error in another thread's loop tells it to read.
 - **Cost.** Two calls at such an exit, each through up to four gateways during an outage. A killed process still leaves its pins.
 - **Tests.** `tests/cluster/test_python_cleanup.py`.
+
+**Regression, from an independent test of the fix.** An `atexit` handler that is registered before `import buftree` runs after the streams are closed, and cannot
+finish an `execute_many`. The crash and hang at exit were worse, so the fix stays.
