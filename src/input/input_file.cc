@@ -154,8 +154,12 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
   const auto open_reader = [&]() -> Result<std::unique_ptr<BlockReader>> {
     ARROW_ASSIGN_OR_RAISE(const FilePointer file, OpenContents());
     std::vector<std::string> names = expected_names;
-    for (const auto& [old_name, new_name] : options_.renamed_columns) names.push_back(old_name);
-    return OpenByContent(file, names, value_names_, options_.ipc_pool);
+    std::vector<std::string> value_names = value_names_;
+    for (const auto& [old_name, new_name] : options_.renamed_columns) {
+      names.push_back(old_name);
+      if (!FindColumnName(new_name, expected_names)) value_names.push_back(old_name);
+    }
+    return OpenByContent(file, names, value_names, options_.ipc_pool);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());
