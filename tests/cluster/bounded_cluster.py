@@ -75,7 +75,7 @@ class BoundedCluster:
 
     def read_command_lines(self) -> dict[str, list[str]]:
         """Returns the arguments of each running server, by a name such as `node0`."""
-        processes = json.loads(self.run_command("status", "--json"))["processes"]
+        processes = self._cluster.get_processes()
         paths = {
             f"{item['role']}{item['id']}": f"/proc/{item['pid']}/cmdline" for item in processes
         }
