@@ -6,7 +6,6 @@ import json
 import os
 import re
 import shutil
-import struct
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,10 +15,10 @@ import pytest
 import release_fixture
 from local_cluster import BINARY, LocalCluster
 from model import Model, assert_rows_equal, convert_to_rows, read_export
+from outdated_fixture import replace_blocks
+from tree_manifest import read_node_checkpoint, read_tree_checkpoint
 
 import buftree
-
-_PAGE_BYTES = 4096
 
 
 @pytest.fixture
@@ -42,7 +41,8 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
 
 
 @pytest.mark.parametrize(
-    "archive_name", ["cluster-0.1.0", "cluster-0.2.0", "cluster-0.3.0", "upgraded-0.3.0"]
+    "archive_name",
+    ["cluster-0.1.0", "cluster-0.2.0", "cluster-0.3.0", "upgraded-0.3.0", "cluster-0.3.1"],
 )
 def test_released_directory_opens_whole(
     port_lock: None, private_cluster: LocalCluster, archive_name: str
@@ -86,7 +86,7 @@ def test_released_directory_opens_whole(
         _check_exports(client, models)
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.3.1"])
 def test_directory_written_under_load_opens_whole(
     port_lock: None, private_cluster: LocalCluster, version: str
 ) -> None:
@@ -95,6 +95,9 @@ def test_directory_written_under_load_opens_whole(
     report = json.loads((cluster.directory / loaded_fixture.REPORT_NAME).read_text())
     assert report["status"]["hot_ranges"]
     assert report["status"]["backfilling_shard_count"] > 0
+    if version == "0.3.1":
+        checkpoints = map(read_node_checkpoint, cluster.directory.glob("node*"))
+        assert any("unsettled_stripings" in checkpoint for checkpoint in checkpoints)
     sequences = report["sequences"]
     cluster.start(loaded_fixture.NODE_COUNT)
     model = loaded_fixture.create_model()
@@ -115,25 +118,6 @@ def test_directory_written_under_load_opens_whole(
     _assert_no_node_was_reset(cluster)
 
 
-def _replace_blocks(path: Path) -> int:
-    """Overwrites blocks with other valid ones of equal size, as a reused page can hold them."""
-    contents = bytearray(path.read_bytes())
-    first_blocks: dict[tuple[int, int], bytearray] = {}
-    offset = replaced_count = 0
-    while offset + 12 <= len(contents):
-        version, size, entry_count = struct.unpack_from("<III", contents, offset)
-        if version != 1:
-            offset += _PAGE_BYTES - offset % _PAGE_BYTES
-            continue
-        block = contents[offset : offset + size]
-        replacement = first_blocks.setdefault((size, entry_count), block)
-        replaced_count += replacement != block
-        contents[offset : offset + size] = replacement
-        offset += size
-    path.write_bytes(contents)
-    return replaced_count
-
-
 def _create_models(batches: list[release_fixture.TableBatch]) -> dict[str, Model]:
     models = release_fixture.create_models()
     for batch in batches:
@@ -152,10 +136,22 @@ def test_released_block_at_another_offset_is_not_served(
 ) -> None:
     cluster = private_cluster
     release_fixture.extract_archive("cluster-0.2.0", cluster)
-    assert _replace_blocks(cluster.directory / "node0" / "tree-data") > 0
+    assert replace_blocks(cluster.directory / "node0" / "tree-data") > 0
     cluster.start(release_fixture.NODE_COUNT)
     with buftree.connect(cluster.directory) as client:
         _check_exports(client, _create_final_models())
+
+
+def test_released_manifest_with_an_outdated_granule_opens_whole(
+    port_lock: None, private_cluster: LocalCluster
+) -> None:
+    cluster, models = private_cluster, _create_final_models()
+    release_fixture.extract_archive("outdated-0.3.1", cluster)
+    assert "outdated_granule_offset" in read_tree_checkpoint(cluster.directory / "node0")
+    cluster.start(release_fixture.NODE_COUNT)
+    with buftree.connect(cluster.directory) as client:
+        _check_exports(client, models)
+    assert "with an empty tree" not in (cluster.directory / "logs" / "node0.log").read_text()
 
 
 def _wait_for_checkpoints(cluster: LocalCluster) -> None:
