@@ -8,4 +8,5 @@
 - **Not chosen.** A record in the control log needs a new format version. A measurement that does not decay would delay a recovered disk's release.
 - **Left.** After a restart of all coordinators at once, the disks are measured again.
 - **Cost.** One payload, which is empty without slow disks.
-- **Test.** `tests/cluster/test_slow_disk_takeover.py`. It stops the other nodes instead of waiting 100 s for the measurement to decay.
+- **Test.** `tests/cluster/test_slow_disk_takeover.py`. One case waits 100 s for the measurement to decay, and one stops the other nodes.
+  Both first wait until each standby has had a response since the verdict: a takeover before that still loses it.

@@ -61,11 +61,12 @@ class BoundedCluster:
         """The table has one integer column, `id`."""
         self.run_command("create-table", name, "--from", "-", "--key", "id", input_text="id\n1\n")
 
-    def wait_for_status(self, condition: Callable[[dict[str, Any]], object]) -> None:
+    def wait_for_status(self, condition: Callable[[dict[str, Any]], object]) -> dict[str, Any]:
+        """Returns the first status that satisfies `condition`."""
         while True:
             process = self.try_command("status", "--json")
-            if process and process.stdout and condition(json.loads(process.stdout)):
-                return
+            if process and process.stdout and condition(status := json.loads(process.stdout)):
+                return status
             self.sleep_before_retry()
 
     def sleep_before_retry(self) -> None:
