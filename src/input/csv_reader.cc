@@ -187,9 +187,7 @@ class RowParser {
       const int optional_count = row.field_count - static_cast<int>(header_.required_field_count);
       const bool is_adjustable = optional_count >= 0 && surplus <= trailing_count;
       // Among rows that end with a delimiter, "1,2," may be one that lacks a field.
-      const bool can_end_empty = surplus > 0
-                                     ? is_last_column_nullable_ || trailing_count > optional_count
-                                     : trailing_count > 0;
+      const bool can_end_empty = is_last_column_nullable_ || trailing_count > optional_count;
       std::optional<std::string> other_row;
       if (is_adjustable && added_kinds.insert({row.field_count, can_end_empty}).second) {
         other_row = shift_detector_->AddRow(row.field_count, can_end_empty,
@@ -333,16 +331,15 @@ class CsvReader final : public BlockReader {
 
 Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
                                                    const std::vector<std::string>& expected_names,
-                                                   const std::vector<std::string>& value_names) {
+                                                   const LastColumnPredicate& is_nullable) {
   TextBuffer buffer(std::move(stream));
   // The second read finds the end of a short file, whose header may lack a newline.
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
   ARROW_ASSIGN_OR_RAISE(HeaderCandidate header, FindHeader(buffer.text(), expected_names));
   buffer.Consume(header.end_offset);
-  const std::string& last_name = header.names[header.required_field_count - 1];
   const bool is_last_column_nullable =
-      !FindColumnName(last_name, expected_names) || FindColumnName(last_name, value_names);
+      header.names.size() > header.required_field_count || is_nullable(header.names);
   return std::make_unique<CsvReader>(std::move(buffer),
                                      RowParser(std::move(header), is_last_column_nullable));
 }

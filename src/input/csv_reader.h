@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,14 +12,16 @@
 
 namespace buftree {
 
+// Returns whether a valid row can have an empty value in the last of `header_names`.
+using LastColumnPredicate = std::function<bool(const std::vector<std::string>& header_names)>;
+
 // Reads delimited text. The header, and with it the delimiter (comma, semicolon, tab or vertical
 // bar), is the line near the start that has most of `expected_names`; title lines above it and rows
 // of unquoted white space are skipped. An unquoted empty field is null, and "" is an empty string.
 // If the header has a space after each delimiter, values lose theirs. Any line may end with a
-// delimiter, unless that could hide an unquoted delimiter within a value. `value_names` are the
-// expected names outside the key.
+// delimiter, unless that could hide an unquoted delimiter within a value.
 Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
                                                    const std::vector<std::string>& expected_names,
-                                                   const std::vector<std::string>& value_names);
+                                                   const LastColumnPredicate& is_nullable);
 
 }  // namespace buftree

@@ -21,6 +21,7 @@
 #include "os/files.h"
 #include "os/local_file.h"
 #include "os/machine.h"
+#include "record/schema.h"
 
 namespace buftree {
 namespace {
@@ -91,7 +92,7 @@ Status CheckIsText(std::string_view sample) {
 
 Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
                                                    const std::vector<std::string>& expected_names,
-                                                   const std::vector<std::string>& value_names,
+                                                   const LastColumnPredicate& is_nullable,
                                                    arrow::MemoryPool* ipc_pool) {
   ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, 8));
   ARROW_ASSIGN_OR_RAISE(const bool is_parquet, IsParquet(*file, ViewBytes(magic)));
@@ -113,7 +114,7 @@ Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
   }
   ARROW_RETURN_NOT_OK(CheckIsText(sample));
   return sample.starts_with('{') ? OpenJsonReader(stream)
-                                 : OpenCsvReader(stream, expected_names, value_names);
+                                 : OpenCsvReader(stream, expected_names, is_nullable);
 }
 
 }  // namespace
@@ -159,7 +160,16 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
       names.push_back(old_name);
       if (!FindColumnName(new_name, expected_names)) value_names.push_back(old_name);
     }
-    return OpenByContent(file, names, value_names, options_.ipc_pool);
+    const auto is_op_column = [&](const std::string& name) {
+      return FindColumnName(ResolveColumnName(name, options_).value_or(name), {kOpColumn});
+    };
+    const auto is_nullable = [&](const std::vector<std::string>& header_names) {
+      // The key columns of a range operation can be empty too.
+      return !FindColumnName(header_names.back(), names) ||
+             FindColumnName(header_names.back(), value_names) ||
+             std::any_of(header_names.begin(), header_names.end() - 1, is_op_column);
+    };
+    return OpenByContent(file, names, is_nullable, options_.ipc_pool);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());

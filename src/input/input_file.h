@@ -35,7 +35,7 @@ class InputFile {
   // names.
   std::vector<std::string> RemovePartitionColumnsExcept(const std::vector<std::string>& names);
 
-  // Names the table's columns outside its key, which can be empty.
+  // Names the expected columns that can be empty in any row.
   void SetValueColumns(std::vector<std::string> names);
 
   // As stored, which may be compressed.

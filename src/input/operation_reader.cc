@@ -29,9 +29,9 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(const Inpu
                    .listed_names = table.GetArrowSchema()->field_names(),
                    .has_operations = true};
   const std::vector<std::string> names = arrow::Schema(layout.fields).field_names();
-  std::vector<std::string> value_names = layout.listed_names;
+  std::vector<std::string> value_names = names;
   for (const int index : table.GetKeyIndices()) std::erase(value_names, names[index]);
-  value_names.emplace_back(kLimitColumn);
+  std::erase(value_names, kOpColumn);
   InputFile table_file = file;
   table_file.SetValueColumns(std::move(value_names));
   ARROW_ASSIGN_OR_RAISE(auto reader, table_file.OpenReader(names));

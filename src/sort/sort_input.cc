@@ -202,8 +202,10 @@ Status AddSplits(const InputFile& file, const std::vector<std::string>& key_name
 
 }  // namespace
 
-Result<SortInput> OpenSortInput(const std::vector<InputFile>& files,
+Result<SortInput> OpenSortInput(std::vector<InputFile> files,
                                 const std::vector<std::string>& key_names, uint64_t split_bytes) {
+  // Unlike a table's key, a sort key can be null.
+  for (InputFile& file : files) file.SetValueColumns(key_names);
   SortInput input;
   ARROW_RETURN_NOT_OK(ChooseSchema(files, key_names, input));
   Declarations declarations(input.schema->num_fields());

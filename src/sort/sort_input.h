@@ -39,7 +39,7 @@ struct SortInput {
 
 // Finds a type for each column that holds its values in all files, for which it reads text files
 // whole. Returns Invalid if the files have different columns. Splits have at least `split_bytes`.
-Result<SortInput> OpenSortInput(const std::vector<InputFile>& files,
+Result<SortInput> OpenSortInput(std::vector<InputFile> files,
                                 const std::vector<std::string>& key_names, uint64_t split_bytes);
 
 }  // namespace buftree

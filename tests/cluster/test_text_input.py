@@ -269,8 +269,8 @@ def test_json_strings_among_numbers_are_null_or_named(tmp_path, sorter):
     [
         "id,note,amount,\n1,a,5\n2,b,6\n",
         "id,note,amount\n1,a,5,\n2,b,6,\n",
-        'note,amount,id\r\na,5,1\r\nb,6,"2",,\r\n',
-        "id,note,amount,\n1,a,5,\n2,b,6\n",
+        'note,amount,id,\r\na,5,1,,\r\nb,6,"2",,\r\n',
+        "id,note,amount,\n1,a,5,\n2,b,6,\n",
     ],
 )
 def test_any_line_may_end_with_a_delimiter(command, content):
@@ -283,10 +283,24 @@ def test_any_line_may_end_with_a_delimiter(command, content):
         "id,note,amount\n1,a,\n2,b,6,\n",
         'id,note,amount\r\n1,a,5\r\n2,b,"6",,\r\n',
         "id,note,amount,\n1,a,5,\n2,6,\n",
+        "id,note,amount,\n1,a,5,\n2,b,6\n",
+        "id,note,amount,\n1,a,5\n2,b,6,\n3,c,7\n",
+        "note,id,\na,1\nb,7,2\n",
     ],
 )
 def test_a_trailing_delimiter_that_may_hide_shifted_values_is_refused(command, content):
     assert "is ambiguous" in command.get_error(content)
+
+
+def test_only_a_table_key_cannot_be_empty_before_a_trailing_delimiter(sorter, submitter):
+    content = 'note,amount,id\r\na,5,1\r\nb,6,"2",,\r\n'
+    assert submitter.read(content) == {"id": [1, 2], "note": ["a", "b"], "amount": [5, 6]}
+    assert "is ambiguous" in sorter.get_error(content)
+
+
+def test_shifted_range_is_refused_if_op_is_renamed(submitter):
+    content = "kind,note,id\ninsert,a,1\nrange,,2,\n"
+    assert "is ambiguous" in submitter.get_error(content, "--rename", "kind=op")
 
 
 def test_shifted_row_is_refused_if_the_last_column_is_renamed(command):

@@ -156,6 +156,34 @@ TEST_F(WholeInputTest, RefusesAWiderRowIfTheLastColumnCanBeEmpty) {
   EXPECT_EQ(CountRows("name,id\na,2,\nb,3\n"), 2);
 }
 
+TEST_F(WholeInputTest, RefusesEveryCombinationOfTrailingDelimitersThatCanHideAShift) {
+  const auto make_line = [](std::string_view values, size_t delimiter_count) {
+    return std::string(values) + std::string(delimiter_count, ',') + '\n';
+  };
+  struct Case {
+    std::string_view header;
+    std::string_view row;
+    // Has an unquoted comma in its name, and an empty last value.
+    std::string_view shifted_row;
+  };
+  for (const auto& [header, row, shifted_row] :
+       {Case{"id,name,cents", "1,a,5", "2,b,7,"}, Case{"name,id,end_id", "a,1,", "b,7,2,"},
+        Case{"op,name,id", "insert,a,1", "range,,7,"}}) {
+    for (const size_t header_count : {0, 1, 2, 3}) {
+      for (const size_t row_count : {0, 1, 2, 3}) {
+        const std::string first_line = make_line(header, header_count);
+        const std::string valid = make_line(row, row_count);
+        const std::string shifted = make_line(shifted_row, row_count);
+        EXPECT_EQ(CountRows(first_line + valid + valid), 2);
+        for (const std::string& rows : {valid + shifted, shifted + valid}) {
+          EXPECT_THAT(ReadTable(first_line + rows), IsInvalidWith("is ambiguous"))
+              << first_line << rows;
+        }
+      }
+    }
+  }
+}
+
 TEST_F(WholeInputTest, FailsIfTheFileIsModifiedDuringARead) {
   for (const auto mode : {std::ios::trunc, std::ios::app}) {
     const InputFile file = OpenFile(MakeLargeCsv());
