@@ -4,5 +4,13 @@
 - **Symptom.** In 1 of 20 calls, `submit_many` acknowledged four batches with a quarter of their rows. The others raised DuckDB's error.
 - **Cause.** Functions are pipelined, so they run concurrently. DuckDB ends a connection's reader without an error at its next query, which
   the client cannot tell from the end of the rows.
-- **Not changed.** Reading one function's rows at a time would end the documented pipelining of large batches; it was not tried.
-  `docs/python.md` now says that functions must be independent. `max_in_flight=1` also avoids it. There is no test.
+- **Fix.** A function is in flight alone, as a reader is. It is called once the earlier batches are saved, and the iterable is resumed once its
+  own batch is saved.
+  A reader that ends after its pipeline has ended gets no commit marker, since the caller may have used the connection again.
+- **Second symptom**, from another independent test. With one gateway down, a retry called a function while its abandoned attempt still read the same
+  file, and the batch was acknowledged without some rows. A function's attempt now ends before its retry.
+- **Not chosen.** Calling the next function once the previous reader has ended would keep the pipeline full. But a retry calls a function again,
+  at a time when the iterable, or a function of the abandoned attempt, may be using the connection.
+- **Cost.** Functions are no longer pipelined, so each waits for one commit; not measured. Tables and record batches are pipelined as before.
+- **Limit.** The client cannot order the body of a loop over `execute_many`, or other threads, against a reader.
+- **Tests.** `test_batch_functions_and_their_iterable_may_share_a_connection` and `test_reader_that_ends_after_its_pipeline_is_not_committed`.

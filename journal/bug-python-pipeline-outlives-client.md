@@ -10,5 +10,7 @@
 - **Cost.** Two calls at such an exit, each through up to four gateways during an outage. A killed process still leaves its pins.
 - **Tests.** `tests/cluster/test_python_cleanup.py`.
 
-**Regression, from an independent test of the fix.** An `atexit` handler that is registered before `import buftree` runs after the streams are closed, and cannot
-finish an `execute_many`. The crash and hang at exit were worse, so the fix stays.
+**Regression, from an independent test of the fix.** An `atexit` handler that was registered before `import buftree` ran after the streams were closed, and could not
+finish an `execute_many`. The cleanup now runs when `atexit` releases a handler's argument, which CPython does after all handlers and before it stops
+daemon threads. The test is `test_exit_handler_from_before_the_import_can_finish_a_pipeline`. `test_result_stream_ends_before_the_interpreter` had used
+such a handler as its probe, and now runs the handlers itself.

@@ -92,10 +92,11 @@ class BatchQueue:
         """Counts the leading batches during whose upload the next batch may be read and sent.
 
         A reader is not among them: the failure of another batch would waste it, and a generator
-        may close its file when it is resumed.
+        may close its file when it is resumed. Nor is a function, which may share a database
+        connection with the others and the iterable, whose next query would truncate its reader.
         """
         window = itertools.islice(self._sources, self.max_in_flight)
-        return len(list(itertools.takewhile(lambda source: source.is_repeatable, window)))
+        return len(list(itertools.takewhile(lambda source: source.is_in_memory, window)))
 
     def _has_space(self) -> bool:
         return self._count_overlappable_sources() == len(self._sources) < self.max_in_flight

@@ -148,21 +148,15 @@ class Client:
             acknowledgement = Session(committer, result_columns.id).submit(
                 table, batch, result_deadline=result_deadline
             )
-            # The result must stay readable, even if the client has been closed.
+            # Sessions have a quota, and the result may take long.
             committer.close_session(cancels_queries=False)
-        if not acknowledgement.has_queries:
-            return _results.create_empty_result(result_columns)
-        sequence = acknowledgement.sequence
-        try:
+            if not acknowledgement.has_queries:
+                return _results.create_empty_result(result_columns)
+            sequence = acknowledgement.sequence
             with _report_saved_batch(sequence):
                 ((_, result),) = _results.read_results(self._gateways, result_columns, [sequence])
-        except BaseException as error:
-            # Only a BuftreeError tells the caller the sequence number.
-            if not isinstance(error, BuftreeError):
-                self._gateways.release_resource("cancel", sequences=[sequence])
-            raise
-        self._gateways.confirm_returned_results([sequence])
-        return result
+            self._gateways.confirm_returned_results([sequence])
+            return result
 
     def execute_many(
         self,

@@ -50,6 +50,7 @@ class BatchCommitter:
         self.gateways = gateways
         self._is_replayable = not resume
         self._is_closed = False
+        self._completed_close_actions: set[str] = set()
         self._attempt = self._open_attempt()
         # The batches that were saved under this name before it was opened here.
         self._repeated_batch_count = self._attempt.first_unsaved_counter
@@ -80,14 +81,13 @@ class BatchCommitter:
             queue.close()
 
     def close_session(self, *, cancels_queries: bool) -> None:
-        """Does nothing if repeated. May be called while another thread commits."""
-        if self._is_closed:
-            return
+        """Skips what an earlier call has completed. May be called while another thread commits."""
         self._is_closed = True
-        # First, so that no batch in flight commits after the cancellation.
-        self.gateways.release_resource("close_session", session=self.name)
-        if cancels_queries:
-            self.gateways.release_resource("cancel", session=self.name)
+        # In this order, so that no batch in flight commits after the cancellation.
+        for action in ["close_session", "cancel"] if cancels_queries else ["close_session"]:
+            if action not in self._completed_close_actions:
+                self.gateways.release_resource(action, session=self.name)
+                self._completed_close_actions.add(action)
 
     def _commit_first_batch(
         self, table_reference: JsonObject, queue: BatchQueue, source: BatchSource

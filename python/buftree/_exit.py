@@ -11,11 +11,13 @@ from collections.abc import Callable
 exit_handlers: dict[object, Callable[[], None]] = {}
 
 
-def _run_exit_handlers() -> None:
-    for handler in exit_handlers.copy().values():
-        handler()
+class _ExitTrigger:
+    def __del__(self) -> None:
+        for handler in exit_handlers.copy().values():
+            handler()
 
 
-# At import, so that the program's own handlers run before this one.
-atexit.register(_run_exit_handlers)
+# atexit releases the arguments after it has called all handlers, and before daemon threads stop.
+# A handler would run before those that the program has registered before this import.
+atexit.register(lambda _: None, _ExitTrigger())
 os.register_at_fork(after_in_child=exit_handlers.clear)

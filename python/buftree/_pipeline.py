@@ -11,6 +11,7 @@ import pyarrow as pa
 from buftree._batch_queue import BatchQueue
 from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._errors import InvalidInputError
+from buftree._exit import exit_handlers
 from buftree._gateways import GatewayPool
 from buftree._schema import TableInfo
 from buftree._threads import BoundedPool
@@ -26,7 +27,10 @@ class Confirmer:
     def __init__(self, gateways: GatewayPool) -> None:
         self._gateways = gateways
         self._sequences: queue.SimpleQueue[int] = queue.SimpleQueue()
-        self._executor = BoundedPool(1, "buftree-confirm")
+        self._executor = BoundedPool(1, "buftree-confirm", is_daemon=True)
+        if not threading.current_thread().daemon:
+            # Runs after the handler of the result stream, which ends the supply of results.
+            exit_handlers[self] = self._executor.shutdown
 
     def confirm_result(self, sequence: int) -> None:
         self._sequences.put(sequence)
@@ -37,6 +41,7 @@ class Confirmer:
 
     def __exit__(self, *exception_info: object) -> None:
         self._executor.shutdown()
+        exit_handlers.pop(self, None)
 
     def _send_confirmations(self) -> None:
         count = self._sequences.qsize()

@@ -55,7 +55,7 @@ class ResultStream:
         self._gateways = gateways
         self._table = table
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
-        self._sorters = BoundedPool(thread_count, "buftree-sort")
+        self._sorters = BoundedPool(thread_count, "buftree-sort", is_daemon=True)
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._futures: dict[int, Future[pa.Table]] = {}

@@ -45,13 +45,9 @@ def open_sort(
     table = f"_sort_{uuid.uuid4().hex[:16]}"
     table_schema = _add_key_columns(output_schema.empty_table(), key, 0).schema
     column_count = len(output_schema)
-    try:
+    with _drop_table_on_interrupt(client, table), contextlib.ExitStack() as stack:
         client.create_table(table, table_schema, table_schema.names[column_count:])
-    except (KeyboardInterrupt, SystemExit):
-        with contextlib.suppress(BuftreeError):
-            client.drop_table(table)
-        raise
-    try:
+        stack.callback(client.drop_table, table)
         client.submit_many(table, generate_batches())
         with client.open_export(table) as export:
             record_batches = (
@@ -61,8 +57,17 @@ def open_sort(
             yield pa.RecordBatchReader.from_batches(
                 output_schema, StickyErrorIterator(record_batches)
             )
-    finally:
-        client.drop_table(table)
+
+
+@contextlib.contextmanager
+def _drop_table_on_interrupt(client: "Client", table: str) -> Iterator[None]:
+    """An interrupted `create_table` may have taken effect, and an interrupted `drop_table` not."""
+    try:
+        yield
+    except (KeyboardInterrupt, SystemExit):
+        with contextlib.suppress(BuftreeError):
+            client.drop_table(table)
+        raise
 
 
 def _add_key_columns(rows: pa.Table, key: Sequence[str], first_row_index: int) -> pa.Table:

@@ -64,12 +64,13 @@ class DaemonPool:
 class BoundedPool(Executor):
     """Runs calls in order on at most `thread_count` threads, which end when idle. Thread-safe.
 
-    They are daemon threads if the pool's creator is one, whose calls would otherwise prevent exit.
+    They are daemon threads if the pool's creator is one, whose calls would otherwise prevent exit,
+    or with `is_daemon`, for an owner that a daemon thread may take over and keep busy.
     """
 
-    def __init__(self, thread_count: int, thread_name: str) -> None:
+    def __init__(self, thread_count: int, thread_name: str, *, is_daemon: bool = False) -> None:
         self._max_thread_count = thread_count
-        self._is_daemon = threading.current_thread().daemon
+        self._is_daemon = is_daemon or threading.current_thread().daemon
         self._thread_name = thread_name
         # Guards the attributes below.
         self._lock = threading.Lock()

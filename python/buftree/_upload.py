@@ -58,9 +58,9 @@ class BatchSource:
 
     def __init__(self, batch: Batch, *, copies_rows: bool = False) -> None:
         """With `copies_rows`, later changes to the buffers of a table or record batch are safe."""
-        is_in_memory = isinstance(batch, pa.Table | pa.RecordBatch)
-        self._batch = _copy_rows(batch) if is_in_memory and copies_rows else batch
-        self.is_repeatable = callable(batch) or is_in_memory
+        self.is_in_memory = isinstance(batch, pa.Table | pa.RecordBatch)
+        self._batch = _copy_rows(batch) if self.is_in_memory and copies_rows else batch
+        self._is_repeatable = callable(batch) or self.is_in_memory
         self.is_consumed = False
 
     def open_reader(self) -> pa.RecordBatchReader:
@@ -68,7 +68,7 @@ class BatchSource:
 
     def mark_started(self) -> None:
         """Records that rows are about to be read."""
-        self.is_consumed = not self.is_repeatable
+        self.is_consumed = not self._is_repeatable
 
 
 def _copy_rows(rows: pa.Table | pa.RecordBatch) -> pa.Table:
@@ -196,7 +196,7 @@ def upload_batch(
     """Sends one batch and returns its acknowledgement.
 
     An exception from `source` is raised in a SourceError. It prevents the commit marker, and so
-    does setting `cancellation` while rows remain.
+    does setting `cancellation` before the rows have ended.
     """
     with _wrap_source_errors():
         reader = source.open_reader()
@@ -216,6 +216,9 @@ def upload_batch(
                 raise CancelledError
             with gateway.translate_errors():
                 writer.write_batch(message)
+        # The caller may have resumed, and truncated the reader by another use of its connection.
+        if cancellation.is_set():
+            raise CancelledError
         with gateway.translate_errors():
             writer.write_metadata(encode_json({"commit": True}))
             writer.done_writing()

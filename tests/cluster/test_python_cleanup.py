@@ -4,12 +4,14 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
+from unittest import mock
 
 import pyarrow as pa
 import pytest
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster
 
 import buftree
+from buftree._gateways import Gateway
 
 _ROWS = pa.table({"id": [1]})
 
@@ -45,10 +47,46 @@ if ending == "closed_client":
 
 _OPEN_STREAM_PROGRAM = """
 import atexit, sys, threading
-atexit.register(lambda: print(threading.enumerate()))
 import buftree
 
 stream = buftree.connect(sys.argv[1]).open_result_stream(sys.argv[2])
+atexit._run_exitfuncs()
+print(threading.enumerate())
+"""
+
+_EARLY_EXIT_HANDLER_PROGRAM = """
+import atexit, sys, threading
+is_exiting = threading.Event()
+
+@atexit.register
+def finish_pipeline():
+    is_exiting.set()
+    print(len(list(results)))
+
+import pyarrow as pa
+import buftree
+
+def generate_batches():
+    batch = pa.table({"op": ["lookup"], "id": [1]})
+    yield batch
+    is_exiting.wait()
+    yield from [batch] * 2
+
+results = buftree.connect(sys.argv[1]).execute_many(sys.argv[2], generate_batches())
+next(results)
+"""
+
+# The long timeout keeps the pools from becoming idle on a slow machine.
+_ENDLESS_PIPELINE_PROGRAM = """
+import collections, itertools, sys, threading
+import pyarrow as pa
+import buftree
+
+buftree._threads._BOUNDED_IDLE_TIMEOUT_SECONDS = 3600
+batches = itertools.repeat(pa.table({"op": ["lookup"], "id": [1]}))
+results = buftree.connect(sys.argv[1]).execute_many(sys.argv[2], batches, max_pending_results=8)
+next(results)
+threading.Thread(target=collections.deque, args=[results, 0], daemon=True).start()
 """
 
 # A confirmation that never returns keeps a pool as busy as an endless source does.
@@ -137,6 +175,55 @@ def test_busy_daemon_thread_does_not_prevent_exit(
     client.create_table(table, _ROWS.schema, ["id"])
     _run_program(_BUSY_DAEMON_PROGRAM, cluster.directory, table)
     assert _list_pins(client, table) == []
+
+
+def test_endless_pipeline_that_moves_to_a_daemon_thread_does_not_prevent_exit(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    _run_program(_ENDLESS_PIPELINE_PROGRAM, cluster.directory, table)
+    assert _list_pins(client, table) == []
+
+
+def test_exit_handler_from_before_the_import_can_finish_a_pipeline(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    assert _run_program(_EARLY_EXIT_HANDLER_PROGRAM, cluster.directory, table) == "2\n"
+
+
+def _interrupt_action_once(monkeypatch: pytest.MonkeyPatch, action: str) -> None:
+    call_action = Gateway.call_action
+
+    def call_or_interrupt(gateway: Gateway, name: str, body: dict) -> dict:
+        if name != action:
+            return call_action(gateway, name, body)
+        monkeypatch.setattr(Gateway, "call_action", call_action)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Gateway, "call_action", call_or_interrupt)
+
+
+@pytest.mark.parametrize("action", ["close_session", "confirm"])
+def test_execute_that_is_interrupted_in_an_action_discards_its_result(
+    client: buftree.Client, table: str, monkeypatch: pytest.MonkeyPatch, action: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    _interrupt_action_once(monkeypatch, action)
+    with pytest.raises(KeyboardInterrupt):
+        client.execute(table, pa.table({"op": ["lookup"], "id": [1]}))
+    assert _list_pins(client, table) == []
+
+
+def test_sort_that_is_interrupted_in_drop_table_drops_it(
+    client: buftree.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create_table = mock.Mock(wraps=client.create_table)
+    monkeypatch.setattr(client, "create_table", create_table)
+    _interrupt_action_once(monkeypatch, "drop_table")
+    with pytest.raises(KeyboardInterrupt):
+        client.sort(_ROWS, ["id"])
+    assert create_table.call_args.args[0] not in [info.name for info in client.list_tables()]
 
 
 def test_interrupted_execute_discards_its_result(

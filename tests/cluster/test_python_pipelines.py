@@ -1,12 +1,14 @@
 """Pipelines of the Python client whose source blocks, or whose consumer crashes."""
 
 import contextlib
+import functools
+import itertools
 import queue
 import sqlite3
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pyarrow as pa
 import pytest
@@ -176,21 +178,22 @@ def test_ended_execute_many_discards_the_results_of_batches_in_flight(
 
 
 def test_generator_that_a_failed_pipeline_is_reading_is_refused(
-    client: buftree.Client, counters: str
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     source = queue.SimpleQueue()
     is_waiting = threading.Event()
 
-    def fail_once_waiting() -> pa.Table:
+    def upload_once_waiting(*arguments: object) -> dict:
         assert is_waiting.wait(TIMEOUT_SECONDS)
-        return pa.table({"unknown": [1]})
+        return upload_batch(*arguments)
 
-    def generate_batches() -> Iterator[object]:
-        yield fail_once_waiting
+    def generate_batches() -> Iterator[pa.Table]:
+        yield pa.table({"unknown": [1]})
         is_waiting.set()
         with contextlib.suppress(queue.Empty):
             yield source.get(timeout=TIMEOUT_SECONDS)
 
+    monkeypatch.setattr("buftree._committer.upload_batch", upload_once_waiting)
     batches = generate_batches()
     with pytest.raises(buftree.InvalidInputError):
         list(client.execute_many(counters, batches))
@@ -225,3 +228,64 @@ def test_batch_that_an_ended_pipeline_took_is_not_applied_after_later_ones(
     assert list(client.execute_many(table, batches)) == []
     result = client.execute(table, pa.table({"op": ["lookup"], "id": [1]}))
     assert result["version"].to_pylist() == [2]
+
+
+@pytest.mark.parametrize("method", ["submit_many", "execute_many"])
+def test_batch_functions_and_their_iterable_may_share_a_connection(
+    client: buftree.Client, table: str, method: str
+) -> None:
+    schema = pa.schema({"id": pa.int64()})
+    query_count = 0
+
+    def run_query(ids: range) -> pa.RecordBatchReader:
+        """As in DuckDB, a reader ends without an error at the connection's next query."""
+        nonlocal query_count
+        query_count += 1
+        query_number = query_count
+        current_ids = itertools.takewhile(lambda _: query_number == query_count, ids)
+        rows = (pa.record_batch([[value]], schema=schema) for value in current_ids)
+        return pa.RecordBatchReader.from_batches(schema, rows)
+
+    def generate_functions() -> Iterator[Callable[[], pa.RecordBatchReader]]:
+        for first_id in range(0, 400, 100):
+            run_query(range(0))
+            yield functools.partial(run_query, range(first_id, first_id + 100))
+
+    client.create_table(table, schema, ["id"])
+    list(getattr(client, method)(table, generate_functions()))
+    assert client.execute(table, pa.table({"op": ["range"]}))["id"].to_pylist() == list(range(400))
+
+
+def test_reader_that_ends_after_its_pipeline_is_not_committed(
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    is_reading, has_ended = threading.Event(), threading.Event()
+    cancellations = []
+    has_uploaded = threading.Event()
+
+    def record_upload(*arguments: object) -> dict:
+        cancellations.append(arguments[-1])
+        try:
+            return upload_batch(*arguments)
+        finally:
+            if is_reading.is_set():
+                has_uploaded.set()
+
+    def generate_truncated_rows() -> Iterator[pa.RecordBatch]:
+        yield from _create_batch(2).to_batches()
+        is_reading.set()
+        has_ended.wait(TIMEOUT_SECONDS)
+
+    monkeypatch.setattr("buftree._committer.upload_batch", record_upload)
+    reader = pa.RecordBatchReader.from_batches(_create_batch(2).schema, generate_truncated_rows())
+    batches = [_create_batch(1), reader]
+    results = client.execute_resumable(
+        counters, batches, session=counters, is_stored=lambda _: False
+    )
+    next(results)
+    assert is_reading.wait(TIMEOUT_SECONDS)
+    results.close()
+    assert cancellations[-1].wait(TIMEOUT_SECONDS)
+    has_ended.set()
+    assert has_uploaded.wait(TIMEOUT_SECONDS)
+    assert client.open_session(counters, resume=True).next_counter == 1
