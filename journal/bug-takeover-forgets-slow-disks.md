@@ -10,3 +10,5 @@
 - **Cost.** One payload, which is empty without slow disks.
 - **Test.** `tests/cluster/test_slow_disk_takeover.py`. One case waits 100 s for the measurement to decay, and one stops the other nodes.
   Both first wait until each standby has had a response since the verdict: a takeover before that still loses it.
+  Both check the first `status` of the next term, and fail with 0.3.0. A check only 2 s later passed with it twice: the next coordinator moved data
+  to the node, and measured it again.

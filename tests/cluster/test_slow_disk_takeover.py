@@ -61,22 +61,21 @@ def slow_disk_cluster(tmp_path: Path) -> Iterator[BoundedCluster]:
         yield cluster
 
 
-def _force_takeover(cluster: BoundedCluster) -> None:
-    """Returns once the next coordinator has compared the disks with a report of node 3."""
+def _assert_slow_after_takeover(cluster: BoundedCluster) -> None:
     status = _read_status(cluster)
     (active,) = (item for item in status["processes"] if item["state"] == "active")
     cluster.kill_server(f"coordinator{active['id']}")
-    cluster.wait_for_status(
-        lambda later: later["term"] > status["term"] and later["processes"][3]["counters"]
-    )
+    # A coordinator without the verdict moves data to node 3, which soon proves it slow again.
+    assert _is_slow(cluster.wait_for_status(lambda later: later["term"] > status["term"]))
+    cluster.wait_for_status(lambda later: later["processes"][3]["counters"])
     time.sleep(_SUMMARY_SECONDS)
+    assert _is_slow(_read_status(cluster))
 
 
 def test_idle_slow_disk_is_still_named_after_a_takeover(slow_disk_cluster: BoundedCluster) -> None:
     # A measurement decays while its disk is idle.
     time.sleep(_IDLE_SECONDS)
-    _force_takeover(slow_disk_cluster)
-    assert _is_slow(_read_status(slow_disk_cluster))
+    _assert_slow_after_takeover(slow_disk_cluster)
 
 
 def test_slow_disk_is_still_named_after_a_takeover(slow_disk_cluster: BoundedCluster) -> None:
@@ -87,5 +86,4 @@ def test_slow_disk_is_still_named_after_a_takeover(slow_disk_cluster: BoundedClu
     cluster.wait_for_status(
         lambda status: all(node["state"] == "down" for node in status["processes"][:3])
     )
-    _force_takeover(cluster)
-    assert _is_slow(_read_status(cluster))
+    _assert_slow_after_takeover(cluster)
