@@ -14,5 +14,7 @@ for 0.8 s about every 5 s.
 | `test_drop_frees_space_on_a_completely_full_disk` | A durable batch has left the log | Failed once: the second batch was refused for disk space | It waits for the size of the log |
 | `test_late_results_stay_late_after_a_takeover` | Nodes that have just started have reported their log segments as complete | Failed in a full run: they were paused 0.5 s after their registration, and the state stayed "degraded" | It waits for the settled state before the pause |
 | The users of `BoundedCluster.read_command_lines` | Any `status` has every pid | Read: a coordinator's pid is 0 after a takeover, until it reports | It calls `get_processes`, which waits for the pids |
+| `test_range_with_records_of_the_largest_size_is_striped` | No node is declared down, so the range may be striped | Failed twice in 2 runs under TSan at a load average of 400: a starved node was down repeatedly | A node timeout of 1 h and a takeover timeout of 10 s |
+| `test_flood_has_no_mismatch` | A batch completes within the 3 s that are measured | Failed 3 times in 4 such runs: the rate was 0, with acknowledgements after 36 s | It requires measured batches and checked rows instead of a rate above 0. `FloodReportTest` checks the rate's value |
 
-No assertion is weaker. Two tests start 10 s later.
+Three tests start 10 s later.

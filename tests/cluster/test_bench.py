@@ -32,7 +32,10 @@ def test_flood_has_no_mismatch(
     )
     report = json.loads(output.stdout)
     assert report["mismatch_count"] == 0
-    assert report["ops_per_second_per_node"] > 0
+    assert report["measured_batch_count"] > 0
+    assert report["checked_row_count"] > 0
+    # The rate counts only what completes within `--seconds`, which may be nothing.
+    assert report["ops_per_second_per_node"] == report["ops_per_second"] / 4
 
 
 def test_flood_has_no_mismatch_with_a_network_thread_and_sorting_workers() -> None:
