@@ -1,9 +1,12 @@
-# ThreadSanitizer reported a race on a buffer of an Arrow file now and then
+# ThreadSanitizer reported a race on an Arrow buffer now and then
 
-- **Found by** a full run, in `test_sort_is_stable`.
-- **Symptom.** The deleter of a buffer that `PooledFile::ReadAt` had created on one of Arrow's I/O threads raced with its release on another.
-- **Cause.** By reading, no race: the release is ordered by the `shared_ptr`'s reference count, whose atomic operations run inside Arrow's
-  library, which is not instrumented.
-- **Fix.** A suppression for that deleter in `scripts/tsan.supp`.
-- **Cost.** A real race in the release of such a buffer would not be reported.
-- **Test.** Sorting eight Arrow files under the sanitizer: 6 reports in 310 runs without the suppression, and none in 315 with it.
+- **Found by** a full run, in `test_sort_is_stable`, and by a run of `test_flood_has_no_mismatch` on an overloaded machine.
+- **Symptom.** The last release of a `shared_ptr` read its control block, and seemed to race with the construction of that block on another thread.
+  In `sort` it is a `ResizableBuffer` of `PooledFile::ReadAt`; in the flood, a `Buffer` of an upload that a gRPC thread releases.
+- **Cause.** By reading, no race: the release is ordered by the reference count, whose atomic operations run inside Arrow's
+  libraries, which are not instrumented.
+- **Fix.** `scripts/tsan.supp` ignores races with the allocator calls on the control blocks of these two types.
+- **First attempt.** A suppression of every frame of the `ResizableBuffer` deleter. A review found it too broad, because the release of the buffer's
+  memory runs below that deleter. It also missed the `Buffer`.
+- **Test.** Sorting 300 Arrow files under the sanitizer: 2 of 30 runs had a report without a suppression. With it, none of 180 had one, and
+  it matched in 26. The flood's report appeared once in 4 runs, and its stack has the suppressed frame.
