@@ -16,7 +16,9 @@
   process runs from another directory with the same gateway addresses.
 - **Not chosen:** refusing every such directory without a visible process would also refuse the original, from another PID namespace
   or before its start.
-- **Left:** the check is made once, when a client connects. It misses an original that starts later, or that the client cannot see.
-  The old path is stored only inside the control log. `test_known_issues_clients.py` has the expected failure.
-- **Cost:** one scan of `/proc` for each client of such a directory; not measured.
-- **Test:** `test_stopped_copy_of_an_older_version_does_not_reach_its_original`.
+- **Second fix:** the check was made once, when a client connected, and missed an original that started later. It now precedes each try until
+  a gateway has answered, and also fails once the copy has got its own addresses.
+- **Limit:** the old path is stored only inside the control log, so an original whose processes the client cannot see is still reached.
+- **Cost:** one scan of `/proc` for each such try; not measured.
+- **Tests:** `test_stopped_copy_of_an_older_version_does_not_reach_its_original`, and
+  `test_waiting_client_of_a_stopped_copy_does_not_reach_an_original_that_starts_later`.

@@ -9,8 +9,16 @@
   snapshot. That covers every client, and a cluster that is replaced between two retries. A writer ends the plan's pin
   only if its tickets are valid for it. The commit time would not do, because records that are merged lose theirs.
 - **Cost.** 9 bytes for each history record and 10 for each pin, and one more call when an export ends; speed not
-  measured. A plan of 0.2.0 has no `snapshot`, and is resumed unchecked. `--resume` still accepts a complete export of
-  the other copy as it is, because a cluster forgets the terms of old sequence numbers. `test_known_issues_clients.py` shows
-  that. Not tried: a `snapshot` in the manifest could be compared while the sequence number is still exportable.
+  measured. A plan of 0.2.0 has no `snapshot`, and is resumed unchecked.
 - **Tests.** `test_export_is_resumed_only_on_a_copy_with_the_same_batches` in `test_export_safety.py`, and
   `ExportRetentionTest.PinHasTheTermThatCommittedItsSequenceAfterRecordsAreMerged`.
+
+## A complete export of the other copy was accepted
+
+- **Cause.** A manifest had no `snapshot`, and a cluster forgets the terms of old sequence numbers after minutes.
+- **Fix.** Plans and manifests have a `lineage`: the snapshot, and the control log's term and index at the pin. `check_lineage` accepts it if the log
+  contains that position, which it knows for 1,000 terms. Otherwise it pins the sequence number and compares the snapshots.
+- **Not chosen.** The term alone would miss a copy of a running cluster, whose original goes on in the same term.
+- **Cost.** A new action and field, which older versions ignore. A copy with the same batches, or a cluster whose control log was recovered from before
+  the export, is refused once the sequence number is too old. Exports and gateways up to 0.3.1 have no lineage, and are not checked.
+- **Test.** `test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches`.

@@ -7,4 +7,8 @@
 **Cause.** `GetStoredSessionName` hashes the names of the token and the session. The `release_pins` action
 passes its `session` field on unchanged.
 
-**Still open.** No fix has been attempted.
+**Fix.** The gateway releases the name itself, and its hash for each read-only token that it accepts. A revoked token's session needs the text from `list-pins`.
+
+**Cost.** One control log entry for each read-only token. Sessions of one name under different tokens are released together.
+
+**Test.** `test_pins_of_a_read_only_session_are_released_by_name`.

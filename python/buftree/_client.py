@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from buftree import _export_directory, _results, _sort
 from buftree._batch_queue import BatchQueue
-from buftree._cluster_directory import read_gateway_addresses
+from buftree._cluster_directory import create_address_check, read_gateway_addresses
 from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._credentials import Credentials
 from buftree._errors import (
@@ -435,11 +435,14 @@ def connect(
     if not cluster:
         raise InvalidInputError("no cluster is named: pass `cluster` or set BUFTREE_CLUSTER")
     credentials = credentials or os.environ.get("BUFTREE_CREDENTIALS")
+    check_addresses = None
     if isinstance(cluster, str | os.PathLike):
         if os.path.isdir(cluster):
             if not credentials and Path(cluster, "credentials/tokens.json").exists():
                 credentials = Path(cluster, "credentials/clients/writer")
-            cluster = read_gateway_addresses(Path(cluster))
+            directory = Path(cluster)
+            cluster = read_gateway_addresses(directory)
+            check_addresses = create_address_check(directory, cluster)
         else:
             cluster = [address.strip() for address in os.fspath(cluster).split(",")]
     for address in cluster:
@@ -447,4 +450,4 @@ def connect(
         if not host or not port.isdecimal():
             raise InvalidInputError(f"cluster {address!r} is neither a directory nor HOST:PORT")
     loaded_credentials = Credentials.load(Path(credentials)) if credentials else None
-    return Client(GatewayPool(cluster, retry_timeout, loaded_credentials))
+    return Client(GatewayPool(cluster, retry_timeout, loaded_credentials, check_addresses))

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+from collections.abc import Callable
 from pathlib import Path
 
 from buftree._errors import InvalidInputError
@@ -59,3 +60,23 @@ def read_gateway_addresses(cluster_directory: Path) -> list[str]:
             "gateway addresses; `buftree cluster start` gives it its own"
         )
     return addresses
+
+
+def create_address_check(
+    cluster_directory: Path, addresses: list[str]
+) -> Callable[[], None] | None:
+    """Returns a function that raises once `addresses` are those of the cluster's copy or original.
+
+    Returns None if the directory records its path, which `read_gateway_addresses` has checked.
+    """
+    # The working directory may change.
+    directory = cluster_directory.absolute()
+
+    def check_addresses() -> None:
+        if addresses[0] not in read_gateway_addresses(directory):
+            raise InvalidInputError(
+                f"cluster {str(directory)!r} has new gateway addresses; connect again"
+            )
+
+    config = json.loads((directory / _CONFIG_NAME).read_text())
+    return None if "directory" in config else check_addresses

@@ -48,9 +48,13 @@ def export_table(
                 raise
     with _open_plan(directory) as plan:
         if plan is None:
-            _check_is_requested_export(files.read_manifest(directory), table, sequence, selection)
-            return _accept_complete_export(gateways, directory)
+            manifest = files.read_manifest(directory)
+            _check_is_requested_export(manifest, table, sequence, selection)
+            _check_is_of_cluster(gateways, manifest)
+            return _accept_manifest(directory, None)
         _check_is_requested_export(_start_manifest(plan), table, sequence, selection)
+        if (directory / files.MANIFEST_NAME).exists():
+            _check_is_of_cluster(gateways, _start_manifest(plan))
         writer = _ExportWriter(gateways, directory, plan, part_bytes)
         manifest = writer.write_files(thread_count)
     # In another cluster or a copy of this one, the pin's id may belong to another export.
@@ -97,6 +101,7 @@ def _create_plan(
         "table_id": pin.table_id or "",
         "schema": format_schema(schema, description["schema"]["key"]),
         "selection": pin.selection,
+        "lineage": pin.lineage,
         "pin": {"id": pin.id, "sequence": pin.sequence, "tickets": pin.tickets},
     }
     if not files.write_plan(directory, plan):
@@ -127,24 +132,36 @@ def _start_manifest(plan: JsonObject) -> JsonObject:
         "table": plan["table"],
         "table_id": plan["table_id"],
         "export_id": plan["id"],
+        "lineage": plan.get("lineage", ""),
         "sequence": plan["pin"]["sequence"],
         "selection": plan["selection"],
     }
 
 
-def _accept_complete_export(gateways: GatewayPool, directory: Path) -> JsonObject:
-    manifest = files.read_manifest(directory)
-    table, table_id = manifest["table"], manifest.get("table_id")
-    actual_id = table_id
-    # A complete export needs neither the cluster nor its table.
-    with contextlib.suppress(BuftreeError):
+def _check_is_of_cluster(gateways: GatewayPool, manifest: JsonObject) -> None:
+    """Raises InvalidInputError if the table has other rows as of the manifest's sequence number."""
+    table, table_id, lineage = manifest["table"], manifest.get("table_id"), manifest.get("lineage")
+    try:
         actual_id = gateways.call_action("describe_table", table=table).get("table_id")
+    except BuftreeError:
+        # A complete export needs neither the cluster nor its table.
+        return
+    message = f"output_directory holds an export of table {table!r} of"
     if table_id and actual_id != table_id:
-        raise InvalidInputError(
-            f"output_directory holds an export of table {table!r} of another cluster, "
-            "or from before it was created again"
+        raise InvalidInputError(f"{message} another cluster, or from before it was created again")
+    if not lineage:
+        return
+    try:
+        reply = gateways.call_action(
+            "check_lineage", table=table, sequence=manifest["sequence"], lineage=lineage
         )
-    return _accept_manifest(directory, None)
+    except InvalidInputError:
+        # A gateway up to 0.3.1 lacks the action.
+        return
+    if not reply["has_batches"]:
+        raise InvalidInputError(
+            f"{message} a copy of this cluster that may have taken other batches"
+        )
 
 
 def _accept_manifest(directory: Path, plan: JsonObject | None) -> JsonObject:

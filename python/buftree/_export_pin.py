@@ -22,6 +22,8 @@ class ExportPin:
     selection: JsonObject
     # See TableInfo.id.
     table_id: str | None
+    # For check_lineage. Empty from a gateway up to 0.3.1.
+    lineage: str = ""
 
     @classmethod
     def begin(
@@ -45,6 +47,7 @@ class ExportPin:
             tickets,
             selection,
             metadata.get("table_id"),
+            metadata.get("lineage", ""),
         ), info.schema
 
     def is_of_table(self, description: JsonObject) -> bool:

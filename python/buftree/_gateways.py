@@ -206,8 +206,14 @@ class GatewayPool:
     """Distributes calls over the gateways whose connection has not failed recently. Thread-safe."""
 
     def __init__(
-        self, addresses: Sequence[str], retry_timeout: float, credentials: Credentials | None
+        self,
+        addresses: Sequence[str],
+        retry_timeout: float,
+        credentials: Credentials | None,
+        check_addresses: Callable[[], None] | None = None,
     ) -> None:
+        """`check_addresses` precedes each try of a call until one has succeeded, and may raise."""
+        self._check_addresses = check_addresses
         self._gateways = [Gateway(address, credentials) for address in addresses]
         self._retry_timeout = retry_timeout
         # A retry of a batch makes one call of each kind, so a shared counter would skip gateways.
@@ -234,8 +240,12 @@ class GatewayPool:
         retry_policy = self.create_retry_policy()
         may_be_applied = False
         while True:
+            if check_addresses := self._check_addresses:
+                check_addresses()
             try:
-                return call(self.select_gateway())
+                result = call(self.select_gateway())
+                self._check_addresses = None
+                return result
             except BuftreeError as error:
                 may_be_applied |= isinstance(error, UnknownOutcomeError)
                 if may_be_applied and isinstance(error, RefusedError):

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/parse_number.h"
+#include "cluster/cluster_config.h"
 #include "cluster/local_cluster.h"
 #include "console/command.h"
 
@@ -38,6 +39,10 @@ Result<Client> ConnectToCluster(const ConnectionOptions& options) {
   ClientOptions client_options = options.client;
   ARROW_ASSIGN_OR_RAISE(client_options.credentials,
                         ResolveCredentials(options.cluster, options.credentials_directory));
+  if (LacksRecordedPath(options.cluster)) {
+    client_options.check_addresses =
+        std::bind_front(CheckGatewayAddresses, options.cluster, addresses);
+  }
   return Client::Connect(addresses, client_options);
 }
 

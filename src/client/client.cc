@@ -87,6 +87,13 @@ Status Client::DropTable(const std::string& name) const {
   return MakeUnknownOutcome(current.status().message());
 }
 
+Result<bool> Client::CheckLineage(const std::string& table, uint64_t sequence,
+                                  const std::string& lineage) const {
+  const json body = {{"table", table}, {"sequence", sequence}, {"lineage", lineage}};
+  ARROW_ASSIGN_OR_RAISE(const json reply, CallReadOnlyAction(*gateways_, "check_lineage", body));
+  return GetReplyField<bool>(reply, "has_batches");
+}
+
 Result<TableDescription> Client::FindResultTable(uint64_t sequence) const {
   // A result stream does not name its table, but a ticket that names another table is invalid.
   json ticket = {{"type", "results"}, {"sequences", json::array({sequence})}};

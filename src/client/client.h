@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,6 +25,8 @@ struct ClientOptions {
   Duration retry_timeout = std::chrono::seconds(10);
   // With these, connections use TLS and calls carry the token.
   std::optional<ClientCredentials> credentials;
+  // If set, precedes each try of an action until one has succeeded. Its error ends the action.
+  std::function<Status()> check_addresses;
 };
 
 struct TableDescription {
@@ -49,6 +52,10 @@ class Client {
   Result<TableDescription> DescribeTable(const std::string& name) const;
   Result<std::vector<TableDescription>> ListTables() const;
   Status DropTable(const std::string& name) const;
+
+  // Returns the `has_batches` of check_lineage in docs/protocol.md.
+  Result<bool> CheckLineage(const std::string& table, uint64_t sequence,
+                            const std::string& lineage) const;
 
   // Returns the table of a batch whose results are unconfirmed, or Invalid if there is none.
   Result<TableDescription> FindResultTable(uint64_t sequence) const;

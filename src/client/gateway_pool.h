@@ -85,6 +85,7 @@ class GatewayPool {
   std::vector<std::unique_ptr<GatewayConnection>> connections_;
   std::vector<std::unique_ptr<GatewayConnection>> long_timeout_connections_;
   std::atomic<size_t> next_indices_[4];
+  std::atomic<bool> has_reply_ = false;
 };
 
 // Options for calls that return at once, and for calls that stream record batches.

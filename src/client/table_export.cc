@@ -102,6 +102,7 @@ Result<std::unique_ptr<TableExport>> TableExport::Begin(const Client& client,
   std::unique_ptr<TableExport> table_export(
       new TableExport(client, std::move(pin), /*owns_pin=*/true));
   table_export->table_id_ = GetReplyField<std::string>(metadata, "table_id").ValueOr("");
+  table_export->lineage_ = GetReplyField<std::string>(metadata, "lineage").ValueOr("");
   return table_export;
 }
 

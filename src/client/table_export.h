@@ -63,6 +63,9 @@ class TableExport {
   // TableDescription::id of the pinned table. Empty after Attach.
   const std::string& table_id() const { return table_id_; }
 
+  // For check_lineage in docs/protocol.md. Empty after Attach, and from a gateway up to 0.3.1.
+  const std::string& lineage() const { return lineage_; }
+
   // Leaves the pin in place on destruction.
   void KeepPin() { owns_pin_ = false; }
 
@@ -81,6 +84,7 @@ class TableExport {
   Client client_;
   ExportPin pin_;
   std::string table_id_;
+  std::string lineage_;
   bool owns_pin_;
 };
 

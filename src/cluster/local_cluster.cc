@@ -233,6 +233,14 @@ Result<std::vector<std::string>> ResolveGatewayAddresses(const std::string& clus
   return addresses;
 }
 
+Status CheckGatewayAddresses(const std::string& cluster,
+                             const std::vector<std::string>& addresses) {
+  ARROW_ASSIGN_OR_RAISE(const auto current_addresses, ResolveGatewayAddresses(cluster));
+  if (addresses.empty() || std::ranges::contains(current_addresses, addresses.front()))
+    return Status::OK();
+  return Status::Invalid("--cluster '", cluster, "' has new gateway addresses; repeat the command");
+}
+
 Result<std::optional<ClientCredentials>> ResolveCredentials(
     const std::string& cluster, const std::filesystem::path& credentials_directory) {
   if (!credentials_directory.empty()) return ClientCredentials::Load(credentials_directory);

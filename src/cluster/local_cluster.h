@@ -84,6 +84,10 @@ Status RetireLocalNodes(const std::string& cluster, const std::vector<uint32_t>&
 // "host:port" addresses separated by commas. Returns Status::Invalid if it is neither.
 Result<std::vector<std::string>> ResolveGatewayAddresses(const std::string& cluster);
 
+// Returns Invalid if `addresses`, which ResolveGatewayAddresses has returned for `cluster`, have
+// since become those of its copy or original.
+Status CheckGatewayAddresses(const std::string& cluster, const std::vector<std::string>& addresses);
+
 // Returns the credentials for a `--cluster` value: those in `credentials_directory` unless it is
 // empty, or else a secure local cluster's read-write ones, or else none.
 Result<std::optional<ClientCredentials>> ResolveCredentials(

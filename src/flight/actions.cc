@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <string_view>
 #include <utility>
 
@@ -130,6 +131,16 @@ Reply EndExport(ServerContext& context, const Caller& caller, const JsonRequest&
   co_return MakeEmptyReply(co_await context.CallGateway(&Gateway::EndExport, export_id));
 }
 
+Reply CheckLineage(ServerContext& context, const Caller& caller, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string table, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const uint64_t sequence, request.GetInteger("sequence"));
+  BUFTREE_CO_ASSIGN(const std::string lineage, request.GetString("lineage"));
+  BUFTREE_CO_ASSIGN(const bool has_batches,
+                    co_await context.CallGateway(&Gateway::CheckLineage, table, sequence, lineage,
+                                                 GetOwnerId(caller)));
+  co_return Json{{"has_batches", has_batches}};
+}
+
 Reply ListPins(ServerContext& context, const Caller&, const JsonRequest&) {
   BUFTREE_CO_ASSIGN(const std::string pins, co_await context.CallGateway(&Gateway::ListPins));
   co_return Json::parse(pins, nullptr, /*allow_exceptions=*/false);
@@ -145,9 +156,18 @@ Reply ReleasePins(ServerContext& context, const Caller&, const JsonRequest& requ
     BUFTREE_CO_ASSIGN(session, request.GetString("session"));
   }
   BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
-  BUFTREE_CO_ASSIGN(const uint64_t count,
-                    co_await context.CallGateway(&Gateway::ReleasePins, table, session, revision));
-  co_return Json{{"released_count", count}};
+  // Each read-only token has its own session of that name.
+  std::set<std::optional<std::string>> stored_names = {session};
+  for (const Caller& caller : context.token_callers) {
+    if (session) stored_names.insert(GetStoredSessionName(caller, *session));
+  }
+  uint64_t released_count = 0;
+  for (const std::optional<std::string>& name : stored_names) {
+    BUFTREE_CO_ASSIGN(const uint64_t count,
+                      co_await context.CallGateway(&Gateway::ReleasePins, table, name, revision));
+    released_count += count;
+  }
+  co_return Json{{"released_count", released_count}};
 }
 
 Reply GetStatus(ServerContext& context, const Caller&, const JsonRequest&) {
@@ -193,6 +213,7 @@ const std::map<std::string, Action>& GetActions() {
       {"list_pins", {ListPins, {}}},
       {"release_pins", {ReleasePins, {"table", "session", "revision"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},
+      {"check_lineage", {CheckLineage, {"table", "sequence", "lineage"}, Access::kReadOnly}},
       {"set_node_mode", {SetNodeMode, {"node", "mode", "revision"}}},
       {"status", {GetStatus, {}, Access::kReadOnly}}};
   return actions;

@@ -99,6 +99,7 @@ Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& req
                                              /*ordered=*/true,
                                              FormatJson({{"export", std::to_string(pin.id)},
                                                          {"sequence", pin.sequence},
+                                                         {"lineage", pin.lineage},
                                                          {"table_id", FormatTableId(pin.table)}})));
   return info.SerializeToString();
 }

@@ -148,7 +148,8 @@ class FlightServerImpl final : public FlightServer {
   // Also lets the connections of revoked tokens time out.
   void PublishTokenOwners() {
     std::set<uint64_t> owners;
-    for (const Caller& caller : tokens_->GetCallers()) owners.insert(GetOwnerId(caller));
+    context_.token_callers = tokens_->GetCallers();
+    for (const Caller& caller : context_.token_callers) owners.insert(GetOwnerId(caller));
     context_.token_counts = {};
     for (const uint64_t owner : owners) context_.token_counts.AddOwner(owner);
     for (const auto& connection : std::set(connections_)) {

@@ -7,6 +7,7 @@
 #include <type_traits>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "base/runtime.h"
 #include "base/task.h"
@@ -14,6 +15,7 @@
 #include "flight/budget.h"
 #include "flight/schema_cache.h"
 #include "gateway/gateway.h"
+#include "security/token_list.h"
 
 namespace buftree {
 
@@ -56,6 +58,7 @@ class ServerContext {
   Runtime& runtime;
   // Of the tokens that the server accepts.
   TokenCounts token_counts;
+  std::vector<Caller> token_callers;
 
   // Only `incoming` and `outgoing` are held while waiting for a client; a holder that delays others
   // is ended by GrpcCall::CheckTransferTime. A budget has guarantees if an idle client can hold it

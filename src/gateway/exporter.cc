@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <chrono>
 #include <format>
+#include <ranges>
 #include <utility>
 
+#include "base/parse_number.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -29,6 +31,23 @@ std::string FormatSnapshotId(const wire::ExportRecord& pin) {
   return std::format("{:x}-{}", pin.term(), pin.end_stamp());
 }
 
+std::string FormatLineage(const std::string& snapshot_id, const wire::LogPosition& position) {
+  return std::format("{}/{}/{}", snapshot_id, position.term(), position.index());
+}
+
+// Returns the arguments of FormatLineage.
+Result<std::pair<std::string, wire::LogPosition>> ParseLineage(const std::string& lineage) {
+  const auto fields =
+      lineage | std::views::split('/') | std::ranges::to<std::vector<std::string>>();
+  const auto term = fields.size() == 3 ? ParseNumber<uint64_t>(fields[1]) : std::nullopt;
+  const auto index = term ? ParseNumber<uint64_t>(fields[2]) : std::nullopt;
+  if (!term || !index) return Status::Invalid("the field \"lineage\" is malformed");
+  wire::LogPosition position;
+  position.set_term(*term);
+  position.set_index(*index);
+  return std::pair(fields[0], position);
+}
+
 }  // namespace
 
 Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
@@ -43,6 +62,7 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(outcome.request_id()));
   ExportInfo info{
       .id = pin.id(), .sequence = outcome.sequence(), .snapshot_id = FormatSnapshotId(pin)};
+  info.lineage = FormatLineage(info.snapshot_id, state_.GetPosition());
   const auto layout = state_.GetLayout(state_.FindLayoutId(pin.end_stamp()));
   for (const Layout::Interval& interval : layout->SplitRange(GetTableRange(pin.table_id()))) {
     if (interval.striping != nullptr) {
@@ -71,6 +91,20 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
 Task<Result<std::string>> Exporter::GetSnapshotId(uint64_t export_id) {
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(export_id));
   co_return FormatSnapshotId(pin);
+}
+
+Task<Result<bool>> Exporter::CheckLineage(std::string table_name, uint64_t sequence,
+                                          std::string lineage, uint64_t owner) {
+  BUFTREE_CO_ASSIGN(const auto parsed, ParseLineage(lineage));
+  BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+  if (state_.ContainsPosition(parsed.second)) co_return true;
+  // The logs may have diverged after `sequence`.
+  const Result<ExportInfo> pin =
+      co_await BeginExport(std::move(table_name), sequence, Duration::zero(), owner);
+  if (pin.status().IsInvalid()) co_return false;
+  if (!pin.ok()) co_return pin.status();
+  BUFTREE_CO_RETURN_NOT_OK(co_await EndExport(pin->id));
+  co_return pin->snapshot_id == parsed.first;
 }
 
 Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange range) {

@@ -27,6 +27,8 @@ class Exporter {
                                        Duration idle_timeout, uint64_t owner);
   Task<Result<wire::ExportRecord>> FindExport(uint64_t export_id);
   Task<Result<std::string>> GetSnapshotId(uint64_t export_id);
+  Task<Result<bool>> CheckLineage(std::string table_name, uint64_t sequence, std::string lineage,
+                                  uint64_t owner);
   Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range);
   Task<Status> EndExport(uint64_t export_id);
 

@@ -171,6 +171,13 @@ class GatewayProcess final : public Gateway {
     return exporter_.GetSnapshotId(export_id);
   }
 
+  Task<Result<bool>> CheckLineage(std::string table_name, uint64_t sequence, std::string lineage,
+                                  uint64_t owner) override {
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("table", table_name));
+    co_return co_await exporter_.CheckLineage(std::move(table_name), sequence, std::move(lineage),
+                                              owner);
+  }
+
   Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) override {
     return exporter_.ReadExport(export_id, std::move(range));
   }

@@ -110,6 +110,8 @@ struct ExportInfo {
   std::vector<KeyRange> ranges;
   // Equal for all pins of `sequence`, except in a copy of the cluster that has other batches.
   std::string snapshot_id;
+  // `snapshot_id` and the control log's position, which a cluster recognizes for much longer.
+  std::string lineage;
 };
 
 struct ExportChunk {
@@ -198,6 +200,10 @@ class Gateway {
   virtual Task<Result<TableInfo>> GetExportTable(uint64_t export_id) = 0;
   // Returns ExportInfo::snapshot_id.
   virtual Task<Result<std::string>> GetSnapshotId(uint64_t export_id) = 0;
+  // Returns whether this cluster is known to have the batches of the export of `sequence` that had
+  // `lineage`. Takes a brief pin for `owner`, unless its log continues that of the export.
+  virtual Task<Result<bool>> CheckLineage(std::string table_name, uint64_t sequence,
+                                          std::string lineage, uint64_t owner) = 0;
   // Reads about 1 MiB from the start of `range`, through any gateway. Continuing with
   // `remaining_range` reuses the replica's read-ahead.
   virtual Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) = 0;

@@ -37,7 +37,8 @@ Manifest StartManifest(const ExportPlan& plan) {
           .schema = plan.schema,
           .selection = plan.selection,
           .table_id = plan.table_id,
-          .export_id = plan.id};
+          .export_id = plan.id,
+          .lineage = plan.lineage};
 }
 
 // Returns whether `manifest` completes `plan`. The manifests of version 1 plans may have no id.
@@ -270,7 +271,8 @@ Status StartExport(const Client& client, const std::string& table, const ExportO
                         .table_id = description.id,
                         .schema = schema,
                         .pin = table_export->pin(),
-                        .selection = options.selection};
+                        .selection = options.selection,
+                        .lineage = table_export->lineage()};
   ARROW_ASSIGN_OR_RAISE(const bool is_created, CreatePlan(directory, plan));
   if (!is_created && !options.resumes) {
     return Status::Invalid("another export is writing to '", directory.string(), "'");
@@ -319,23 +321,43 @@ Result<ExportSummary> AcceptManifest(const std::string& table, const ExportOptio
   return SummarizeManifest(manifest);
 }
 
+// Returns Invalid if the cluster's table has other rows as of the sequence number of `manifest`.
+Status CheckIsOfCluster(const Client& client, const Manifest& manifest, const fs::path& directory) {
+  // A complete export needs neither the cluster nor its table.
+  const Result<TableDescription> description = client.DescribeTable(manifest.table);
+  if (!description.ok()) return Status::OK();
+  const auto make_error = [&](std::string_view origin) {
+    return Status::Invalid("'", directory.string(), "' holds an export of table '", manifest.table,
+                           "' of ", origin);
+  };
+  if (!manifest.table_id.empty() && description->id != manifest.table_id) {
+    return make_error("another cluster, or from before it was created again");
+  }
+  if (manifest.lineage.empty()) return Status::OK();
+  const Result<bool> has_batches =
+      client.CheckLineage(manifest.table, manifest.sequence, manifest.lineage);
+  // A gateway up to 0.3.1 lacks the action.
+  if (!has_batches.ok())
+    return has_batches.status().IsInvalid() ? Status::OK() : has_batches.status();
+  if (*has_batches) return Status::OK();
+  return make_error("a copy of this cluster that may have taken other batches");
+}
+
 Result<ExportSummary> AcceptCompleteExport(const Client& client, const std::string& table,
                                            const ExportOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Manifest manifest, ReadManifest(options.directory));
   ARROW_RETURN_NOT_OK(CheckIsRequestedExport(manifest, table, options));
-  // A complete export needs neither the cluster nor its table.
-  const Result<TableDescription> description = client.DescribeTable(table);
-  if (description.ok() && !manifest.table_id.empty() && description->id != manifest.table_id) {
-    return Status::Invalid("'", options.directory.string(), "' holds an export of table '", table,
-                           "' of another cluster, or from before it was created again");
-  }
+  ARROW_RETURN_NOT_OK(CheckIsOfCluster(client, manifest, options.directory));
   return AcceptManifest(table, options, nullptr);
 }
 
 Result<ExportSummary> WritePlan(const Client& client, const ExportPlan& plan,
                                 const ExportOptions& options) {
   const fs::path& directory = options.directory;
-  if (PathExists(directory / kManifestName)) return AcceptManifest(plan.table, options, &plan);
+  if (PathExists(directory / kManifestName)) {
+    ARROW_RETURN_NOT_OK(CheckIsOfCluster(client, StartManifest(plan), directory));
+    return AcceptManifest(plan.table, options, &plan);
+  }
   if (options.is_plan_only) return ExportSummary{.sequence = plan.pin.sequence};
   ARROW_ASSIGN_OR_RAISE(TableSchema schema, TableSchema::Parse(plan.schema.dump()));
   ExportWriter writer(client, plan, std::move(schema), options);

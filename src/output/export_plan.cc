@@ -23,11 +23,12 @@ void from_json(const Json& object, ExportPlan& plan) {
   object.at("pin").get_to(plan.pin);
   plan.id = object.value("id", plan.pin.id);
   plan.table_id = object.value("table_id", "");
+  plan.lineage = object.value("lineage", "");
   plan.selection = nlohmann::json(object.value("selection", Json::object()));
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(ExportPlan, version, id, table, table_id, schema,
-                                                  pin, selection)
+                                                  pin, selection, lineage)
 
 namespace {
 

@@ -28,6 +28,8 @@ struct ExportPlan {
   nlohmann::ordered_json schema;
   ExportPin pin;
   ExportSelection selection;
+  // See TableExport::lineage.
+  std::string lineage;
 };
 
 // Returns false, and changes nothing, if `directory` has a plan.

@@ -15,6 +15,7 @@ struct StoredManifest {
   std::string table;
   std::string table_id;
   std::string export_id;
+  std::string lineage;
   uint64_t sequence = 0;
   uint64_t row_count = 0;
   nlohmann::ordered_json schema;
@@ -23,7 +24,8 @@ struct StoredManifest {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredManifest, version, table, table_id, export_id,
-                                                sequence, row_count, schema, selection, parts)
+                                                lineage, sequence, row_count, schema, selection,
+                                                parts)
 
 }  // namespace
 
@@ -51,7 +53,7 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
   Manifest manifest{std::move(stored.table),          stored.sequence,
                     std::move(stored.schema),         std::move(stored.parts),
                     nlohmann::json(stored.selection), std::move(stored.table_id),
-                    std::move(stored.export_id)};
+                    std::move(stored.export_id),      std::move(stored.lineage)};
   if (manifest.parts.empty() || manifest.CountRows() != stored.row_count) {
     return Status::Invalid("the parts in '", path.string(), "' do not add up to its row_count");
   }
@@ -69,6 +71,7 @@ Status WriteManifest(const std::filesystem::path& directory, const Manifest& man
       StoredManifest{.table = manifest.table,
                      .table_id = manifest.table_id,
                      .export_id = manifest.export_id,
+                     .lineage = manifest.lineage,
                      .sequence = manifest.sequence,
                      .row_count = manifest.CountRows(),
                      .schema = manifest.schema,

@@ -42,6 +42,8 @@ struct Manifest {
   // TableDescription::id and ExportPlan::id. Empty from `sort`, and from versions before 0.3.0.
   std::string table_id;
   std::string export_id;
+  // See TableExport::lineage.
+  std::string lineage;
 
   uint64_t CountRows() const;
 };

@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from local_cluster import LocalCluster, run_buftree
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_buftree
 
 import buftree
 
@@ -88,3 +90,41 @@ def test_stopped_copy_of_an_older_version_does_not_reach_its_original(
     # A client would retry until the original's gateways are back.
     original.kill_processes(original.find_pids("gateway"))
     assert_copy_is_refused()
+
+
+def test_waiting_client_of_a_stopped_copy_does_not_reach_an_original_that_starts_later(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    original, copy = private_cluster, LocalCluster(tmp_path / "copy")
+    original.start(2)
+    with buftree.connect(original.directory) as client:
+        client.create_table("ids", pa.schema({"id": pa.int64()}), ["id"])
+    original.stop()
+    copy.directory.mkdir()
+    shutil.copy(original.directory / "cluster.json", copy.directory)
+    _remove_recorded_path(copy)
+    host, port = json.loads((copy.directory / "cluster.json").read_text())["gateways"][0].split(":")
+    arguments = ("drop-table", "ids", f"--retry-timeout={TIMEOUT_SECONDS}s")
+    with buftree.connect(copy.directory) as client, ThreadPoolExecutor() as executor:
+        with socket.create_server((host, int(port))) as listener:
+            command = executor.submit(copy.run, *arguments, expected_exit_code=2)
+            # The command has passed its first check.
+            listener.settimeout(TIMEOUT_SECONDS)
+            listener.accept()[0].close()
+        original.start(2)
+        assert "copy or original" in command.result().stderr
+        with pytest.raises(buftree.InvalidInputError, match="copy or original"):
+            client.drop_table("ids")
+    assert "ids" in original.run("list-tables").stdout
+
+
+def test_client_that_has_not_reached_a_copy_leaves_its_former_addresses(tmp_path: Path) -> None:
+    config_path = tmp_path / "cluster.json"
+    with socket.socket() as reservation:
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        config_path.write_text(json.dumps({"gateways": [f"127.0.0.1:{port}"]}))
+        with buftree.connect(tmp_path, retry_timeout=0) as client:
+            config_path.write_text(json.dumps({"gateways": [f"127.0.0.2:{port}"]}))
+            with pytest.raises(buftree.InvalidInputError, match="new gateway addresses"):
+                client.list_tables()

@@ -206,6 +206,57 @@ def test_export_is_resumed_only_on_a_copy_with_the_same_batches(
     assert pq.read_table(tmp_path / "common")["version"].unique().to_pylist() == [1]
 
 
+def test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    def assert_is_refused(name: str) -> None:
+        arguments = ("export", "rows", "--resume", "--output", tmp_path / name)
+        assert "other batches" in cluster.run(*arguments, expected_exit_code=2).stderr
+        with pytest.raises(buftree.InvalidInputError, match="other batches"):
+            client.export_parquet("rows", tmp_path / name, resume=True)
+
+    def assert_is_accepted(directory: Path) -> None:
+        cluster.run("export", "rows", "--resume", "--output", directory)
+        client.export_parquet("rows", directory, resume=True)
+
+    cluster = private_cluster
+    cluster.start(2)
+    _load_table(cluster, "rows")
+    cluster.run("export", "rows", "--output", tmp_path / "before_copy")
+    cluster.stop()
+    shutil.copytree(cluster.directory, tmp_path / "copy")
+    cluster.start(2)
+    cluster.run("export", "rows", "--output", tmp_path / "common")
+    with buftree.connect(cluster.directory) as client:
+        client.submit("rows", pa.table({"id": [0], "version": [2]}))
+        client.export_parquet("rows", tmp_path / "python")
+    cluster.run("export", "rows", "--output", tmp_path / "cli", "--plan-only")
+    plan = (tmp_path / "cli/_plan.json").read_bytes()
+    cluster.run("export", "rows", "--output", tmp_path / "cli", "--resume")
+    # As if its writer was killed just after writing the manifest.
+    shutil.copytree(tmp_path / "cli", tmp_path / "with_plan")
+    (tmp_path / "with_plan/_plan.json").write_bytes(plan)
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    (tmp_path / "copy").rename(cluster.directory)
+    cluster.start(2)
+
+    with buftree.connect(cluster.directory) as client:
+        # The copy does not have that sequence number yet.
+        assert_is_refused("cli")
+        client.submit("rows", pa.table({"id": [0], "version": [3]}))
+        for name in ("cli", "python", "with_plan"):
+            assert_is_refused(name)
+        assert_is_accepted(tmp_path / "common")
+        # Without a sequence number that can be exported, only the log's position decides.
+        for name in ("before_copy", "common"):
+            path = tmp_path / name / "_manifest.json"
+            path.write_text(json.dumps(json.loads(path.read_text()) | {"sequence": 1 << 40}))
+        assert_is_accepted(tmp_path / "before_copy")
+        assert_is_refused("common")
+        assert client.list_pins() == []
+
+
 @with_each_writer
 def test_writer_waits_while_the_directory_is_emptied(
     cluster: LocalCluster, table: str, tmp_path: Path, writer: str
@@ -339,7 +390,7 @@ def test_files_without_ids_are_resumed_and_restored(
 ) -> None:
     def remove_ids(path: Path) -> None:
         fields = json.loads(path.read_text())
-        names = fields.keys() - {"id", "table_id", "export_id", "selection"}
+        names = fields.keys() - {"id", "table_id", "export_id", "selection", "lineage"}
         path.write_text(json.dumps({name: fields[name] for name in names} | {"version": 1}))
 
     _load_table(cluster, table)

@@ -25,20 +25,3 @@ def test_log_is_truncated_after_a_full_node_is_drained(tmp_path: Path) -> None:
         drained_round = json.loads(cluster.run_command("status", "--json"))["planned_round"]
         cluster.run_command("submit", "records", "-", input_text="id\n2\n")
         cluster.wait_for_status(lambda status: status["durable_round"] > drained_round)
-
-
-@pytest.mark.xfail(
-    reason="release-pins --session does not find the session of a read-only token",
-    raises=AssertionError,
-)
-def test_pins_of_a_read_only_session_are_released_by_name(tmp_path: Path) -> None:
-    with open_bounded_cluster(tmp_path) as cluster:
-        cluster.run_command("cluster", "start", "--nodes=2", "--secure")
-        cluster.create_table("records")
-        cluster.run_command(
-            *("submit", "records", "-", "--session=nightly"),
-            *("--credentials", cluster.directory / "credentials/clients/reader"),
-            input_text="op,id\nlookup,1\n",
-        )
-        cluster.run_command("release-pins", "--session=nightly")
-        assert json.loads(cluster.run_command("list-pins", "--json"))["pin_count"] == 0

@@ -92,3 +92,20 @@ def test_cancel_discards_results_and_keeps_updates(
             client.read_result(id_table, sequence)
     assert _list_pins(client, id_table) == []
     bulk_data.assert_records_equal(read_export(client, id_table), range(2))
+
+
+def test_pins_of_a_read_only_session_are_released_by_name(
+    secure_cluster: LocalCluster, table: str
+) -> None:
+    reader_credentials = secure_cluster.directory / "credentials/clients/reader"
+    with (
+        buftree.connect(secure_cluster.directory) as writer,
+        buftree.connect(secure_cluster.directory, credentials=reader_credentials) as reader,
+    ):
+        bulk_data.create_table(writer, table)
+        writer.open_session(table).submit(table, _LOOKUP)
+        reader.open_session(table).submit(table, _LOOKUP)
+        kept_sequence = reader.open_session(f"{table}_other").submit(table, _LOOKUP).sequence
+        assert ": 2" in secure_cluster.run("release-pins", "--session", table).stdout
+        assert [pin["first_sequence"] for pin in _list_pins(writer, table)] == [kept_sequence]
+        writer.drop_table(table)

@@ -121,8 +121,10 @@ TEST_F(DownloadTest, ExportsInKeyOrderAndResumes) {
   const auto info = *client_->GetFlightInfo(arrow::flight::FlightDescriptor::Command(
       R"({"type": "export", "table": "notes", "sequence": 41})"));
   EXPECT_TRUE(info->ordered());
-  EXPECT_EQ(Json::parse(info->app_metadata()),
-            Json({{"export", "77"}, {"sequence", 41}, {"table_id", "0000000000000000-1"}}));
+  EXPECT_EQ(Json::parse(info->app_metadata()), Json({{"export", "77"},
+                                                     {"sequence", 41},
+                                                     {"lineage", ""},
+                                                     {"table_id", "0000000000000000-1"}}));
 
   // Reads one message per call, then resumes with its metadata.
   arrow::RecordBatchVector parts;

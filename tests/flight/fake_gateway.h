@@ -153,6 +153,10 @@ class FakeGateway final : public Gateway {
 
   Task<Result<std::string>> GetSnapshotId(uint64_t) override { co_return std::string("1-1"); }
 
+  Task<Result<bool>> CheckLineage(std::string, uint64_t, std::string, uint64_t) override {
+    co_return Status::NotImplemented("CheckLineage");
+  }
+
   Task<Result<ExportChunk>> ReadExport(uint64_t, KeyRange range) override {
     std::string packed;
     auto record = records.lower_bound(range.lower);
