@@ -16,7 +16,8 @@ A first version took the unreachable keys of the newest layout, which an indepen
 batches from before a striping. It now takes those of each batch's own layout.
 
 **Still open.** A striped interval is unreachable as a whole. While every holder of a segment with updates
-is down, nobody knows its keys, so all later results wait, and later batches are accepted.
+is down, nobody knows its keys, so all later results wait, and new batches with queries are refused
+(`bug-queries-after-unreachable-segment.md`).
 
 **Cost.** A new control command. During an outage, a gateway reads each awaited batch's queries once for
 each set of unreachable keys; not measured.

@@ -196,6 +196,9 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   disk_admission_.ForgetFlushedShares();
   DeferExpiredProposals(now);
   placer_.AddCommands(entry, now);
+  if (!waiting_proposals_.empty()) {
+    unreachable_segment_ = FindUnreachableSegment(state_, closed_round);
+  }
   included = TakeProposals();
   for (const auto& proposal : included) {
     proposal->command_index = entry.commands_size();
@@ -219,6 +222,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
 }
 
 void Sequencer::Proposal::Finish(Result<wire::Outcome> outcome) {
+  if (refusal && outcome.ok() && IsRefusal(GetStatus(*outcome))) outcome = MakeOutcome(*refusal);
   result = std::move(outcome);
   finished.NotifyAll();
 }
@@ -267,10 +271,22 @@ Sequencer::Proposals Sequencer::TakeProposals() {
   return taken;
 }
 
+bool Sequencer::HasUnanswerableQueries(const wire::CommitBatch& commit) const {
+  return commit.has_queries() && unreachable_segment_.has_value();
+}
+
 bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters) {
   using Verdict = DiskAdmission::Verdict;
   wire::CommitBatch& commit =
       *proposal.request.mutable_command()->mutable_client_request()->mutable_commit_batch();
+  if (HasUnanswerableQueries(commit)) {
+    if (!AdmitCommit(commit, next_counters)) return false;
+    // Only the control log may refuse a batch: it recognizes one that is already saved, ends the
+    // session's attempt, and gives a late duplicate of the request the same outcome.
+    *commit.add_holders() = unreachable_segment_.value().holder;
+    proposal.refusal = unreachable_segment_.value().refusal;
+    return true;
+  }
   const Verdict verdict = disk_admission_.CheckBatch(proposal.request.command().client_request(),
                                                      proposal.shares, runtime_.GetTime());
   if (verdict == Verdict::kMustWait) return admission_.Defer("disk_space");
@@ -285,7 +301,10 @@ bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t
 
 bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
                             std::map<std::string, uint64_t>& next_counters) {
-  if (commit.id().session().empty()) return admission_.AdmitBatch(commit);
+  const auto admit_batch = [&] {
+    return HasUnanswerableQueries(commit) || admission_.AdmitBatch(commit);
+  };
+  if (commit.id().session().empty()) return admit_batch();
   // Batches that will be refused, or that are repetitions, need no admission.
   const auto session = state_.sessions.find(commit.id().session());
   if (session == state_.sessions.end() || session->second.attempt() != commit.id().attempt()) {
@@ -294,7 +313,7 @@ bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
   uint64_t& next_counter =
       next_counters.try_emplace(session->first, session->second.next_counter()).first->second;
   if (commit.id().counter() < next_counter) return true;
-  if (commit.id().counter() > next_counter || !admission_.AdmitBatch(commit)) return false;
+  if (commit.id().counter() > next_counter || !admit_batch()) return false;
   ++next_counter;
   return true;
 }

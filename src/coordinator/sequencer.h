@@ -21,6 +21,7 @@
 #include "coordinator/process_monitor.h"
 #include "coordinator/table_placer.h"
 #include "coordinator/traffic_monitor.h"
+#include "coordinator/unreachable_segment.h"
 #include "coordinator/urgent_tracker.h"
 
 namespace buftree {
@@ -70,6 +71,8 @@ class Sequencer {
     std::optional<Result<wire::Outcome>> result;
     // Empty for a batch that waits for its table's placement, which spreads it.
     DiskAdmission::Shares shares;
+    // If set, it replaces the control log's refusal of the command.
+    std::optional<Status> refusal;
 
     void Finish(Result<wire::Outcome> outcome);
   };
@@ -81,6 +84,7 @@ class Sequencer {
   std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
   void DeferExpiredProposals(Time now);
   Proposals TakeProposals();
+  bool HasUnanswerableQueries(const wire::CommitBatch& commit) const;
   bool AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters);
   bool AdmitCommit(const wire::CommitBatch& commit, std::map<std::string, uint64_t>& next_counters);
   void NotifyInput();
@@ -102,6 +106,7 @@ class Sequencer {
   UrgentTracker urgent_tracker_;
   BackupWriter backup_writer_;
   LogVerifier log_verifier_{state_, options_};
+  std::optional<UnreachableSegment> unreachable_segment_;
   bool are_commits_paused_ = false;
   Proposals waiting_proposals_;
   bool has_input_ = false;

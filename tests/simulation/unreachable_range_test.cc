@@ -80,5 +80,38 @@ TEST_F(UnreachableRangeTest, FormerShardOfAnUnsettledStripingDelaysOnlyItsReader
   EXPECT_FALSE(history_.results.contains(blocked_sequence));
 }
 
+TEST_F(UnreachableRangeTest, QueriesAreRefusedWhileUnappliedUpdatesAreUnreachable) {
+  cluster_->network().Partition(
+      {GetNode(0).address, GetNode(1).address, GetNode(2).address, GetNode(3).address},
+      {GetNode(4).address, GetNode(5).address, cluster_->GetProcess(Role::kGateway, 0).address,
+       cluster_->GetProcess(Role::kGateway, 1).address});
+  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
+  for (const uint32_t host : {4, 5}) KillNodes(host);
+  cluster_->network().Heal();
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  EXPECT_FALSE(Submit(MakeBatch(kLookup, 0, 20)));
+  EXPECT_TRUE(Submit(MakeInserts(5, 15)));
+  cluster_->StartProcess(GetNode(5));
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
+  EXPECT_TRUE(Submit(MakeBatch(kLookup, 0, 20)));
+  ReadTable();
+}
+
+TEST_F(UnreachableRangeTest, QueriesAreAnsweredWhileAppliedUpdatesAreUnreachable) {
+  // The log is retained while a replica is down.
+  KillNodes(1);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
+  cluster_->network().Partition({GetNode(0).address, GetNode(2).address, GetNode(3).address},
+                                {cluster_->GetProcess(Role::kGateway, 0).address,
+                                 cluster_->GetProcess(Role::kGateway, 1).address});
+  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
+  cluster_->network().Heal();
+  RunFor(seconds(1));
+  for (const uint32_t host : {4, 5}) KillNodes(host);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 3; });
+  EXPECT_TRUE(Submit(MakeBatch(kLookup, 0, 20)));
+  FetchResults();
+}
+
 }  // namespace
 }  // namespace buftree

@@ -1,17 +1,15 @@
-"""Open bugs of service during outages."""
+"""Service while every holder of a segment is down."""
 
 import concurrent.futures
 import contextlib
 
 import pyarrow as pa
-import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster
 
 import buftree
 
 _ROWS = pa.table({"id": [1]})
 _LOOKUP = pa.table({"op": ["lookup"], "id": [1]})
-_RESULT_TIMEOUT_SECONDS = 20
 
 
 def _submit_lookups(client: buftree.Client, tables: list[str]) -> dict[str, int]:
@@ -23,12 +21,7 @@ def _submit_lookups(client: buftree.Client, tables: list[str]) -> dict[str, int]
     return sequences
 
 
-@pytest.mark.xfail(
-    reason="while every holder of a segment with updates is down, later batches of other tables "
-    "are acknowledged and get no results",
-    raises=AssertionError,
-)
-def test_results_do_not_wait_for_an_unreachable_segment_of_another_table(
+def test_queries_after_an_unreachable_segment_are_refused_or_answered(
     private_cluster: LocalCluster,
 ) -> None:
     cluster = private_cluster
@@ -52,5 +45,5 @@ def test_results_do_not_wait_for_an_unreachable_segment_of_another_table(
             stack.enter_context(stream_client.open_result_stream(table)).subscribe(sequence)
             for table, sequence in _submit_lookups(client, tables).items()
         ]
-        unanswered = concurrent.futures.wait(futures, _RESULT_TIMEOUT_SECONDS).not_done
+        unanswered = concurrent.futures.wait(futures, TIMEOUT_SECONDS).not_done
     assert not unanswered
