@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -25,6 +26,9 @@
 
 namespace buftree {
 namespace {
+
+// Longer than the interval between two reports of a gateway.
+constexpr Duration kProbeFailureLifetime = std::chrono::seconds(2);
 
 // A deposed coordinator waits this many takeover timeouts, so that two coordinators that reach the
 // store but not each other do not depose each other continuously.
@@ -238,9 +242,12 @@ class CoordinatorProcess final : public Coordinator {
     if (is_from_coordinator) {
       response.payloads.push_back(MakeBytes(monitor_.slow_disks().SerializeCapacities()));
     }
-    for (const NodeId node : request.body.probed_nodes()) {
-      if (monitor_.HasJustReported(node, runtime_.GetTime()))
-        response.body.add_reporting_nodes(node);
+    const Time now = runtime_.GetTime();
+    for (const NodeId node : request.body.probed_nodes()) probe_failure_times_[node] = now;
+    std::erase_if(probe_failure_times_,
+                  [&](const auto& entry) { return now - entry.second > kProbeFailureLifetime; });
+    for (const auto& [node, failure_time] : probe_failure_times_) {
+      if (monitor_.HasJustReported(node, now)) response.body.add_reporting_nodes(node);
     }
     co_return response;
   }
@@ -319,6 +326,8 @@ class CoordinatorProcess final : public Coordinator {
   // The store lacks entries of the replica's state.
   bool is_log_lost_ = false;
   bool is_recovery_requested_ = false;
+  // When a gateway last reported that its probes of the node fail.
+  std::map<NodeId, Time> probe_failure_times_;
   TaskScope scope_;
 };
 

@@ -32,7 +32,11 @@ void NodeProber::StartProbing(NodeId node, Time start_time) {
 }
 
 std::vector<NodeId> NodeProber::ListProbedNodes() const {
-  return std::views::keys(links_) | std::ranges::to<std::vector>();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (link.failures.count > 0) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 void NodeProber::ForgetFailures(NodeId node) {

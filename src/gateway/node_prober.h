@@ -23,6 +23,7 @@ class NodeProber {
   // `start_time` is that of the failed call that gave the reason, or else the current time.
   void StartProbing(NodeId node, Time start_time);
 
+  // Omits the nodes for which no probe has failed.
   std::vector<NodeId> ListProbedNodes() const;
   // For a node that may be paused or dead, which no other gateway could use either.
   void ForgetFailures(NodeId node);

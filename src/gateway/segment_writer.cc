@@ -86,7 +86,12 @@ void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
   const Time now = rpc_.runtime().GetTime();
   std::vector<NodeId> holders;
   for (const auto& copy : write->copies) {
-    if (!copy->result && now - copy->start_time > GetHedgeTimeout()) continue;
+    if (!copy->result && now - copy->start_time > GetHedgeTimeout()) {
+      if (!std::exchange(copy->is_probed, true)) {
+        link_.prober().StartProbing(copy->node, copy->start_time);
+      }
+      continue;
+    }
     if (!link_.state().SharesHost(copy->node, holders)) holders.push_back(copy->node);
   }
   while (holders.size() < link_.state().cluster.replication_factor()) {

@@ -30,6 +30,7 @@ class SegmentWriter {
     NodeId node = 0;
     Time start_time{};
     std::optional<Result<wire::StoreSegment::Response>> result;
+    bool is_probed = false;
   };
 
   // Outlives WriteSegment if a slow copy is abandoned.
