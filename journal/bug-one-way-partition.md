@@ -6,6 +6,9 @@
   `--retry-timeout 1s`. The exit code is 3, as it should be.
 - **Cause.** A node counts as up while its own messages reach the coordinator. Each gateway that the client tries waits for the timeouts
   of its own calls.
-- **Fix.** Partial: a gateway now remembers such nodes, so `status` is degraded, and its later refusals take no time
-  (`bug-gateway-cut-off-from-nodes.md`). The first one still takes up to 10 s per gateway.
-- **Test.** `tests/cluster/test_known_issues_network.py`, expected to fail.
+- **Fix.** A gateway remembers such nodes (`bug-gateway-cut-off-from-nodes.md`). It starts to probe a holder at the hedge timeout, and the
+  coordinator tells all gateways the nodes whose probes have failed at any of them. They then probe concurrently instead of in turn.
+- **Left.** The first refusal takes at least the 7 s that tell a partition from a pause. `--retry-timeout` does not end an attempt.
+- **Cost.** One probe per slow copy, and one per gateway when a node's probes start to fail. Not measured.
+- **Test.** `DisconnectedGatewayTest.GatewaysDetectACommonPartitionConcurrently` allows 10 s of virtual time. It replaces the test with
+  proxies, which allowed 12 s of wall time and passed with the fix.

@@ -23,6 +23,9 @@ The longest acknowledgement among the progress lines, one per 10 s, was 10.1 s i
 | A thread that only sends heartbeats to the other coordinators | 1 |
 | `c6ed8d5`, which also has the new exchange and placement; two runs | 1, 1 |
 
+At 0.3.0, three of three runs on 3 shared cores ended in 84 to 92 s, with one term, no node down and no mismatch. The burst was
+acknowledged in 9 to 11 s and applied in 20 to 21 s, and nodes peaked at 47 MiB. The load average was about 100 on 32 cores.
+
 At `f21e2da`, with busier cores, the same command had given 19 and 25 terms, 93 and 188 nodes down, and a stalled burst.
 
 Wrong guesses:
