@@ -38,6 +38,10 @@ def _restart_unreachable(cluster: LocalCluster, process: dict[str, Any]) -> Iter
             child.kill()
 
 
+def _wait_for_problem(cluster: LocalCluster, problem: str) -> None:
+    wait_until(lambda: problem in cluster.run("status").stdout, cluster.get_status)
+
+
 def test_results_avoid_a_gateway_that_the_nodes_cannot_reach(
     private_cluster: LocalCluster, tmp_path: Path
 ) -> None:
@@ -51,10 +55,7 @@ def test_results_avoid_a_gateway_that_the_nodes_cannot_reach(
     with _restart_unreachable(private_cluster, gateway):
         process = run_buftree(*command, cluster=gateway["address"], expected_exit_code=3)
         assert "none can deliver results" in process.stderr
-        wait_until(
-            lambda: f"{_PROBLEM}: gateway0" in private_cluster.run("status").stdout,
-            private_cluster.get_status,
-        )
+        _wait_for_problem(private_cluster, f"{_PROBLEM}: gateway0")
         private_cluster.run(*command)
     assert pq.read_table(tmp_path / "results")["id"].to_pylist() == [1]
 
@@ -67,11 +68,6 @@ def test_cluster_with_an_unreachable_node_is_not_healthy(private_cluster: LocalC
         _restart_unreachable(private_cluster, private_cluster.get_processes("node")[1]),
         buftree.connect(private_cluster.directory, retry_timeout=0) as client,
     ):
-
-        def is_refused_and_reported() -> bool:
-            with pytest.raises((buftree.RefusedError, buftree.UnknownOutcomeError)) as error:
-                client.submit("records", _ROWS)
-            output = private_cluster.run("status").stdout
-            return error.type is buftree.RefusedError and _PROBLEM in output
-
-        wait_until(is_refused_and_reported, private_cluster.get_status)
+        with pytest.raises(buftree.RefusedError):
+            client.submit("records", _ROWS)
+        _wait_for_problem(private_cluster, _PROBLEM)
