@@ -16,6 +16,3 @@
   One field between supervisors.
 - **Tests.** `test_copy_from_before_a_node_became_active_is_refused`, `test_current_copy_serves_once_its_nodes_have_started`,
   `StoreIsACopyOnlyWithoutAMajorityOfOriginalLogs`, and the expected failures in `test_known_issues_copies.py`.
-
-**Open, from an independent test of the fix.** After one coordinator's backup is restored with `--etcd-sole-survivor`, the two rebuilt members count as
-originals. A restart of all processes then stops waiting for a listed node, and with two hosts down a sequence number repeated in 2 runs of 2. No fix was tried.

@@ -17,7 +17,8 @@ namespace buftree {
 //   IDENTITY-<coordinator id>-<cluster id>[-all]
 //                    empty; its name is the ClusterIdentity, and is replaced atomically
 //   INODE            the inode number and change time of a sentinel, and then of etcd/member/;
-//                    without the last from a start of etcd until the member is verified
+//                    without the last from a start of etcd until the member is verified;
+//                    "copy" after a rebuild from a copied store, until the control log is verified
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
 //   SENTINEL-0, -1   empty; each write of INODE sets their change times, which no restore can reset
@@ -45,6 +46,8 @@ class MemberDirectory {
   bool AreFilesCopied() const;
   bool HasEtcdFiles() const { return PathExists(GetMemberPath()); }
   Status RecordInode() const;
+  // Makes any files of etcd count as copied until the next RecordInode.
+  Status MarkAsCopy() const { return ReplaceFile(GetInodePath(), "copy\n"); }
   // Each start of etcd sets the change time, so only the inode counts until the next RecordInode.
   Status ForgetChangeTime() const;
 

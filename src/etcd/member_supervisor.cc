@@ -289,9 +289,15 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     return RunAsLearner();
   }
 
-  // Only the first call counts: a member that was rebuilt from a copy later passes for an original.
+  // Only the first call counts: later ones may lack the states of stopped members.
   void RecordStoreOrigin(bool is_copied) {
     if (!std::exchange(is_store_origin_known_, true)) is_store_copied_ = is_copied;
+  }
+
+  // A member that is rebuilt from a copied store is a copy too, also after a restart.
+  Status MarkAsCopy() {
+    has_copied_files_ = is_store_copied_ = has_replaced_log_ = true;
+    return directory_.MarkAsCopy();
   }
 
   // Returns an error if the member must wait.
@@ -408,9 +414,9 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
                           supervisors_.CompareWithRunningMembers(options_.id, directory_));
     ARROW_ASSIGN_OR_RAISE(const ClusterIdentity identity, rejoin_client_->ReadIdentity());
     // Only a supervisor creates the identity, so one runs beside each voter.
-    if (identity.id != 0 && position != RaftPosition{} &&
-        std::ranges::none_of(
-            voter_ids, [&](uint32_t id) { return id != options_.id && states[id].is_running; })) {
+    if (identity.id != 0 && std::ranges::none_of(voter_ids, [&](uint32_t id) {
+          return id != options_.id && states[id].is_running;
+        })) {
       return Status::IOError("no other coordinator has answered, so the logs were not compared");
     }
     // A directory records only an id that its cluster has committed.
@@ -420,9 +426,13 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       // Not Invalid, whose exit code stops restarts: the others may be the ones that are wrong.
       return refusal_ = Status::IOError(MakeForeignDirectoryError(options_).message());
     }
+    const bool is_source_copied = std::ranges::any_of(states, &MemberState::has_copied_files);
     states[options_.id].has_copied_files = has_copied_files_;
     RecordStoreOrigin(DependsOnCopiedFiles(states));
     if (position == RaftPosition{} || IsFailing() || !voter_ids.contains(options_.id)) {
+      if (!is_log_verified_ && (is_store_copied_ || is_source_copied)) {
+        ARROW_RETURN_NOT_OK(MarkAsCopy());
+      }
       ARROW_RETURN_NOT_OK(SaveIdentity(identity));
       return StartMode::kRebuild;
     }
@@ -661,9 +671,9 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   const MemberDirectory directory_;
   const RefusalHandler handle_refusal_;
   const bool is_restored_;
-  // These two describe the directory at the start of the supervisor.
-  const bool has_copied_files_;
-  const bool has_replaced_log_;
+  // These two describe the directory at the start of the supervisor, or at MarkAsCopy.
+  std::atomic<bool> has_copied_files_;
+  bool has_replaced_log_;
   // Equals `is_restored_` until RecordStoreOrigin, since the coordinator may be active before.
   std::atomic<bool> is_store_copied_;
   std::atomic<bool> is_log_verified_ = false;

@@ -89,6 +89,9 @@ class BoundedCluster:
                     subprocess.Popen([BINARY, *arguments], stdout=log, stderr=log)
                 )
 
+    def get_launched_pids(self) -> set[int]:
+        return {child.pid for child in self._children}
+
     def kill_server(self, name: str) -> None:
         self._cluster.kill_processes(self._cluster.find_pids(name))
 

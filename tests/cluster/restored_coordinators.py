@@ -5,6 +5,7 @@ import json
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from bounded_cluster import BoundedCluster, open_bounded_cluster
 
@@ -17,11 +18,25 @@ class RestoreScenario:
         self._command_lines = cluster.read_command_lines()
         self.directories = sorted(cluster.directory.glob("coordinator?"))
 
-    def launch_servers(self, node_ids: set[int]) -> None:
-        """Also launches all coordinators and gateways."""
+    def launch_servers(self, node_ids: set[int], survivor_id: int | None = None) -> None:
+        """Also launches all coordinators and gateways, and waits until the nodes have registered.
+
+        Coordinator `survivor_id` gets --etcd-sole-survivor.
+        """
         stopped_nodes = {f"node{node_id}" for node_id in set(range(4)) - node_ids}
         names = self._command_lines.keys() - stopped_nodes
-        self.cluster.launch_servers({name: self._command_lines[name] for name in names})
+        command_lines = {name: list(self._command_lines[name]) for name in names}
+        if survivor_id is not None:
+            command_lines[f"coordinator{survivor_id}"].append("--etcd-sole-survivor")
+        self.cluster.launch_servers(command_lines)
+        pids = self.cluster.get_launched_pids()
+
+        def have_nodes_registered(status: dict[str, Any]) -> bool:
+            nodes = [item for item in status["processes"] if item["role"] == "node"]
+            registered_ids = {node["id"] for node in nodes if node["pid"] in pids}
+            return status["is_halted"] or registered_ids == node_ids
+
+        self.cluster.wait_for_status(have_nodes_registered)
 
     def copy_directories(self) -> None:
         for directory in self.directories:
@@ -34,11 +49,11 @@ class RestoreScenario:
             shutil.copytree(directory.with_suffix(".copy"), directory, dirs_exist_ok=True)
             shutil.rmtree(directory.with_suffix(".copy"))
 
-    def submit_batch(self) -> int | None:
+    def submit_batch(self, retry_seconds: int = 5) -> int | None:
         """Returns the sequence number, or None if the control log is refused as unverified."""
         while True:
             # An empty batch needs no replica, so the table's placement does not matter.
-            arguments = ("submit", "records", "-", "--retry-timeout=5s")
+            arguments = ("submit", "records", "-", f"--retry-timeout={retry_seconds}s")
             process = self.cluster.try_command(*arguments, input_text="id\n")
             assert process
             if process.returncode == 0:
@@ -55,7 +70,7 @@ class RestoreScenario:
         self.cluster.wait_for_status(
             lambda status: all(node["state"] == "up" for node in status["processes"][:4])
         )
-        self.cluster.kill_servers()
+        self.cluster.run_command("cluster", "stop")
 
     def commit_on_nodes(self, node_ids: set[int]) -> None:
         self.launch_servers(node_ids)
@@ -64,13 +79,12 @@ class RestoreScenario:
 
     def assert_refusal_on_nodes(self, node_ids: set[int]) -> None:
         self.launch_servers(node_ids)
-        assert self.submit_batch() is None, "a sequence number was issued twice"
+        # The retries outlast the 15 s after which a log without evidence of a restore serves.
+        assert self.submit_batch(retry_seconds=40) is None, "a sequence number was issued twice"
         self.cluster.kill_servers()
 
 
 @contextlib.contextmanager
-def open_restore_scenario(
-    parent_directory: Path, timeout_seconds: float = 600
-) -> Iterator[RestoreScenario]:
-    with open_bounded_cluster(parent_directory, timeout_seconds) as cluster:
+def open_restore_scenario(parent_directory: Path) -> Iterator[RestoreScenario]:
+    with open_bounded_cluster(parent_directory, timeout_seconds=150) as cluster:
         yield RestoreScenario(cluster)

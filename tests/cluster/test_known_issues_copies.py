@@ -15,7 +15,7 @@ def test_copy_from_before_the_later_nodes_is_refused(
     tmp_path: Path, is_from_version_0_2_0: bool
 ) -> None:
     later_node_ids = [3] if is_from_version_0_2_0 else [2, 3]
-    with open_restore_scenario(tmp_path, 150) as scenario:
+    with open_restore_scenario(tmp_path) as scenario:
         for node_id in later_node_ids:
             scenario.cluster.run_command("drain-node", node_id)
         scenario.stop_with_all_nodes_up()

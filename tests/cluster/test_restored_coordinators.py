@@ -9,11 +9,22 @@ from restored_coordinators import open_restore_scenario
 def test_copy_from_before_the_upgrade_is_refused(tmp_path: Path) -> None:
     with open_restore_scenario(tmp_path) as scenario:
         scenario.stop_with_all_nodes_up()
+        scenario.copy_directories()
+        # Version 0.2.0 did not write it.
+        for directory in scenario.directories:
+            (directory.with_suffix(".copy") / "INODE").unlink()
+        scenario.commit_on_nodes({0, 3})
+        scenario.restore_directories()
+        scenario.assert_refusal_on_nodes({1, 2})
+
+
+def test_upgrade_serves_without_one_host_and_its_copy_is_refused(tmp_path: Path) -> None:
+    with open_restore_scenario(tmp_path) as scenario:
+        scenario.stop_with_all_nodes_up()
         # Version 0.2.0 did not write it.
         for directory in scenario.directories:
             (directory / "INODE").unlink()
         scenario.copy_directories()
-        # The upgrade itself tolerates one lost host.
         node_directory = scenario.cluster.directory / "node1"
         shutil.copytree(node_directory, tmp_path / "node1")
         scenario.commit_on_nodes({0, 1, 3})
@@ -34,11 +45,35 @@ def test_copy_from_before_a_node_became_active_is_refused(tmp_path: Path) -> Non
         scenario.wait_for_commit()
         cluster.kill_servers()
         scenario.restore_directories()
-        scenario.assert_refusal_on_nodes({1, 2})
+        scenario.launch_servers({1, 2})
+        assert scenario.submit_batch() is None, "a sequence number was issued twice"
+        cluster.kill_servers()
         # The evidence of the restore outlasts a restart.
         scenario.assert_refusal_on_nodes({1, 2})
         scenario.launch_servers({0, 1, 2})
         cluster.wait_for_status(lambda status: status["is_halted"])
+
+
+def test_members_rebuilt_from_a_copy_are_refused_after_a_restart(tmp_path: Path) -> None:
+    with open_restore_scenario(tmp_path) as scenario:
+        cluster = scenario.cluster
+        cluster.run_command("drain-node", 3)
+        scenario.stop_with_all_nodes_up()
+        scenario.copy_directories()
+        scenario.launch_servers({0, 3})
+        cluster.run_command("drain-node", 3, "--cancel", "--retry-timeout=40s")
+        scenario.wait_for_commit()
+        cluster.kill_servers()
+        scenario.restore_directories()
+        for directory in scenario.directories[1:]:
+            shutil.rmtree(directory)
+            directory.mkdir()
+        scenario.launch_servers({1, 2}, survivor_id=0)
+        # The file is removed once all members vote.
+        while (scenario.directories[0] / "SURVIVOR").exists():
+            cluster.sleep_before_retry()
+        cluster.kill_servers()
+        scenario.assert_refusal_on_nodes({1, 2})
 
 
 def test_copy_from_an_interrupted_start_is_refused_in_place(tmp_path: Path) -> None:
