@@ -13,10 +13,16 @@ Result<TokenStore> TokenStore::Open(const HostCredentials& credentials) {
 bool TokenStore::Reload() {
   has_logged_rejection_ = false;
   Result<TokenList> tokens = TokenList::Read(path_);
-  if (!std::exchange(is_file_unreadable_, !tokens.ok()) && !tokens.ok()) {
-    spdlog::warn("keeping the previous tokens: {}", tokens.status().message());
+  if (!tokens.ok()) {
+    const auto now = std::chrono::steady_clock::now();
+    if (!failure_time_) failure_time_ = now;
+    if (is_expired_ || now - *failure_time_ < kUnreadableTimeout) return false;
+    spdlog::error("refusing all tokens: {}", tokens.status().message());
+    is_expired_ = true;
+    return true;
   }
-  if (!tokens.ok() || *tokens == tokens_) return false;
+  failure_time_.reset();
+  if (!std::exchange(is_expired_, false) && *tokens == tokens_) return false;
   tokens_ = std::move(*tokens);
   spdlog::info("loaded the changed token list {}", path_.string());
   return true;
@@ -26,6 +32,9 @@ Result<Caller> TokenStore::Authenticate(std::string_view authorization) {
   Result<Caller> caller = tokens_.Authenticate(authorization);
   if (!caller.ok() && !std::exchange(has_logged_rejection_, true)) {
     spdlog::warn("denied a call: {}", caller.status().message());
+  }
+  if (caller.ok() && is_expired_) {
+    return MakeRefusal("the server cannot read its ", kTokenListFileName, "; see its log");
   }
   return caller;
 }

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -16,14 +17,16 @@ namespace buftree {
 class TokenStore {
  public:
   static constexpr std::chrono::seconds kReloadInterval{1};
+  static constexpr std::chrono::seconds kUnreadableTimeout{5};
 
   static Result<TokenStore> Open(const HostCredentials& credentials);
 
-  // Returns whether the list has changed. If the file is unreadable, as it is while it is being
-  // copied, the previous list stays and a warning is logged.
+  // Returns whether the results of Authenticate may have changed. If the file is unreadable, as it
+  // is while it is being copied, the previous list stays valid for kUnreadableTimeout.
   bool Reload();
 
-  // See TokenList::Authenticate. Logs the first rejection after each Reload.
+  // See TokenList::Authenticate. Logs the first rejection after each Reload. Returns a refusal
+  // while the list is expired, because the file may have revoked any token.
   Result<Caller> Authenticate(std::string_view authorization);
 
   std::vector<Caller> GetCallers() const { return tokens_.GetCallers(); }
@@ -34,7 +37,9 @@ class TokenStore {
 
   std::filesystem::path path_;
   TokenList tokens_;
-  bool is_file_unreadable_ = false;
+  // Of the first Reload that has failed since the last successful one.
+  std::optional<std::chrono::steady_clock::time_point> failure_time_;
+  bool is_expired_ = false;
   bool has_logged_rejection_ = false;
 };
 

@@ -335,6 +335,39 @@ def test_client_rejects_another_host_name(
         )
 
 
+def test_unreadable_token_list_refuses_calls_and_releases_nothing(
+    private_cluster: LocalCluster,
+) -> None:
+    cluster = private_cluster
+    cluster.start(2, "--secure")
+    with _connect(cluster, "writer") as writer:
+        writer.create_table("notes", _SCHEMA, ["id"])
+        writer.submit("notes", _ROWS)
+        sequence = writer.submit("notes", _LOOKUP).sequence
+    client = _connect_plain(cluster, _get_bearer(cluster, "writer"))
+    stream = client.open_stream(encode_json(type="results", table="notes", follow=True))
+    stream.read_chunk()
+    paths = list(cluster.directory.glob("credentials/hosts/*/tokens.json"))
+    contents = paths[0].read_text()
+    for path in paths:
+        path.write_text(contents[: len(contents) // 2])
+
+    def is_refused() -> bool:
+        try:
+            client.call_action("status")
+        except FLIGHT_ERRORS as error:
+            return "refused: the server cannot read its tokens.json" in str(error)
+        return False
+
+    wait_until(is_refused, lambda: "the previous tokens are still accepted")
+    with pytest.raises(FLIGHT_ERRORS, match="RST_STREAM"):
+        stream.read_all()
+    for path in paths:
+        path.write_text(contents)
+    with _connect(cluster, "writer") as writer:
+        assert dict(writer.read_results("notes", [sequence]))[sequence].num_rows == 1
+
+
 def _is_admitted(port: int, authority: Path, host_directory: Path | None) -> bool:
     """Returns whether the server sends any byte inside TLS."""
     context = ssl.create_default_context(cafile=authority)

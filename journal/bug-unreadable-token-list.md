@@ -1,0 +1,10 @@
+# An unreadable token list kept revoked tokens valid
+
+- **Found by** reading the code against `docs/security.md`.
+- **Symptom.** If the new `tokens.json` was truncated, or copied with an owner that the gateway cannot read, the gateway logged one warning and
+  accepted the previous tokens until its restart.
+- **Cause.** The previous list was kept to bridge a copy in progress, without a time limit.
+- **Fix.** After 5 s, the gateway ends its calls and refuses new ones, and `monitor` admits no request, until the file is readable. The error is
+  `refused:`, so clients try another gateway. The gateway still reports the previous tokens to the cluster, so no session or result is released.
+- **Cost.** A gateway without a readable `tokens.json` serves nothing.
+- **Test.** `test_unreadable_token_list_refuses_calls_and_releases_nothing`.
