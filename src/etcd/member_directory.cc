@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstdio>
 #include <format>
 #include <regex>
@@ -18,17 +19,23 @@ namespace {
 constexpr std::string_view kIdentityPrefix = "IDENTITY-";
 constexpr std::array kSentinelNames = {"SENTINEL-0", "SENTINEL-1"};
 
-// Returns the inode number and the change time as one line, or an empty string if `path` is absent.
-std::string DescribeInode(const std::filesystem::path& path) {
-  struct stat info{};
-  if (stat(path.c_str(), &info) != 0) return "";
-  return std::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+using InodeInfo = struct statx;
+
+// Returns the inode number and `timestamp` as one line, or an empty string if `path` is absent.
+std::string DescribeInode(const std::filesystem::path& path,
+                          statx_timestamp InodeInfo::* timestamp = &InodeInfo::stx_ctime) {
+  InodeInfo info{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &info) != 0) return "";
+  const statx_timestamp time = info.*timestamp;
+  return std::format("{} {}.{:09}\n", info.stx_ino, time.tv_sec, time.tv_nsec);
 }
 
-// Creates an empty file, or durably sets its change time.
-Status TouchEmptyFile(const std::filesystem::path& path) {
-  ARROW_ASSIGN_OR_RAISE(const Descriptor file, OpenDescriptor(path, O_WRONLY | O_CREAT | O_TRUNC));
-  return fsync(file.get()) == 0 ? Status::OK() : MakeSystemError("sync", path);
+// Replaces `path` with an empty file whose change time equals its birth time.
+Status RecreateEmptyFile(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeSystemError("remove", path);
+  ARROW_ASSIGN_OR_RAISE(const Descriptor file, OpenDescriptor(path, O_WRONLY | O_CREAT));
+  if (fsync(file.get()) != 0) return MakeSystemError("sync", path);
+  return SyncDirectory(path.parent_path());
 }
 
 Status RenameInDirectory(const std::filesystem::path& from, const std::filesystem::path& to) {
@@ -104,7 +111,19 @@ bool MemberDirectory::AreFilesReplaced() const {
 }
 
 bool MemberDirectory::AreFilesCopied() const {
-  return HasEtcdFiles() && !ReadInodeRecord().empty() && AreFilesReplaced();
+  return HasEtcdFiles() && !ReadInodeRecord().empty() && AreFilesReplaced() &&
+         !HaveOnlyAttributesChanged();
+}
+
+// The recorded change times equal the sentinel's birth time and the modification time of
+// etcd/member/, which chown and chmod keep. A restore cannot reset a birth time.
+bool MemberDirectory::HaveOnlyAttributesChanged() const {
+  const std::string record = ReadInodeRecord();
+  const std::string inode = DescribeInode(GetMemberPath(), &InodeInfo::stx_mtime);
+  return !record.empty() && std::ranges::any_of(kSentinelNames, [&](const char* name) {
+    return !record.starts_with(DescribeInode(path_ / name)) &&
+           (DescribeInode(path_ / name, &InodeInfo::stx_btime) + inode).starts_with(record);
+  });
 }
 
 Status MemberDirectory::RecordInode() const {
@@ -112,6 +131,8 @@ Status MemberDirectory::RecordInode() const {
 }
 
 Status MemberDirectory::ForgetChangeTime() const {
+  // The start also sets the modification time, after which the record would indicate a copy.
+  if (HaveOnlyAttributesChanged()) return RemovePath(GetInodePath());
   if (AreFilesReplaced()) return Status::OK();
   const std::string inode = DescribeInode(GetMemberPath());
   return WriteInodeRecord(inode.substr(0, inode.find(' ') + 1));
@@ -126,11 +147,13 @@ std::string MemberDirectory::ReadInodeRecord() const {
 Status MemberDirectory::WriteInodeRecord(const std::string& member_inode) const {
   std::filesystem::path old_sentinel = path_ / kSentinelNames[0];
   std::filesystem::path new_sentinel = path_ / kSentinelNames[1];
-  if (ReadInodeRecord().starts_with(DescribeInode(new_sentinel))) old_sentinel.swap(new_sentinel);
-  ARROW_RETURN_NOT_OK(TouchEmptyFile(new_sentinel));
+  if (PathExists(new_sentinel) && ReadInodeRecord().starts_with(DescribeInode(new_sentinel))) {
+    old_sentinel.swap(new_sentinel);
+  }
+  ARROW_RETURN_NOT_OK(RecreateEmptyFile(new_sentinel));
   ARROW_RETURN_NOT_OK(ReplaceFile(GetInodePath(), DescribeInode(new_sentinel) + member_inode));
   // This invalidates every copy of the previous INODE.
-  return TouchEmptyFile(old_sentinel);
+  return RecreateEmptyFile(old_sentinel);
 }
 
 Status MemberDirectory::SetTlsPeerUrl(bool uses_tls) const {

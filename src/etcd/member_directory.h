@@ -21,7 +21,7 @@ namespace buftree {
 //                    "copy" after a rebuild from a copied store, until the control log is verified
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
-//   SENTINEL-0, -1   empty; each write of INODE sets their change times, which no restore can reset
+//   SENTINEL-0, -1   empty; each write of INODE creates them again, which no restore can undo
 //   SURVIVOR         exists from when this member became the only voter until all members vote
 //   TLS              exists if the member's peer URL is https
 class MemberDirectory {
@@ -42,7 +42,8 @@ class MemberDirectory {
   // after a restore from a copy, or have no such record. A rollback of the whole file system goes
   // unnoticed.
   bool AreFilesReplaced() const;
-  // Returns whether etcd's files and a record of RecordInode both exist, and do not match.
+  // Returns whether etcd's files and a record of RecordInode both exist, and differ by more than
+  // a recursive chown or chmod explains.
   bool AreFilesCopied() const;
   bool HasEtcdFiles() const { return PathExists(GetMemberPath()); }
   Status RecordInode() const;
@@ -84,6 +85,7 @@ class MemberDirectory {
   // Returns an empty string unless INODE has a change time. Version 0.2.0 wrote no INODE, and 0.3.0
   // left one without a change time after an interrupted start.
   std::string ReadInodeRecord() const;
+  bool HaveOnlyAttributesChanged() const;
   Status WriteInodeRecord(const std::string& member_inode) const;
 
   std::filesystem::path GetMemberPath() const { return GetEtcdPath() / "member"; }

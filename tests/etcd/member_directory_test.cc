@@ -56,6 +56,53 @@ TEST(MemberDirectoryTest, RecordsOfEarlierVersionsAreNoCopies) {
   EXPECT_FALSE(directory.AreFilesReplaced());
 }
 
+// Timestamps of files have a coarse clock.
+void WaitForNewTimestamp() {
+  const TemporaryDirectory directory;
+  const auto old_time = std::filesystem::last_write_time(directory.path());
+  while (std::filesystem::last_write_time(directory.path()) == old_time) {
+    std::filesystem::create_directory(directory.path() / "probe");
+    std::filesystem::remove(directory.path() / "probe");
+  }
+}
+
+void ChangeModeRecursively(const std::filesystem::path& path) {
+  WaitForNewTimestamp();
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
+    std::filesystem::permissions(entry, std::filesystem::perms::owner_all);
+  }
+}
+
+TEST(MemberDirectoryTest, ChangeOfModeIsNoCopy) {
+  const TemporaryDirectory root;
+  const MemberDirectory directory = MemberDirectory::Open(root.path(), 0).ValueOrDie();
+  const std::filesystem::path member_path = directory.GetEtcdPath() / "member";
+  std::filesystem::create_directories(member_path);
+  ASSERT_THAT(directory.RecordInode(), IsOk());
+  ChangeModeRecursively(root.path());
+  EXPECT_TRUE(directory.AreFilesReplaced());
+  EXPECT_FALSE(directory.AreFilesCopied());
+
+  // An interrupted start of etcd changes neither.
+  ASSERT_THAT(directory.ForgetChangeTime(), IsOk());
+  std::filesystem::create_directory(member_path / "probe");
+  EXPECT_TRUE(directory.AreFilesReplaced());
+  EXPECT_FALSE(directory.AreFilesCopied());
+}
+
+TEST(MemberDirectoryTest, RestoreInPlaceIsACopyAfterAChangeOfMode) {
+  const TemporaryDirectory root;
+  const MemberDirectory directory = MemberDirectory::Open(root.path(), 0).ValueOrDie();
+  std::filesystem::create_directories(directory.GetEtcdPath() / "member");
+  ASSERT_THAT(directory.RecordInode(), IsOk());
+  const std::string record = ReadWholeFile(root.path() / "INODE").ValueOrDie();
+  WaitForNewTimestamp();
+  ASSERT_THAT(directory.RecordInode(), IsOk());
+  ASSERT_THAT(ReplaceFile(root.path() / "INODE", record), IsOk());
+  ChangeModeRecursively(root.path());
+  EXPECT_TRUE(directory.AreFilesCopied());
+}
+
 TEST(MemberDirectoryTest, FailedRecordIsNoRestore) {
   const TemporaryDirectory root;
   const MemberDirectory directory = MemberDirectory::Open(root.path(), 0).ValueOrDie();
