@@ -11,6 +11,8 @@
   after the old nodes had stopped. `recover --allow-missing-hosts` with all nodes then restored the old cluster, and the new table with its acknowledged
   batch was gone. A cluster that was created again on purpose, and whose former nodes start by mistake, has the same files and messages, so no rule can
   halt only one of the two. The change was not kept.
-- **Not tried:** refusing requests only while such nodes call. It would still not protect the batches from before they start.
+- **Not chosen:** refusing requests only while such nodes call. It would still not protect the batches from before they start, and one
+  misconfigured process would stop a healthy cluster, which is promised to serve without any one host. A threshold on their number has the same
+  effect on a cluster that was created again on purpose.
 - **Cost:** one field in `status`. A stray node keeps a cluster from being healthy.
 - **Tests:** `LogIsNotCalledIntactBesideANodeOfAnotherCluster`, and the expected failure `test_old_nodes_halt_a_new_cluster_with_a_table`.

@@ -1,5 +1,6 @@
 #include "coordinator/log_verifier.h"
 
+#include <algorithm>
 #include <string_view>
 
 namespace buftree {
@@ -26,7 +27,7 @@ std::optional<wire::LogVerification> LogVerifier::PlanVerification() const {
       verification.add_nodes(node);
     }
   }
-  if (verification.nodes().empty() || HasEnoughWitnesses(verification, {})) return std::nullopt;
+  if (state_.nodes.empty() || HasEnoughWitnesses(verification, {})) return std::nullopt;
   return verification;
 }
 
@@ -73,8 +74,12 @@ bool LogVerifier::HasEnoughWitnesses(const wire::LogVerification& verification,
   for (const NodeId node : verification.nodes()) {
     if (!witnesses.contains(node)) missing_hosts.insert(state_.nodes.at(node).process().host());
   }
-  if (options_.is_store_copied()) return missing_hosts.empty();
-  return missing_hosts.size() < state_.cluster.replication_factor();
+  if (!options_.is_store_copied()) {
+    return missing_hosts.size() < state_.cluster.replication_factor();
+  }
+  return missing_hosts.empty() && std::ranges::all_of(state_.nodes, [&](const auto& entry) {
+           return witnesses.contains(entry.first) || entry.second.mode() == wire::NODE_MODE_REMOVED;
+         });
 }
 
 }  // namespace buftree

@@ -17,8 +17,8 @@ namespace buftree {
 // node that has not shown its position. It is also verified by a process that has followed it since
 // before the coordinators started.
 //
-// An old copy does not list the nodes that became active later, which may be all but one of those
-// hosts. A store that is known to be a copy therefore waits for every node that it lists.
+// An old copy does not show which nodes became active later. A store that is known to be a copy
+// therefore waits for every node that it has not removed, also for a drained or replaced one.
 //
 // A store that shows no sign of a restore is accepted after a timeout, so that a cluster of which
 // many hosts stay down still serves the keys of the others.

@@ -3,7 +3,7 @@
 import contextlib
 import json
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -72,8 +72,11 @@ class RestoreScenario:
         )
         self.cluster.run_command("cluster", "stop")
 
-    def commit_on_nodes(self, node_ids: set[int]) -> None:
+    def commit_on_nodes(self, node_ids: set[int], drained_ids: Iterable[int] = ()) -> None:
+        """Cancels the drains of `drained_ids` first."""
         self.launch_servers(node_ids)
+        for node_id in drained_ids:
+            self.cluster.run_command("drain-node", node_id, "--cancel", "--retry-timeout=40s")
         self.wait_for_commit()
         self.cluster.kill_servers()
 

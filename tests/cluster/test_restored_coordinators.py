@@ -1,6 +1,7 @@
 """Old copies of the coordinators' directories must not issue a sequence number again."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
 from restored_coordinators import open_restore_scenario
@@ -40,18 +41,26 @@ def test_copy_from_before_a_node_became_active_is_refused(tmp_path: Path) -> Non
         cluster.run_command("drain-node", 3)
         scenario.stop_with_all_nodes_up()
         scenario.copy_directories()
-        scenario.launch_servers({0, 3})
-        cluster.run_command("drain-node", 3, "--cancel", "--retry-timeout=300s")
-        scenario.wait_for_commit()
-        cluster.kill_servers()
+        scenario.commit_on_nodes({0, 3}, drained_ids={3})
         scenario.restore_directories()
-        scenario.launch_servers({1, 2})
-        assert scenario.submit_batch() is None, "a sequence number was issued twice"
-        cluster.kill_servers()
-        # The evidence of the restore outlasts a restart.
         scenario.assert_refusal_on_nodes({1, 2})
         scenario.launch_servers({0, 1, 2})
         cluster.wait_for_status(lambda status: status["is_halted"])
+
+
+def test_copy_from_before_the_later_nodes_is_refused(tmp_path: Path) -> None:
+    with open_restore_scenario(tmp_path) as scenario:
+        for node_id in (2, 3):
+            scenario.cluster.run_command("drain-node", node_id)
+        scenario.stop_with_all_nodes_up()
+        scenario.copy_directories()
+        scenario.commit_on_nodes({2, 3}, drained_ids={2, 3})
+        scenario.restore_directories()
+        scenario.launch_servers({0, 1})
+        assert scenario.submit_batch() is None, "a sequence number was issued twice"
+        scenario.cluster.kill_servers()
+        # The evidence of the restore outlasts a restart.
+        scenario.assert_refusal_on_nodes({0, 1})
 
 
 def test_members_rebuilt_from_a_copy_are_refused_after_a_restart(tmp_path: Path) -> None:
@@ -60,10 +69,7 @@ def test_members_rebuilt_from_a_copy_are_refused_after_a_restart(tmp_path: Path)
         cluster.run_command("drain-node", 3)
         scenario.stop_with_all_nodes_up()
         scenario.copy_directories()
-        scenario.launch_servers({0, 3})
-        cluster.run_command("drain-node", 3, "--cancel", "--retry-timeout=40s")
-        scenario.wait_for_commit()
-        cluster.kill_servers()
+        scenario.commit_on_nodes({0, 3}, drained_ids={3})
         scenario.restore_directories()
         for directory in scenario.directories[1:]:
             shutil.rmtree(directory)
@@ -87,6 +93,16 @@ def test_copy_from_an_interrupted_start_is_refused_in_place(tmp_path: Path) -> N
         scenario.commit_on_nodes({0, 3})
         scenario.restore_directories(is_in_place=True)
         scenario.assert_refusal_on_nodes({1, 2})
+
+
+def test_change_of_mode_keeps_the_tolerance_of_one_lost_host(tmp_path: Path) -> None:
+    with open_restore_scenario(tmp_path) as scenario:
+        # A new member records its inode once it is verified.
+        while not all((directory / "INODE").exists() for directory in scenario.directories):
+            scenario.cluster.sleep_before_retry()
+        scenario.stop_with_all_nodes_up()
+        subprocess.run(["chmod", "-R", "go-rwx", *scenario.directories], check=True)
+        scenario.commit_on_nodes({0, 1, 2})
 
 
 def test_current_copy_serves_once_its_nodes_have_started(tmp_path: Path) -> None:

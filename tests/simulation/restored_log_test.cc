@@ -2,6 +2,7 @@
 
 #include <array>
 #include <chrono>
+#include <memory>
 #include <set>
 
 #include "simulation/cluster_fixture.h"
@@ -19,6 +20,7 @@ class RestoredLogTest : public ClusterFixture {
   void StartClusterWithBatch(bool is_store_restored) {
     ClusterShape shape = MakeShape();
     shape.coordinator.is_store_restored = is_store_restored;
+    shape.coordinator.is_store_copied = [flag = is_store_copied_] { return *flag; };
     StartCluster(shape);
     SubmitUntilSaved(MakeInserts(0, 100));
     RunFor(seconds(5));
@@ -71,6 +73,8 @@ class RestoredLogTest : public ClusterFixture {
     EXPECT_TRUE(IsRefusal(status)) << status;
     EXPECT_THAT(status.message(), testing::HasSubstr("too few nodes have started"));
   }
+
+  const std::shared_ptr<bool> is_store_copied_ = std::make_shared<bool>(false);
 };
 
 TEST_F(RestoredLogTest, OldLogServesNothingAndHaltsOnceALaterNodeStarts) {
@@ -120,6 +124,27 @@ TEST_F(RestoredLogTest, DrainedHostDoesNotCountAsMissing) {
   ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(2, NodeMode::kDraining)), Status::OK());
   WaitForStatus([](const Json& status) { return status["processes"][2]["mode"] == "drained"; });
   RestartWithoutNodes({0, 2});
+  EXPECT_EQ(OpenSession(), Status::OK());
+}
+
+TEST_F(RestoredLogTest, CopyAwaitsAReplacedNode) {
+  KillNodes(0);
+  RunFor(seconds(60));
+  *is_store_copied_ = true;
+  RestartWithoutNodes({0});
+  ExpectRefusal();
+  GetNode(0).disk.Wipe();
+  cluster_->StartProcess(GetNode(0));
+  SubmitUntilSaved(MakeInserts(0, 10));
+  ReadTable();
+}
+
+TEST_F(RestoredLogTest, CopyDoesNotAwaitARemovedNode) {
+  KillNodes(0);
+  RunFor(seconds(60));
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(0, NodeMode::kRemoved)), Status::OK());
+  *is_store_copied_ = true;
+  RestartWithoutNodes({0});
   EXPECT_EQ(OpenSession(), Status::OK());
 }
 
