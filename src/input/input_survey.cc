@@ -6,6 +6,9 @@
 #include <functional>
 #include <utility>
 
+#include <arrow/type.h>
+#include <arrow/type_traits.h>
+
 #include "input/column_names.h"
 
 namespace buftree {
@@ -26,7 +29,10 @@ struct ShownSeparators {
 
 struct ColumnSummary {
   NumberRewriter rewriter{DecimalSeparator::kUnspecified};
+  // Up to the value that shows the separator.
   bool has_only_numbers = true;
+  // Text after a decimal point, or a code such as 01.2024.
+  bool has_text = false;
 
   DecimalSeparator GetSeparator() const {
     return has_only_numbers ? rewriter.separator() : DecimalSeparator::kUnspecified;
@@ -63,13 +69,33 @@ void AddColumn(const FileColumn& column, FileSummary& file) {
   if (column.source != ColumnSource::kText && column.source != ColumnSource::kJsonString) return;
   std::string scratch;
   for (const auto value : static_cast<const arrow::StringArray&>(*column.values)) {
-    if (!summary.IsUndecided()) return;
+    const bool is_undecided = summary.IsUndecided();
+    if (!is_undecided && (summary.has_text || summary.GetSeparator() != DecimalSeparator::kPoint))
+      return;
     const std::string_view text = TrimSpace(value.value_or(""));
     if (IsNullSpelling(text)) continue;
-    summary.has_only_numbers =
-        summary.rewriter.RewriteNumber(text, scratch).spelling != Spelling::kUnrecognized;
+    const auto [spelling, number] = summary.rewriter.RewriteNumber(text, scratch);
+    const bool is_number = spelling != Spelling::kUnrecognized;
+    summary.has_text |= is_number ? HasLeadingZero(number) : !IsFloatWord(text);
+    if (!is_undecided) continue;
+    summary.has_only_numbers = is_number;
     file.has_european_values |= IsEuropeanValue(text);
   }
+}
+
+// Returns whether the column `name` of `file` holds numbers, and not labels such as 3.5 or 01.2024.
+bool IsNumberColumn(const FileSummary& file, const std::string& name, const InputOptions& options,
+                    const arrow::FieldVector& table_fields) {
+  const auto has_column = [&](const std::string& other) { return file.columns.contains(other); };
+  if (const auto resolved_name = ResolveColumnName(name, options, has_column)) {
+    if (FindOptionName(*resolved_name, options.text_columns, has_column)) return false;
+    const auto index = FindColumnName(*resolved_name, arrow::Schema(table_fields).field_names());
+    if (index) {
+      const arrow::Type::type type_id = table_fields[*index]->type()->id();
+      return arrow::is_numeric(type_id) || arrow::is_decimal(type_id);
+    }
+  }
+  return !file.columns.at(name).has_text;
 }
 
 // Reads the first chunk, and further ones while `needs_more_rows` is true.
@@ -136,8 +162,11 @@ std::shared_ptr<PeerFiles> MakePeerFiles(std::vector<std::string> paths) {
   return paths.size() > 1 ? std::make_shared<PeerFiles>(std::move(paths)) : nullptr;
 }
 
-InputSurvey::InputSurvey(InputFile file, std::vector<std::string> expected_names)
-    : file_(std::move(file)), expected_names_(std::move(expected_names)) {}
+InputSurvey::InputSurvey(InputFile file, std::vector<std::string> expected_names,
+                         arrow::FieldVector table_fields)
+    : file_(std::move(file)),
+      expected_names_(std::move(expected_names)),
+      table_fields_(std::move(table_fields)) {}
 
 SeparatorEvidence InputSurvey::FindDecimalSeparator(const std::string& column_name) {
   const std::scoped_lock lock(mutex_);
@@ -151,9 +180,16 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
     const auto entry = file.columns.find(column_name);
     return entry != file.columns.end() ? entry->second : ColumnSummary();
   };
-  const auto collect_separators = [](const FileSummary& file) {
+  const auto collect_separators = [&](const FileSummary& file) {
     ShownSeparators shown;
-    for (const auto& [name, column] : file.columns) shown.Add(column.GetSeparator());
+    for (const auto& [name, column] : file.columns) {
+      // A label's comma only causes a refusal, but its point would remove a doubt.
+      const DecimalSeparator separator = column.GetSeparator();
+      if (separator != DecimalSeparator::kPoint ||
+          IsNumberColumn(file, name, options(), table_fields_)) {
+        shown.Add(separator);
+      }
+    }
     return shown;
   };
   const auto collect_peer_separators = [&](bool suggests_comma) {

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include <arrow/type_fwd.h>
+
 #include "input/block_reader.h"
 #include "input/input_file.h"
 #include "input/text_spelling.h"
@@ -21,8 +23,10 @@ std::shared_ptr<PeerFiles> MakePeerFiles(std::vector<std::string> paths);
 // read errors to the file's main reader. Thread-safe.
 class InputSurvey {
  public:
-  // `expected_names` is as for InputFile::OpenReader.
-  InputSurvey(InputFile file, std::vector<std::string> expected_names);
+  // `expected_names` is as for InputFile::OpenReader. `table_fields` is empty if types are
+  // inferred.
+  InputSurvey(InputFile file, std::vector<std::string> expected_names,
+              arrow::FieldVector table_fields = {});
 
   // Returns what the input shows about the decimal separator of the file's column `column_name`.
   // docs/cli.md has the rules.
@@ -45,6 +49,7 @@ class InputSurvey {
 
   const InputFile file_;
   const std::vector<std::string> expected_names_;
+  const arrow::FieldVector table_fields_;
   std::mutex mutex_;
   std::map<std::string, SeparatorEvidence> separator_cache_;
   std::map<std::string, bool> has_column_cache_;

@@ -35,8 +35,9 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(const Inpu
   InputFile table_file = file;
   table_file.SetValueColumns(std::move(value_names));
   ARROW_ASSIGN_OR_RAISE(auto reader, table_file.OpenReader(names));
-  return OpenRowReader(std::move(reader), std::move(layout),
-                       std::make_shared<InputSurvey>(table_file, names));
+  return OpenRowReader(
+      std::move(reader), std::move(layout),
+      std::make_shared<InputSurvey>(table_file, names, table.GetArrowSchema()->fields()));
 }
 
 }  // namespace buftree

@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include <arrow/util/string.h>
+
 #include "input/text_scanning.h"
 
 namespace buftree {
@@ -182,6 +184,17 @@ bool IsPlainIsoDateTime(std::string_view text) {
 bool IsNullSpelling(std::string_view text) {
   return text.empty() ||
          (!IsDigit(text.back()) && EqualsAny(text, {"null", "na", "n/a", "#n/a", "none", "\\N"}));
+}
+
+bool IsFloatWord(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  const std::string word = arrow::internal::AsciiToLower(text);
+  return word == "nan" || word == "inf" || word == "infinity";
+}
+
+bool HasLeadingZero(std::string_view number) {
+  if (number.starts_with('-')) number.remove_prefix(1);
+  return number.size() > 1 && number[0] == '0' && IsDigit(number[1]);
 }
 
 RewrittenText RewriteBool(std::string_view text) {

@@ -28,6 +28,12 @@ struct RewrittenText {
 // Whether `text` means null in a column that does not hold strings: empty, NULL, NA and the like.
 bool IsNullSpelling(std::string_view text);
 
+// Recognizes NaN, inf and infinity in any case.
+bool IsFloatWord(std::string_view text);
+
+// Whether `number`, in the standard spelling, is such as 007 or -01.5.
+bool HasLeadingZero(std::string_view number);
+
 // Recognizes true, false, yes and no in any case.
 RewrittenText RewriteBool(std::string_view text);
 

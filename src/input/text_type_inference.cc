@@ -8,7 +8,6 @@
 
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
-#include <arrow/util/string.h>
 #include <arrow/util/value_parsing.h>
 
 #include "base/parse_number.h"
@@ -47,12 +46,6 @@ bool FitsFloat64(std::string_view number) {
   return digits.empty() ||
          digits == GetSignificantDigits(std::format("{:.{}e}", *value, digits.size() - 1)) ||
          digits == GetSignificantDigits(std::format("{}", *value));
-}
-
-bool IsFloatWord(std::string_view text) {
-  if (text.starts_with('-')) text.remove_prefix(1);
-  const std::string word = arrow::internal::AsciiToLower(text);
-  return word == "nan" || word == "inf" || word == "infinity";
 }
 
 bool IsBoolWord(std::string_view text) {
@@ -111,6 +104,31 @@ bool IsDigitCode(std::string_view text) {
   return text.find_first_not_of("+0123456789") == std::string_view::npos;
 }
 
+// 007, +4412345 and 12e45 are more likely a code, a telephone number and hexadecimal. `number` is
+// the standard spelling of `text`.
+bool IsCode(std::string_view text, std::string_view number) {
+  if (HasLeadingZero(number)) return true;
+  if (number.contains('.')) return false;
+  const size_t exponent_index = number.find('e');
+  return (text.starts_with('+') &&
+          std::min(exponent_index, number.size()) >= kMinTelephoneNumberDigits) ||
+         (exponent_index != std::string_view::npos &&
+          number.find_first_of("+-", exponent_index) == std::string_view::npos);
+}
+
+bool HasCode(const arrow::StringArray& values) {
+  std::string scratch;
+  for (const std::optional<std::string_view> value : values) {
+    const std::string_view text = TrimSpace(value.value_or(""));
+    if (text.empty() || text.find_first_not_of("+-.,0123456789eE") != std::string_view::npos)
+      continue;
+    const auto [spelling, number] =
+        NumberRewriter(DecimalSeparator::kUnspecified).RewriteNumber(text, scratch);
+    if (spelling == Spelling::kRecognized && IsCode(text, number)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_index,
@@ -119,6 +137,8 @@ void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_in
   const bool is_json_number = column.source == ColumnSource::kJsonNumber;
   if (is_json_number && mixture_error_.ok()) mixture_error_ = json_string_error_;
   has_rows_ |= values.length() > 0;
+  if (column.source == ColumnSource::kJsonString) has_code_ = has_code_ || HasCode(values);
+  if (text_surplus_ > 0 && mixture_error_.ok()) CheckForLaterNumbers(column, first_row_index);
   const bool follows_numbers = has_value_ && !may_be_bool_;
   NumberRewriter json_rewriter(DecimalSeparator::kPoint);
   NumberRewriter& rewriter = is_json_number ? json_rewriter : number_rewriter_;
@@ -194,7 +214,10 @@ void TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
   }
   const std::string_view text = TrimSpace(values.GetView(row));
   if (!is_json_string && IsDigitCode(text) && has_only_digit_codes && time_count == 0) return;
-  if (time_count + number_count <= other_count && !follows_numbers) return;
+  if (time_count + number_count <= other_count && !follows_numbers) {
+    text_surplus_ = other_count - time_count - number_count + 1;
+    return;
+  }
   is_mixture_of_times_ = has_time_ || time_count > number_count + other_count;
   const TimeShape shape = FindTimeShape(text);
   if (shape == TimeShape::kZoneName) {
@@ -210,6 +233,36 @@ void TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
   }
 }
 
+void TextTypeInference::CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index) {
+  // Keeps the cost for an ordinary text column low.
+  constexpr int64_t kMaxTextLead = 64;
+  const auto& values = static_cast<const arrow::StringArray&>(*column.values);
+  const bool is_json_string = column.source == ColumnSource::kJsonString;
+  int64_t time_count = 0;
+  int64_t number_count = 0;
+  int64_t other_count = 0;
+  int64_t example_row = 0;
+  for (int64_t row = 0; row < values.length(); ++row) {
+    const std::string_view text = values.IsNull(row) ? "" : TrimSpace(values.GetView(row));
+    if (IsNullSpelling(text) || IsSpreadsheetError(text)) continue;
+    const bool is_number = ResemblesNumber(text);
+    if (is_number ? is_json_string : FindTimeShape(text) == TimeShape::kNone) {
+      if (++other_count > time_count + number_count + kMaxTextLead) return;
+      continue;
+    }
+    if (is_number && IsDigitCode(text) && (HasLeadingZero(text) || text.starts_with('+'))) return;
+    if (time_count + number_count == 0) example_row = row;
+    ++(is_number ? number_count : time_count);
+  }
+  text_surplus_ -= std::max<int64_t>(time_count + number_count - other_count, 0);
+  if (text_surplus_ > 0) return;
+  is_mixture_of_times_ = time_count > number_count + other_count;
+  mixture_error_ = MakeValueError(
+      values, example_row, first_row_index + example_row, column.name,
+      "and most others look like numbers or dates, but text in an earlier row or file "
+      "makes this a text column; correct that, or pass --text-column NAME");
+}
+
 Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText& rewritten,
                                       bool is_json_number) {
   const auto [spelling, number] = rewritten;
@@ -223,12 +276,7 @@ Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText
   const size_t integer_digits = std::min(mantissa.find('.'), mantissa.size());
   const bool has_point = integer_digits < mantissa.size();
   const bool has_exponent = mantissa.size() < magnitude.size();
-  // 007, +4412345 and 12e45 are more likely a code, a telephone number and hexadecimal.
-  const bool is_code =
-      (integer_digits > 1 && mantissa.starts_with('0')) ||
-      (text.starts_with('+') && !has_point && integer_digits >= kMinTelephoneNumberDigits) ||
-      (has_exponent && !has_point && magnitude.find_first_of("+-") == std::string_view::npos) ||
-      (!has_separator_ && !has_point && IsIpAddress(text));
+  const bool is_code = IsCode(text, number) || (!has_separator_ && !has_point && IsIpAddress(text));
   if (is_code && !is_json_number) {
     has_code_ = true;
     return Spelling::kUnrecognized;

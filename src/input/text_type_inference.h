@@ -62,6 +62,8 @@ class TextTypeInference {
   // earlier blocks had numbers, dates or times.
   void CheckForMixture(const FileColumn& column, int64_t row, int64_t first_row_index,
                        bool follows_numbers);
+  // Checks a block that follows the one which made `column` a string column.
+  void CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index);
   Spelling AddNumber(std::string_view text, const RewrittenText& rewritten, bool is_json_number);
   Spelling AddDateTime(std::string_view text, std::string& scratch);
   std::shared_ptr<arrow::DataType> GetNumberType(bool is_key) const;
@@ -85,6 +87,8 @@ class TextTypeInference {
   Status ambiguity_error_;
   Status mixture_error_;
   bool is_mixture_of_times_ = false;
+  // If positive, the surplus of numbers and dates in later blocks that makes a mixture.
+  int64_t text_surplus_ = 0;
   // Becomes mixture_error_ if a JSON number follows.
   Status json_string_error_;
 

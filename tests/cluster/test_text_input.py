@@ -115,6 +115,22 @@ def test_a_point_that_may_separate_thousands_is_refused(command, contents):
         assert abs(amounts[0]) == 7000
 
 
+@pytest.mark.parametrize("notes", [("3.5", "cable"), ("01.2024", "10.2024")])
+def test_a_label_with_a_point_does_not_decide_the_separator(command, notes):
+    assert "is ambiguous" in command.get_error(
+        "id;note;amount\n1;{};1.200\n2;{};950\n".format(*notes)
+    )
+
+
+def test_only_a_column_that_is_read_as_numbers_decides_the_separator(sorter, submitter):
+    content = "id;note;amount\n1;3.5;1.200\n2;NaN;950\n"
+    assert sorter.read(content)["amount"] == [Decimal("1.2"), 950]
+    assert "is ambiguous" in sorter.get_error(content, "--text-column", "note")
+    assert "is ambiguous" in submitter.get_error(content)
+    assert submitter.read(content, "--ignore-column", "note")["amount"] == [Decimal("1.2"), 950]
+    assert submitter.read("id;amount\n01.0;1.200\n")["amount"] == [Decimal("1.2"), 950]
+
+
 def test_create_table_refuses_a_point_that_may_separate_thousands(tmp_path):
     assert "--decimal-separator" in _infer_schema(tmp_path, "id;amount\n1;7.000\n", 2).stderr
 
@@ -254,6 +270,37 @@ def test_sort_warns_of_the_value_that_makes_a_column_text(sorter):
     message = sorter.run(["id,amount\n1,6.20\n2,#DIV/0!\n", "id,amount\n3,8.00\n"])
     assert message.count("warning") == 1
     assert "input0: row 1, column 'amount': value '#DIV/0!'" in message
+
+
+@pytest.mark.parametrize(
+    "later_contents",
+    [
+        ["id\n9\n10\nlost\n11\n12\n"],
+        ["id\n9\n", "id\n10\n", "id\n11\n"],
+        ["id\n31.01.2024\n1.2.2024\n2.2.2024\n"],
+        [_format_json_lines({"id": 9}, {"id": 10}, {"id": 11})],
+    ],
+)
+def test_a_key_of_numbers_after_a_file_of_text_is_refused(sorter, later_contents):
+    contents = ["id\npending\nopen\n", *later_contents]
+    assert "makes this a text column" in sorter.get_error(contents)
+    assert sorter.read(contents, "--text-column", "id")["id"][-1] == "pending"
+
+
+@pytest.mark.parametrize("later_ids", [["9"], ["9", "a", "b", "10"], ["01067", "10115", "80331"]])
+def test_a_key_of_text_may_have_later_codes_and_some_numbers(sorter, later_ids):
+    ids = sorter.read(["id\nx\ny\n", "\n".join(["id", *later_ids])])["id"]
+    assert ids == sorted(["x", "y", *later_ids])
+
+
+@pytest.mark.parametrize("code", ["01067", "+4412345678"])
+def test_a_code_in_a_json_string_is_refused_beside_integers(tmp_path, sorter, code):
+    pq.write_table(pa.table({"id": [1], "zip": [10115]}), tmp_path / "integers")
+    integers = (tmp_path / "integers").read_bytes()
+    rows = _format_json_lines({"id": 2, "zip": "80331"})
+    assert sorter.read([integers, rows])["zip"] == [10115, 80331]
+    rows += _format_json_lines({"id": 3, "zip": code})
+    assert "leading zero" in sorter.get_error([integers, rows])
 
 
 def test_json_strings_among_numbers_are_null_or_named(tmp_path, sorter):
