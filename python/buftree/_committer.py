@@ -7,13 +7,17 @@ import math
 import re
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 
 from buftree._batch_queue import BatchQueue
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
+from buftree._exit import exit_handlers
 from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
 from buftree._schema import format_table_reference
 from buftree._upload import BatchSource, SourceError, upload_batch
+
+# Bounded, because the caller's function or reader may block forever.
+_EXIT_TIMEOUT_SECONDS = 5.0
 
 _INVALID_REPETITION = re.compile(
     r"batch \d+ of this session is already saved; this upload is invalid"
@@ -178,8 +182,18 @@ class BatchCommitter:
             attempt.uploads[-1].add_done_callback(lambda _: queue.notify_waiters())
 
     def _start_upload(self, command: JsonObject, source: BatchSource) -> Future[JsonObject]:
-        """Runs the call in a daemon thread, because nothing waits for a cancelled attempt."""
+        """Runs the call in a daemon thread, because only the exit waits for a cancelled attempt."""
         gateway = self.gateways.select_gateway(is_upload=True)
-        return self.gateways.upload_threads.start_call(
-            functools.partial(upload_batch, gateway, command, source, self._attempt.cancellation)
+        cancellation = self._attempt.cancellation
+        upload = self.gateways.upload_threads.start_call(
+            functools.partial(upload_batch, gateway, command, source, cancellation)
         )
+
+        def end_upload() -> None:
+            cancellation.set()
+            wait([upload], _EXIT_TIMEOUT_SECONDS)
+
+        # pyarrow can crash if a call returns while the interpreter is being finalized.
+        exit_handlers[upload] = end_upload
+        upload.add_done_callback(lambda future: exit_handlers.pop(future, None))
+        return upload

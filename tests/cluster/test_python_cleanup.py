@@ -54,6 +54,36 @@ atexit._run_exitfuncs()
 print(threading.enumerate())
 """
 
+_INTERRUPTED_UPLOAD_PROGRAM = """
+import atexit, sys, threading, time
+import pyarrow as pa
+import buftree
+
+is_reading, is_exiting, has_returned = (threading.Event() for _ in range(3))
+
+def read_rows():
+    is_reading.set()
+    is_exiting.wait()
+    time.sleep(0.5)
+    has_returned.set()
+    return pa.table({"id": [1]})
+
+def start_and_interrupt(*arguments):
+    start_uploads(*arguments)
+    is_reading.wait()
+    raise KeyboardInterrupt
+
+start_uploads = buftree._committer.BatchCommitter._start_uploads
+buftree._committer.BatchCommitter._start_uploads = start_and_interrupt
+buftree._committer._EXIT_TIMEOUT_SECONDS = None
+try:
+    buftree.connect(sys.argv[1]).submit(sys.argv[2], read_rows)
+except KeyboardInterrupt:
+    is_exiting.set()
+    atexit._run_exitfuncs()
+    print(has_returned.is_set())
+"""
+
 _EARLY_EXIT_HANDLER_PROGRAM = """
 import atexit, sys, threading
 is_exiting = threading.Event()
@@ -167,6 +197,13 @@ def test_result_stream_ends_before_the_interpreter(
     output = _run_program(_OPEN_STREAM_PROGRAM, cluster.directory, table)
     assert "MainThread" in output
     assert "buftree-results" not in output
+
+
+def test_interrupted_upload_ends_before_the_interpreter(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    assert _run_program(_INTERRUPTED_UPLOAD_PROGRAM, cluster.directory, table) == "True\n"
 
 
 def test_busy_daemon_thread_does_not_prevent_exit(
