@@ -7,6 +7,7 @@
 
 #include <arrow/csv/parser.h>
 
+#include "base/parse_number.h"
 #include "input/column_names.h"
 #include "input/csv_syntax.h"
 #include "input/text_scanning.h"
@@ -103,6 +104,14 @@ bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCand
   });
 }
 
+// Whether `line`, such as "1,2", is a row of a table without a header.
+bool IsRowOfNumbers(const HeaderCandidate& line) {
+  const auto values = std::span(line.names).first(line.required_field_count);
+  return values.size() > 1 && std::ranges::all_of(values, [](const std::string& value) {
+           return ParseNumber<double>(value).has_value();
+         });
+}
+
 // `lines` have one delimiter.
 bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
   while (!lines.empty() && lines.back().end_offset > header.begin_offset) {
@@ -112,7 +121,9 @@ bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCand
     const bool is_as_wide =
         lines.front().delimiter == header.delimiter &&
         lines.front().nonempty_name_count >= std::max<size_t>(header.nonempty_name_count, 2);
-    if (is_as_wide || StartsAnotherTable(lines, header)) return true;
+    const bool has_only_numbers =
+        lines.front().delimiter == header.delimiter && IsRowOfNumbers(lines.front());
+    if (is_as_wide || has_only_numbers || StartsAnotherTable(lines, header)) return true;
   }
   return false;
 }

@@ -151,6 +151,8 @@ bool AppendTime(std::string_view text, std::string& output) {
   const std::string_view hour_digits = TakeWhile(text, IsDigit);
   if (hour_digits.empty() || hour_digits.size() > 2 || !TakePrefix(text, ":")) return false;
   const std::string_view minutes = TakeWhile(text, IsDigit);
+  // A fraction after the minutes would not be one of a second.
+  if (text.starts_with('.') || text.starts_with(',')) return false;
   const std::string_view seconds = TakePrefix(text, ":") ? TakeWhile(text, IsDigit) : "00";
   if (minutes.size() != 2 || seconds.size() != 2) return false;
   const std::string_view fraction =

@@ -227,6 +227,17 @@ def test_a_key_of_unsupported_times_is_refused(tmp_path, sorter, earlier, later,
         assert sorter.read(content, "--text-column", "id")["id"] == [later, earlier]
 
 
+@pytest.mark.parametrize("time", ["2024-01-31 09:30.5", "31.01.2024 09:30,5"])
+def test_a_fraction_of_a_minute_is_not_read_as_seconds(sorter, time):
+    assert "not a supported date" in sorter.get_error(f'id\n"{time}"\n')
+
+
+def test_rows_of_numbers_above_the_header_are_not_titles(command):
+    table = "id,note,amount\n3,a,4\n"
+    assert "rows above the header" in command.get_error("1,2.5\n2,-3\n" + table)
+    assert command.read("2024\nPage,1\n31.01.2024,12:00\n" + table)["id"] == [3]
+
+
 def test_rows_of_quoted_blanks_are_kept(sorter):
     rows = sorter.read('"id","note"\n"b","x"\n" "," "\n,\n"",""\n')
     assert rows == {"id": ["", " ", "b"], "note": ["", " ", "x"]}

@@ -1,0 +1,8 @@
+# Rows of numbers above a wider CSV header were skipped as titles
+
+- **Found by** an independent test of the clients.
+- **Symptom.** `1,2` above the header `k,v,w` was dropped, with exit code 0.
+- **Cause.** A line counted as a row only if it was as wide as the header, or followed a line with a column's name.
+- **Fix.** A line of two or more fields that are all numbers is a row, so the file is refused.
+- **Limit.** A narrower line with text cannot be told from a title.
+- **Test.** `test_rows_of_numbers_above_the_header_are_not_titles`.
