@@ -14,7 +14,8 @@ constexpr Duration kCatchUpTimeout = std::chrono::milliseconds(500);
 // Shorter than every reader's hedge timeout. A reader that gave up on a slow scan would start a
 // second one on another replica, and could miss the chunk that this one takes from the cursor.
 constexpr Duration kChunkTimeout = std::chrono::seconds(1);
-// A scan that yields no chunk in this time is refused, so that the reader tries another replica.
+// A scan that yields no chunk in this time, not even an empty one, is refused, so that the reader
+// tries another replica.
 constexpr Duration kStalledScanTimeout = std::chrono::seconds(30);
 // A backfill's reader pauses while its tree applies backpressure.
 constexpr Duration kCursorLifetime = std::chrono::seconds(15);
@@ -100,7 +101,7 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
     BUFTREE_CO_RETURN_NOT_OK(*cursor->status);
     co_return TakeEntries(request, std::move(reader));
   }
-  if (!cursor->status && runtime_.GetTime() - cursor->use_time > kStalledScanTimeout) {
+  if (!cursor->status && runtime_.GetTime() - cursor->progress_time > kStalledScanTimeout) {
     co_return MakeRefusal("a scan on node ", local_.id(), " is making no progress");
   }
   Message<wire::ReadRange::Response> response{.payloads = {MakeBytes("")}};
@@ -176,6 +177,7 @@ Task<> RangeServer::ReadChunk(std::shared_ptr<Cursor> cursor) {
   Reader& reader = *cursor->reader;
   Status status;
   while (status.ok() && reader.offset >= reader.chunk.packed.size() && !reader.chunk.is_last) {
+    cursor->progress_time = runtime_.GetTime();
     auto chunk = co_await AwaitCallback<Result<ScanChunk>>(
         [&](auto resume) { reader.scan->ReadChunk(cursor->chunk_bytes, resume); });
     status = std::move(chunk).Value(&reader.chunk);

@@ -41,6 +41,8 @@ class RangeServer {
     bool is_repair = false;
     // After this long without a request, the cursor gives way to a new one.
     Duration contended_lifetime{};
+    // When the pending call of the scan started. Over deleted keys, one read takes many calls.
+    Time progress_time{};
   };
 
   Task<Reply<wire::ReadRange>> ServeRead(wire::ReadRange request);

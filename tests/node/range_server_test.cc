@@ -12,6 +12,8 @@ constexpr Stamp kEndStamp = 10;
 
 class RangeServerTest : public ReplicaFixture {
  protected:
+  using ReplicaFixture::ReplicaFixture;
+
   // Returns the number of entries in the first `max_call_count` responses to a backfill.
   size_t CountEntries(uint64_t min_round, int max_call_count) {
     wire::ReadRange request;
@@ -52,6 +54,23 @@ TEST_F(RangeServerTest, LaterBackfillDoesNotContinueAnEarlierSnapshot) {
   AddRecords((2 * read_count) + 1, (2 * read_count) + 2, /*stamp=*/0);
   FinishRound(2, kEndStamp);
   EXPECT_EQ(CountEntries(/*min_round=*/2, /*max_call_count=*/1000), kRecordCount + 1);
+}
+
+class SlowRangeServerTest : public RangeServerTest {
+ protected:
+  SlowRangeServerTest() : RangeServerTest({.max_blocking_delay = std::chrono::seconds(10)}) {}
+};
+
+TEST_F(SlowRangeServerTest, ScanThatYieldsEmptyChunksIsNotRefused) {
+  server_.emplace(rpc_, *local_);
+  // The snapshot includes none of these records, so each leaf-parent yields an empty chunk.
+  AddRecords(0, 100 * kRecordCount, /*stamp=*/kEndStamp);
+  FinishRound(1, kEndStamp + 1);
+  simulator_.RunFor(std::chrono::hours(1));
+  const Time start_time = simulator_.GetTime();
+  EXPECT_EQ(CountEntries(/*min_round=*/1, /*max_call_count=*/1000), 0);
+  // Longer than kStalledScanTimeout.
+  EXPECT_GT(simulator_.GetTime() - start_time, std::chrono::seconds(40));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -19,6 +20,9 @@ namespace buftree {
 class ReplicaFixture : public testing::Test {
  protected:
   static constexpr char kAddress[] = "node0:1";
+
+  explicit ReplicaFixture(SimulatedRuntimeOptions options = {})
+      : runtime_(simulator_, std::move(options)) {}
 
   void SetUp() override {
     ControlState state;
@@ -57,7 +61,7 @@ class ReplicaFixture : public testing::Test {
   Simulator simulator_{1};
   SimulatedNetwork network_{simulator_};
   SimulatedFileSystem disk_;
-  SimulatedRuntime runtime_{simulator_};
+  SimulatedRuntime runtime_;
   std::unique_ptr<Transport> transport_ = network_.CreateTransport(runtime_, kAddress);
   Rpc rpc_{runtime_, *transport_};
   ControlReplica control_{rpc_};
