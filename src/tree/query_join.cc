@@ -182,7 +182,7 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     active_ranges_.StartKey(version.key);
   }
 
-  for (; IsQueryBefore(versions); AdvanceQuery()) {
+  for (; version.key != deleted_key_ && IsQueryBefore(versions); AdvanceQuery()) {
     if (IsOutputFull()) return false;
     const StoredQuery query = StoredQuery::FromEntry(queries_.entry());
     const bool is_hit = !query.is_range && is_record && CompareKeys(query.key, version.key) == 0;
@@ -195,6 +195,12 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     if (active_ranges_.memory_bytes() < max_active_bytes_) {
       if (active_ranges_.IsEmpty()) current_key_.Assign(version.key);
       active_ranges_.AddRange(query);
+    } else if (versions.IsPlaceholder()) {
+      break;
+    } else if (!is_record && version.stamp < min_stamp_) {
+      // No query of the batch sees a record here, so the unread ones need no memory to pass it.
+      deleted_key_ = version.key;
+      break;
     } else if (!DeferExcessRange(query, versions)) {
       return false;
     }
@@ -234,7 +240,7 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
   const Entry version = versions.entry();
   std::string next_key(version.key);
   if (!overflow_key_) overflow_key_ = next_key;
-  if (!versions.IsPlaceholder() && query.stamp > version.stamp) {
+  if (query.stamp > version.stamp) {
     if (version.kind == EntryKind::kInsert) {
       if (!versions.LoadValue()) return false;
       AppendRow(version, query.stamp, query.origin.stream_id, query.limits.limit);

@@ -60,7 +60,7 @@ class QueryJoin {
   // Moves the cursor to the next version that a query can need.
   // REQUIRES: MatchVersion has succeeded.
   void SkipVersions(MergingCursor& versions) const {
-    if (!active_ranges_.IsEmpty() || (has_query_ && queries_.CompareKeys(versions) == 0)) {
+    if (!active_ranges_.IsEmpty() || (has_query_ && queries_.CompareKeys(versions) <= 0)) {
       versions.Next();
     } else {
       versions.Seek(has_query_ ? queries_.entry().key : kEndKey);
@@ -99,7 +99,7 @@ class QueryJoin {
   // Returns the first key that `range` has yet to read.
   std::string GetResumeKey(ActiveRanges::Iterator range) const;
   bool IsUnaffectedByDrops(const StoredQuery& query);
-  // Returns false if the value cannot be read.
+  // Returns false if the value cannot be read. REQUIRES: `versions` is not at a placeholder.
   bool DeferExcessRange(StoredQuery query, MergingCursor& versions);
   void AppendRow(const Entry& version, Stamp stamp, uint64_t stream_id, uint64_t limit);
   void DeferQuery(const StoredQuery& query);
@@ -117,6 +117,8 @@ class QueryJoin {
   // Unspecified while there is no active range.
   KeyBuffer current_key_;
   std::optional<std::string> overflow_key_;
+  // The latest key that the unread queries have passed as if it had no versions.
+  std::optional<std::string> deleted_key_;
 
   Output output_;
   size_t output_bytes_ = 0;

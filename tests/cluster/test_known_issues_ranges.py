@@ -1,5 +1,7 @@
 """Open bugs of the cost of range queries."""
 
+import time
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -7,46 +9,42 @@ from local_cluster import TIMEOUT_SECONDS, LocalCluster
 
 import buftree
 
-_RANGE_COUNT = 40_000
-_DELETED_KEYS_PER_RANGE = 10
-_SCALE_FACTOR = 10
+_RANGE_COUNT = 20_000
+_SCALE_FACTOR = 5
+# Longer than the interval between two reports of a node's counters.
+_REPORT_DELAY_SECONDS = 1
 
 
 def _get_node_cpu_microseconds(cluster: LocalCluster) -> int:
-    return sum(node["counters"]["cpu_microseconds"] for node in cluster.get_processes("node"))
+    time.sleep(_REPORT_DELAY_SECONDS)
+    return sum(cluster.get_node_counters("cpu_microseconds"))
 
 
 def _measure_microseconds_per_range(cluster: LocalCluster, range_count: int) -> float:
-    """Returns the nodes' CPU time for a range with limit 1 that starts among deleted keys."""
+    """Returns the nodes' CPU time for deleting a table's first key and reading the next one."""
     table = f"table{range_count}"
-    deleted_count = range_count * _DELETED_KEYS_PER_RANGE
-    rows = pa.table({"id": np.arange(deleted_count + 1)})
-    ranges = {
-        "op": pa.repeat("range", range_count),
-        "id": np.random.default_rng(1).integers(0, deleted_count, range_count),
-        "end_id": pa.repeat(deleted_count + 1, range_count),
-        "limit": pa.repeat(1, range_count),
+    rows = pa.table({"id": np.arange(range_count + 1)})
+    is_delete = np.arange(2 * range_count) % 2 == 0
+    operations = {
+        "op": np.where(is_delete, "delete", "range"),
+        "id": pa.array(np.arange(2 * range_count) // 2, mask=~is_delete),
+        "limit": pa.array(np.ones(2 * range_count, np.int64), mask=is_delete),
     }
     with buftree.connect(cluster.directory) as client:
         client.create_table(table, rows.schema, ["id"])
         client.submit(table, rows)
-        # The unconfirmed result holds the horizon, so no merge removes the tombstones.
-        client.submit(table, pa.table({"op": ["lookup"], "id": [0]}))
-        deletes = rows[:deleted_count].append_column("op", pa.repeat("delete", deleted_count))
-        client.submit(table, deletes)
-        client.execute(table, pa.table({"op": ["lookup"], "id": [0]}))
         start_microseconds = _get_node_cpu_microseconds(cluster)
-        sequence = client.submit(table, pa.table(ranges)).sequence
+        sequence = client.submit(table, pa.table(operations)).sequence
         with client.open_result_stream(table) as stream:
             stream.subscribe(sequence).result(TIMEOUT_SECONDS)
     return (_get_node_cpu_microseconds(cluster) - start_microseconds) / range_count
 
 
 @pytest.mark.xfail(
-    reason="ranges with a limit that do not fit one pass cross the same tombstones in every pass",
+    reason="ranges with a limit that alternate with deletes cross the same tombstones in each pass",
     raises=(AssertionError, TimeoutError),
 )
-def test_cost_of_limited_ranges_over_deleted_keys_is_linear(private_cluster: LocalCluster) -> None:
+def test_cost_of_limited_ranges_between_deletes_is_linear(private_cluster: LocalCluster) -> None:
     private_cluster.start(2, "--memory=64MiB")
     small_cost = _measure_microseconds_per_range(private_cluster, _RANGE_COUNT)
     large_cost = _measure_microseconds_per_range(private_cluster, _SCALE_FACTOR * _RANGE_COUNT)

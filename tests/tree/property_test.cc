@@ -330,6 +330,51 @@ TEST_P(TreePropertyTest, ServesEachRangeFromItsOwnHorizon) {
   EXPECT_EQ(harness.crash_count, 0);
 }
 
+TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryCrossDeletedKeys) {
+  constexpr uint64_t kUsedKeyCount = 2000;
+  const TreeOptions options = MakeOptions(256 * kKiB);
+  tree::TreeLimits limits(options);
+  limits.active_range_bytes = 1 + (100 * GetParam());
+  TreeHarness harness(GetParam(), options, limits);
+  const auto draw_range = [&](uint64_t max_width) {
+    const uint64_t number = harness.DrawBelow(kUsedKeyCount);
+    return KeyRange{MakeKey(number), MakeKey(number + 1 + harness.DrawBelow(max_width))};
+  };
+  harness.WriteRecords(0, kUsedKeyCount, 100);
+  for (int round = 0; round < 40 && !HasFailure(); ++round) {
+    const Stamp first_stamp = harness.next_stamp;
+    harness.tree().AdvanceHorizon(round % 20 == 19 ? harness.GetSafeHorizon() : 0);
+    const uint64_t first_number = harness.DrawBelow(kUsedKeyCount);
+    for (uint64_t number = first_number; number < first_number + 300; ++number) {
+      const bool is_delete = round % 4 != 0 && harness.DrawBelow(50) != 0;
+      harness.Write(MakeKey(number),
+                    is_delete ? std::nullopt : std::optional(harness.MakeValue(50)));
+    }
+    if (round % 5 == 0) {
+      harness.AddQueryAt(first_stamp + harness.DrawBelow(300), draw_range(kUsedKeyCount), 20);
+    }
+    for (int index = 0; index < 200; ++index) {
+      const uint64_t choice = harness.DrawBelow(20);
+      if (choice == 0) harness.Write(draw_range(1).lower, harness.MakeValue(50));
+      if (choice == 1) harness.Write(draw_range(1).lower, std::nullopt);
+      if (choice < 6) harness.Lookup(draw_range(1).lower);
+      if (choice < 10) harness.ReadRange(draw_range(40));
+      if (choice >= 10) harness.ReadRange(draw_range(kUsedKeyCount), 1 + harness.DrawBelow(3));
+    }
+    if (round % 3 == 0) {
+      harness.SendUrgentRound();
+    } else if (round % 7 == 0) {
+      harness.DropRange(draw_range(100));
+    }
+    if (harness.DrawBelow(2) == 0) {
+      harness.AwaitResults();
+    } else {
+      harness.SendRound();
+    }
+  }
+  harness.AwaitResults();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, 8));
 
 TEST(TreeDeterminismTest, EqualSeedsGiveEqualTraces) {

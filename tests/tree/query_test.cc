@@ -70,6 +70,26 @@ TEST(TreeQueryTest, ManyWideOverlappingRanges) {
   EXPECT_GT(harness.row_count, 250000);
 }
 
+TEST(TreeQueryTest, LimitedRangesCrossDeletedKeysInFewPasses) {
+  constexpr uint64_t kDeletedCount = 3000;
+  TreeHarness harness(1, MakeOptions(kMiB));
+  harness.WriteRecords(0, kDeletedCount + 1, 100);
+  for (uint64_t number = 0; number < kDeletedCount; ++number) {
+    harness.Write(MakeKey(number), std::nullopt);
+  }
+  harness.SendUpdates();
+  // The horizon stays at 0, so no merge removes the tombstones.
+  harness.simulator.RunFor(std::chrono::seconds(60));
+  const uint64_t stored_bytes = harness.tree().GetStatistics().disk_bytes;
+  const uint64_t before = GetReadBytes(harness);
+  for (uint64_t index = 0; index < 3000; ++index) {
+    harness.ReadRange({MakeKey(kDeletedCount - harness.DrawBelow(kDeletedCount))}, 1);
+  }
+  harness.AwaitResults();
+  EXPECT_EQ(harness.row_count, 3000);
+  EXPECT_LT(GetReadBytes(harness) - before, 5 * stored_bytes);
+}
+
 TEST(TreeQueryTest, OneKeyWithMoreVersionsThanMemoryHolds) {
   TreeHarness harness(1, MakeOptions(kMemoryBytes));
   harness.WriteRecords(0, 100, 100);
