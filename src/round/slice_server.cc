@@ -124,12 +124,14 @@ Status SliceServer::FindSources(Fetch& fetch) {
   }
   for (const uint32_t item_index : item_indexes) {
     if (loading_bytes > store.queue().capacity_bytes() / 2) break;
-    const wire::SegmentRecord* segment =
-        FindLiveSegment(state_, round.plan.items(static_cast<int>(item_index)));
-    if (segment == nullptr) {
-      // Its queries are no longer needed.
-      fetch.sources.push_back({item_index, std::make_shared<const SortedEntries>("")});
-      continue;
+    const wire::RoundItem& item = round.plan.items(static_cast<int>(item_index));
+    const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
+    // A drop erases the layouts of its table's segments. The caller skips an obsolete item once its
+    // control state shows that; until then it would take an empty slice for the whole of it.
+    if (segment == nullptr ||
+        state_.FindTable(state_.FindBatch(item.sequence())->table_id()) == nullptr) {
+      if (!fetch.sources.empty()) continue;
+      return Status::IOError("item ", item_index, " of round ", number, " is obsolete");
     }
     std::optional<SliceSource> source = store.FindSource(number, item_index, fetch.destination);
     if (!source) {

@@ -13,16 +13,28 @@ class CutOffExportTest : public PlacedTableFixture {
  protected:
   void SetUp() override {
     LoadTable(4);
+    BeginExport();
+    CutOffFromCoordinators({cluster_->GetProcess(Role::kGateway, 0).address});
+  }
+
+  void BeginExport() {
     const Result<ExportInfo> info = CallGateway<ExportInfo>(0, [](Gateway& gateway) {
       return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
     });
     ASSERT_TRUE(info.ok()) << info.status();
     export_id_ = info->id;
+  }
+
+  std::vector<std::string> ListAddresses(Role role) {
     std::vector<std::string> addresses;
     for (const auto& process : cluster_->processes()) {
-      if (process->role == Role::kCoordinator) addresses.push_back(process->address);
+      if (process->role == role) addresses.push_back(process->address);
     }
-    cluster_->network().Partition({cluster_->GetProcess(Role::kGateway, 0).address}, addresses);
+    return addresses;
+  }
+
+  void CutOffFromCoordinators(const std::vector<std::string>& addresses) {
+    cluster_->network().Partition(addresses, ListAddresses(Role::kCoordinator));
   }
 
   template <typename T, typename Call>
@@ -73,6 +85,55 @@ TEST_F(CutOffExportTest, FailsAfterAStripingAndUnstriping) {
 TEST_F(CutOffExportTest, FailsAfterItsRangeHasMoved) {
   MoveRange(GetTableRange(1), {2, 3});
   ExpectOnlyTheOtherGatewayToExport();
+}
+
+// The replicas are cut off too, and have yet to fetch the last batch from the nodes 4 and 5.
+class CutOffReplicasTest : public CutOffExportTest {
+ protected:
+  static constexpr uint64_t kAddedCount = 100;
+
+  void SetUp() override {
+    LoadTable(6);
+    ChangeLayoutAndSettle(GetTableRange(1), 2, {0, 1, 2, 3});
+    for (const uint32_t id : {0, 1, 2, 3}) cut_off_addresses_.push_back(GetNode(id).address);
+    cluster_->network().Partition(cut_off_addresses_, {GetNode(4).address, GetNode(5).address});
+    cluster_->network().Partition(cut_off_addresses_, ListAddresses(Role::kGateway));
+    SubmitUntilSaved(MakeInserts(kKeyCount, kKeyCount + kAddedCount));
+    BeginExport();
+    RunFor(std::chrono::milliseconds(500));
+    cut_off_addresses_.push_back(cluster_->GetProcess(Role::kGateway, 0).address);
+    CutOffFromCoordinators(cut_off_addresses_);
+  }
+
+  void ReconnectHolders() {
+    RunFor(std::chrono::milliseconds(300));
+    cluster_->network().Heal();
+    CutOffFromCoordinators(cut_off_addresses_);
+  }
+
+  std::vector<std::string> cut_off_addresses_;
+};
+
+TEST_F(CutOffReplicasTest, ExportHasTheLastBatch) {
+  ReconnectHolders();
+  EXPECT_EQ(CountExportedRows(0), kKeyCount + kAddedCount);
+}
+
+TEST_F(CutOffReplicasTest, ExportOfADroppedTableDoesNotOmitTheLastBatch) {
+  const Result<bool> is_dropped = CallGateway<bool>(1, [](Gateway& gateway) {
+    return AdaptStatus(gateway.DropTable(SimulatedClient::kTableName, std::nullopt));
+  });
+  ASSERT_TRUE(is_dropped.ok()) << is_dropped.status();
+  ReconnectHolders();
+  const Result<size_t> row_count = CountExportedRows(0);
+  EXPECT_EQ(row_count.ValueOr(kKeyCount + kAddedCount), kKeyCount + kAddedCount);
+
+  cluster_->network().Heal();
+  const Json status = WaitForRepair();
+  WaitForStatus([&](const Json& later_status) {
+    return CountNodes(later_status, "up") == 6 &&
+           later_status["durable_round"] >= status["planned_round"];
+  });
 }
 
 }  // namespace
