@@ -164,13 +164,13 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     return pid == 0 ? std::nullopt : std::optional(pid);
   }
 
-  bool IsVoter() const override { return is_verified_ && has_leader_; }
+  bool IsVoter() const override { return is_verified_ && has_leader_ && IsLeaderPollRecent(); }
   bool NeedsRebuild() const override { return IsFailing() || directory_.IsMarkedForRebuild(); }
   bool IsRestored() const override { return is_restored_; }
   bool IsStoreCopied() const override { return is_store_copied_ && !is_log_verified_; }
   void RecordLogVerification() override { is_log_verified_ = true; }
   int GetDamageCount() const override { return damage_count_; }
-  bool IsLeader() const override { return is_voter_running_ && is_leader_; }
+  bool IsLeader() const override { return is_voter_running_ && is_leader_ && IsLeaderPollRecent(); }
 
  private:
   grpc::Status GetMemberState(grpc::ServerContext* /*context*/,
@@ -236,6 +236,11 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       message.set_data(entry.data);
     }
     return grpc::Status::OK;
+  }
+
+  // A hung disk can block `thread_`, which then updates neither `has_leader_` nor `is_leader_`.
+  bool IsLeaderPollRecent() const {
+    return Clock::now() - last_leader_time_.load() < kStallTimeout;
   }
 
   bool IsFailing() const { return failure_count_ >= kMaxFailureCount; }
@@ -615,7 +620,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       is_forcing_new_cluster_ = false;
       return Status::OK();
     }
-    if (Clock::now() - last_leader_time_ > kVoterTimeout) has_leader_ = false;
+    if (Clock::now() - last_leader_time_.load() > kVoterTimeout) has_leader_ = false;
     return is_forcing_new_cluster_ || !rejoin_client_ ? Status::OK() : CheckWithoutLeader();
   }
 
@@ -624,7 +629,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const auto states = CollectOwnClusterStates();
     if (states.status().IsInvalid()) return states.status();
     if (!states.ok()) return Status::OK();
-    const bool has_timed_out = Clock::now() - last_leader_time_ > kNoLeaderTimeout;
+    const bool has_timed_out = Clock::now() - last_leader_time_.load() > kNoLeaderTimeout;
     if (has_timed_out &&
         FindLogForSoleSurvivor(*states, options_.id, directory_.IsSoleSurvivor())) {
       return Status::Cancelled("it restarts as the only voter");
@@ -684,6 +689,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   std::atomic<int> damage_count_ = 0;
   std::atomic<bool> is_leader_ = false;
   std::atomic<bool> has_leader_ = false;
+  std::atomic<Clock::time_point> last_leader_time_;
   std::atomic<int> etcd_pid_ = 0;
   std::atomic<uint64_t> stop_id_ = GenerateNonzeroId();
   std::mutex mutex_;
@@ -707,7 +713,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   Clock::time_point next_audit_time_;
   std::optional<Clock::time_point> stall_start_time_;
   Clock::time_point next_leader_poll_time_;
-  Clock::time_point last_leader_time_;
   // From a start with --force-new-cluster until etcd has a leader.
   bool is_forcing_new_cluster_ = false;
   uint64_t database_inode_ = 0;

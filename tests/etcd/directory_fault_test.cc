@@ -1,5 +1,8 @@
 // Lost, old and damaged directories of real etcd members.
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <fstream>
 #include <functional>
 #include <random>
@@ -121,6 +124,18 @@ TEST_F(DirectoryFaultTest, DamagedMemberStopsAndKeepsItsFilesWithoutAQuorum) {
   EXPECT_TRUE(PathExists(GetDatabasePath(0)));
   cluster_.Start(2);
   ExpectRebuildOf(0, 30);
+}
+
+// Opening a FIFO without a reader blocks, as a write to a hung disk does.
+TEST_F(DirectoryFaultTest, MemberIsNoVoterWhileItsSupervisorIsBlockedInAWrite) {
+  const MemberSupervisor& supervisor = cluster_.GetSupervisor(0);
+  const std::filesystem::path path = cluster_.GetDirectory(0) / "INODE.tmp";
+  WaitUntil([&] { return supervisor.IsVoter() && mkfifo(path.c_str(), S_IRWXU) == 0; });
+  WaitUntil([&] { return !supervisor.IsVoter() && !supervisor.IsLeader(); });
+
+  const Descriptor reader = OpenDescriptor(path, O_RDONLY | O_NONBLOCK).ValueOrDie();
+  std::filesystem::remove(path);
+  WaitUntil([&] { return supervisor.IsVoter(); });
 }
 
 TEST_F(DirectoryFaultTest, ClientLeavesAMemberWhoseHeadFailsItsChecksum) {
