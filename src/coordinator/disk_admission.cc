@@ -97,6 +97,14 @@ bool DiskAdmission::MayFillOneDisk(const wire::CommitBatch& commit) const {
   return state_.MayFillOneDisk(added_bytes_ + CountUpdateBytes(commit.segments()));
 }
 
+bool DiskAdmission::ExceedsInsertLimit(const wire::CommitBatch& commit) {
+  const uint64_t update_bytes = CountUpdateBytes(commit.segments());
+  if (state_.HasDiskSpace(update_bytes)) return false;
+  // The entry's first command sets the limit that the transition applies, and may raise it.
+  if (!next_limit_bytes_) next_limit_bytes_ = ComputeInsertLimit(state_, monitor_);
+  return state_.cluster.committed_bytes() + update_bytes >= *next_limit_bytes_;
+}
+
 DiskAdmission::Verdict DiskAdmission::CheckBatch(const wire::ClientRequest& request,
                                                  const Shares& shares, Time now) {
   const wire::CommitBatch& commit = request.commit_batch();
@@ -106,7 +114,7 @@ DiskAdmission::Verdict DiskAdmission::CheckBatch(const wire::ClientRequest& requ
   if ((has_session && (commit.id().counter() < session->second.next_counter() ||
                        commit.id().attempt() != session->second.attempt())) ||
       state_.FindTable(commit.table_id()) == nullptr ||
-      (commit.has_inserts() && !state_.HasDiskSpace(CountUpdateBytes(commit.segments())))) {
+      (commit.has_inserts() && ExceedsInsertLimit(commit))) {
     return Verdict::kFits;
   }
   if (shares.empty() || !MayFillOneDisk(commit)) return Verdict::kFits;
@@ -206,6 +214,7 @@ void DiskAdmission::AddShares(const Shares& shares) {
 void DiskAdmission::ForgetFlushedShares() {
   added_bytes_ = 0;
   file_systems_.clear();
+  next_limit_bytes_.reset();
   for (auto& [node, unflushed] : unflushed_) {
     auto& shares = unflushed.shares;
     shares.back().end_bytes = std::min(shares.back().end_bytes, state_.cluster.committed_bytes());

@@ -4,6 +4,7 @@
 #include <deque>
 #include <limits>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "control/calls.pb.h"
@@ -66,6 +67,8 @@ class DiskAdmission {
   };
 
   bool MayFillOneDisk(const wire::CommitBatch& commit) const;
+  // Returns true only if the next entry's transition is certain to refuse these inserts.
+  bool ExceedsInsertLimit(const wire::CommitBatch& commit);
   void FindFileSystems();
   uint64_t GetUnflushedBytes(NodeId node) const;
   // The byte counts are those of all nodes on the file system of `node`.
@@ -79,6 +82,8 @@ class DiskAdmission {
   uint64_t added_bytes_ = 0;
   // The nodes on each file system, apart from those that are down. Found at most once per entry.
   std::vector<std::vector<NodeId>> file_systems_;
+  // The next entry's insert_limit_bytes. Computed at most once per entry.
+  std::optional<uint64_t> next_limit_bytes_;
   // The batches of deletes that wait, by request id.
   std::map<uint64_t, Wait> waits_;
 };

@@ -86,6 +86,22 @@ TEST_F(DiskAdmissionTest, SharesOnOneFileSystemAddUp) {
   EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Verdict::kTooLarge);
 }
 
+TEST_F(DiskAdmissionTest, SharesAreCheckedIfTheNextEntryRaisesTheInsertLimit) {
+  constexpr uint64_t kBatchBytes = kSpareBytes / 8 * 7;
+  const wire::ClientRequest request = MakeRequest(kBatchBytes, /*has_inserts=*/true);
+  state_.cluster.set_insert_limit_bytes(kSpareBytes / 2);
+  DiskAdmission admission(state_, monitor_);
+  ReportDisks(2);
+  // The limit stays below the batch, so the transition refuses it.
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes}}, Time()), Verdict::kFits);
+
+  ReportDisks(4);
+  admission.ForgetFlushedShares();
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes}}, Time()), Verdict::kTooLarge);
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes / 2}, {1, kBatchBytes / 2}}, Time()),
+            Verdict::kFits);
+}
+
 TEST_F(DiskAdmissionTest, TakeoverForgetsNoLimitAndNoUnflushedBatch) {
   state_.cluster.set_insert_limit_bytes(kSpareBytes);
   state_.cluster.set_committed_bytes(kSpareBytes / 2);
