@@ -11,7 +11,6 @@ for 0.8 s about every 5 s.
 | The tests of a page with 1,000 nodes | Any `status` of the shared cluster is complete | Failed with forced takeovers: other processes were listed as down | The fixture waits for one that has every process |
 | `test_metrics_follow_the_cluster` | A node whose `up` metric is 0 is down, and no takeover resets the round times | Failed with forced takeovers: the node was `joining` | It waits for `down`, with a takeover timeout of 10 s |
 | `test_status_names_a_slow_node_and_it_sheds_its_data` | No takeover resets the disk speeds | Failed with forced takeovers | A takeover timeout of 10 s |
-| `test_drop_frees_space_on_a_completely_full_disk` | A durable batch has left the log | Failed once: the second batch was refused for disk space | It waits for the size of the log |
 | `test_late_results_stay_late_after_a_takeover` | Nodes that have just started have reported their log segments as complete | Failed in a full run: they were paused 0.5 s after their registration, and the state stayed "degraded" | It waits for the settled state before the pause |
 | The users of `BoundedCluster.read_command_lines` | Any `status` has every pid | Read: a coordinator's pid is 0 after a takeover, until it reports | It calls `get_processes`, which waits for the pids |
 | `test_range_with_records_of_the_largest_size_is_striped` | No node is declared down, so the range may be striped | Failed twice in 2 runs under TSan at a load average of 400: a starved node was down repeatedly | A node timeout of 1 h and a takeover timeout of 10 s |

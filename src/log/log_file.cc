@@ -279,8 +279,34 @@ Result<Bytes> LogFile::ReadRecord(const Record& record, ReadWindow& window) cons
   return contents;
 }
 
+Status LogFile::FreeRecords(std::vector<Record> removed_records,
+                            const std::set<uint64_t>& kept_offsets) {
+  std::ranges::sort(removed_records, {}, &Record::offset);
+  const auto are_adjacent = [&](const Record& left, const Record& right) {
+    return kept_offsets.lower_bound(left.offset) == kept_offsets.lower_bound(right.offset);
+  };
+  for (const auto records : removed_records | std::views::chunk_by(are_adjacent)) {
+    // A header that outlived its contents would look like damage, so the hole begins with one.
+    const auto first = std::ranges::find_if(
+        records, [](const Record& record) { return record.offset % kIoAlignment == 0; });
+    if (first == records.end()) continue;
+    // The file's last origin record follows, and so is kept.
+    const uint64_t size =
+        records.back().offset + CountRecordBytes(records.back().size) - first->offset;
+    if (size < kIoAlignment) continue;
+    has_holes_ = true;
+    ARROW_RETURN_NOT_OK(file_->PunchHole(first->offset, size - size % kIoAlignment));
+  }
+  return Status::OK();
+}
+
 Status LogFile::AllocateThrough(uint64_t end_offset, uint64_t available_bytes) {
   if (end_offset <= allocated_bytes_) return Status::OK();
+  if (has_holes_) {
+    // File::Allocate would fill them again, so the write extends the file.
+    allocated_bytes_ = end_offset;
+    return Status::OK();
+  }
   const uint64_t step_bytes = std::clamp<uint64_t>(
       std::bit_floor(available_bytes / kAllocationStepDivisor), kIoAlignment, kAllocationStepBytes);
   if (end_offset < kFullBytes) end_offset = RoundUp(end_offset, step_bytes);

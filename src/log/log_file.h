@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -71,6 +72,10 @@ class LogFile {
   // Returns the verified contents, a corruption error, or the error of the read.
   Result<Bytes> ReadRecord(const Record& record, ReadWindow& window) const;
 
+  // Frees pages of `removed_records`, such that recovery finds each of them whole or not at all.
+  // `kept_offsets` are those of all records that are still needed. Blocks.
+  Status FreeRecords(std::vector<Record> removed_records, const std::set<uint64_t>& kept_offsets);
+
   static uint64_t ComputeChecksum(std::string_view contents);
 
   const std::string& name() const { return name_; }
@@ -90,6 +95,7 @@ class LogFile {
   const std::shared_ptr<File> file_;
   std::atomic<uint64_t> synced_bytes_;
   std::atomic<uint64_t> allocated_bytes_;
+  std::atomic<bool> has_holes_ = false;
 };
 
 }  // namespace buftree

@@ -1,10 +1,12 @@
 #include "log/segment_log.h"
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -88,6 +90,40 @@ class GroupCommitLog final : public SegmentLog {
     EraseLocation(damaged_index_, id);
   }
 
+  Task<> PurgeSegments(std::vector<SegmentId> ids) override {
+    std::map<std::string, Purge> purges_by_name;
+    for (const SegmentId id : ids) {
+      const Result<SegmentLocation> location = FindLocation(id);
+      // An unreadable file may have needed segments that no index lists.
+      if (location.ok() && !std::ranges::contains(unreadable_files_, location->file)) {
+        Purge& purge = purges_by_name[location->file->name()];
+        purge.file = location->file;
+        purge.removed_records.push_back(location->record);
+      }
+      RemoveSegment(id);
+    }
+    for (const LogIndex* index : {&index_, &damaged_index_}) {
+      for (const SegmentLocation& location : std::views::values(*index)) {
+        const auto purge = purges_by_name.find(location.file->name());
+        if (purge != purges_by_name.end())
+          purge->second.kept_offsets.insert(location.record.offset);
+      }
+    }
+    // A file without a reference is deleted instead.
+    std::erase_if(purges_by_name, [this](const auto& entry) {
+      return !reference_counts_.contains(entry.second.file);
+    });
+    for (Purge& purge : std::views::values(purges_by_name)) {
+      const Status status = co_await Offload(runtime_, [&] {
+        return purge.file->FreeRecords(std::move(purge.removed_records), purge.kept_offsets);
+      });
+      if (!status.ok() && !IsDiskFull(status)) {
+        runtime_.Crash(status);
+        co_return;
+      }
+    }
+  }
+
   void ReleaseUnreadableFiles() override {
     for (const FilePointer& file : std::exchange(unreadable_files_, {})) ReleaseReference(file);
   }
@@ -120,6 +156,12 @@ class GroupCommitLog final : public SegmentLog {
     Notifier finished;
     Bytes contents;
     Status status;
+  };
+
+  struct Purge {
+    FilePointer file;
+    std::vector<LogFile::Record> removed_records;
+    std::set<uint64_t> kept_offsets;
   };
 
   // The updates or the queries.

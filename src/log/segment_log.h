@@ -66,6 +66,9 @@ class SegmentLog {
   // A file is deleted once all its segments are removed. Until then, recovery may bring a removed
   // segment back. Has no effect on a segment that is not durable yet.
   virtual void RemoveSegment(SegmentId id) = 0;
+  // Removes the segments before it first suspends. Then frees their pages in the files that other
+  // segments keep, except for segments that follow one of those in its group.
+  virtual Task<> PurgeSegments(std::vector<SegmentId> ids) = 0;
 
   // Lets the files that recovery could not read in full be deleted like the others.
   // REQUIRES: the log has every segment that is needed.
@@ -81,6 +84,7 @@ class SegmentLog {
 
   // Returns the bytes of segments that are not durable yet.
   virtual size_t GetQueuedBytes() const = 0;
+  // Returns the sizes of the files, including the pages that PurgeSegments has freed.
   virtual uint64_t GetDiskBytes() const = 0;
 };
 

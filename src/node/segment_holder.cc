@@ -16,6 +16,9 @@ constexpr Duration kScanInterval = std::chrono::milliseconds(500);
 constexpr int64_t kScrubBytesPerSecond = 300 * kKiB;
 constexpr Duration kRegistrationTimeout = std::chrono::seconds(2);
 constexpr CallTimeouts kCopyTimeouts = {std::chrono::seconds(2), std::chrono::seconds(10)};
+// With less spare disk space, dead segments do not wait for the deletion of their files. The commit
+// or the flush of the other segments in those files may need their space.
+constexpr uint64_t kPurgeSpareBytes = 256 * kMiB;
 
 }  // namespace
 
@@ -143,12 +146,16 @@ Task<> SegmentHolder::RemoveDeadSegments() {
     std::erase_if(ids, [this](SegmentId id) { return !IsDead(id); });
     if (ids.empty()) continue;
     co_await local_.WaitForBackup();
+    // This node may have become a holder meanwhile.
+    std::erase_if(ids, [this](SegmentId id) { return !IsDead(id); });
     for (const SegmentId id : ids) {
-      // This node may have become a holder meanwhile.
-      if (!IsDead(id)) continue;
-      log_->RemoveSegment(id);
       cache_.EraseSegment(id);
       reserve_guard_.ForgetSegment(id);
+    }
+    if (local_.GetSpareDiskBytes() < kPurgeSpareBytes) {
+      co_await log_->PurgeSegments(std::move(ids));
+    } else {
+      for (const SegmentId id : ids) log_->RemoveSegment(id);
     }
   }
 }

@@ -9,9 +9,12 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from bounded_cluster import BoundedCluster, open_bounded_cluster
 from local_cluster import MIB
 from small_disks import fill_disk, mount_small_disk
+
+import buftree
 
 _MAX_KEY = 2 * 10**11
 _REFUSED_EXIT_CODE = 3
@@ -131,12 +134,6 @@ def test_drop_frees_space_on_a_completely_full_disk(tmp_path: Path) -> None:
             cluster.run_command("create-table", name, "--from", input_path, "--key", "id")
         cluster.run_command("submit", "dropped", input_path)
         cluster.wait_for_status(_is_durable)
-        # The next batch is admitted only once the log has released this one.
-        cluster.wait_for_status(
-            lambda status: (
-                status["processes"][0]["counters"].get("log_disk_bytes", 4 * MIB) < 4 * MIB
-            )
-        )
         # The node needs seconds to flush this, and cannot hold it in memory.
         kept_rows = _create_rows(np.arange(40 * 1024), 1024)
         pq.write_table(kept_rows, input_path)
@@ -150,3 +147,53 @@ def test_drop_frees_space_on_a_completely_full_disk(tmp_path: Path) -> None:
         cluster.run_command("export", "kept", "--output", tmp_path / "inputs" / "export")
         exported_rows = pq.read_table(sorted((tmp_path / "inputs" / "export").glob("*.parquet")))
         assert exported_rows.to_pydict() == kept_rows.to_pydict()
+
+
+# With the long interval, the rows of `kept` stay in the log alone.
+@pytest.mark.parametrize("options", [[], ["--flush-interval=1h"]], ids=["default", "unflushed"])
+def test_drop_frees_log_files_that_it_shares(tmp_path: Path, options: list[str]) -> None:
+    input_path = tmp_path / "rows.parquet"
+    pq.write_table(_create_rows(np.arange(4096), 1024), input_path)
+    with (
+        open_bounded_cluster(tmp_path, 90) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        node_directory = cluster.directory / "node0"
+        stack.enter_context(mount_small_disk(node_directory, tmp_path / "image", 400))
+        stack.callback(cluster.kill_servers)
+        cluster.run_command("cluster", "start", "--nodes=1", "--replication-factor=1", *options)
+        cluster.create_table("kept")
+        cluster.run_command("create-table", "dropped", "--from", input_path, "--key", "id")
+        for index in range(6):
+            cluster.run_command("submit", "dropped", input_path)
+            cluster.run_command("submit", "kept", "-", input_text=f"id\n{index}\n")
+        fill_disk(node_directory / "other")
+        cluster.run_command("drop-table", "dropped")
+        cluster.wait_for_status(lambda _: shutil.disk_usage(node_directory).free > 10 * MIB)
+
+        cluster.kill_server("node0")
+        cluster.run_command("cluster", "start")
+        cluster.run_command("export", "kept", "--output", tmp_path / "export")
+        exported_rows = pq.read_table(sorted((tmp_path / "export").glob("*.parquet")))
+        assert exported_rows["id"].to_pylist() == list(range(6))
+        assert "copied again" not in (cluster.directory / "logs" / "node0.log").read_text()
+
+
+def test_removed_segments_leave_space_for_the_next_batch(tmp_path: Path) -> None:
+    input_path = tmp_path / "inputs" / "lookups.parquet"
+    with _open_cluster_on_small_disks(tmp_path, [256], "--replication-factor=1") as cluster:
+        node_directory = cluster.directory / "node0"
+        keys = _create_rows(np.arange(20 * 1024), 512)["data"]
+        pq.write_table(pa.table({"id": keys}), input_path)
+        cluster.run_command("create-table", "records", "--from", input_path, "--key", "id")
+        with buftree.connect(cluster.directory) as client:
+            # The unconfirmed result keeps the active file of query segments.
+            client.submit("other", pa.table({"op": ["lookup"], "id": [1]}))
+            used_bytes = shutil.disk_usage(node_directory).used
+            client.execute("records", pa.table({"op": ["lookup"] * len(keys), "id": keys}))
+            cluster.wait_for_status(
+                lambda _: shutil.disk_usage(node_directory).used < used_bytes + 6 * MIB
+            )
+            # Extending that file does not allocate the freed pages again.
+            client.submit("records", pa.table({"op": ["lookup"] * 2500, "id": keys[:2500]}))
+            assert shutil.disk_usage(node_directory).used < used_bytes + 9 * MIB

@@ -1,5 +1,6 @@
 #include "log/segment_log.h"
 
+#include <algorithm>
 #include <set>
 
 #include <gmock/gmock.h>
@@ -49,6 +50,11 @@ class LogHarness {
     return simulator.RunTask(*scope_, log->AppendSegment(id, holds_queries, MakeBytes(contents)));
   }
   Status Append(SegmentId id) { return Append(id, MakeContents(id)); }
+
+  void Purge(std::vector<SegmentId> ids) {
+    scope_->Spawn(log->PurgeSegments(std::move(ids)));
+    simulator.RunFor(1s);
+  }
 
   void StartRead(SegmentId id) { scope_->Spawn(ReadAndRecord(id)); }
 
@@ -106,6 +112,43 @@ TEST_F(SegmentLogTest, StoresEverySizeAcrossPowerLoss) {
   for (const SegmentId id : ids) EXPECT_TRUE(Verify(id).ok());
   EXPECT_TRUE(Verify(MakeId(99, 1)).IsKeyError());
   EXPECT_EQ(log->GetDiskBytes(), disk.GetUsedBytes());
+}
+
+TEST_F(SegmentLogTest, PurgeFreesPagesOfASharedFileAndKeepsItsOrigin) {
+  const SegmentOrigin origin{.cluster_id = 1, .index = 7};
+  log->SetOrigin({.cluster_id = 1});
+  ASSERT_TRUE(Append(MakeId(1, kMiB)).ok());
+  ASSERT_TRUE(Append(MakeId(2, 100)).ok());
+  log->SetOrigin(origin);
+  ASSERT_TRUE(Append(MakeId(3, kMiB)).ok());
+  const uint64_t used_bytes = disk.GetUsedBytes();
+  Purge({MakeId(1, kMiB), MakeId(3, kMiB)});
+  EXPECT_EQ(disk.GetUsedBytes(), used_bytes - (2 * kMiB));
+  Restart();
+  EXPECT_THAT(log->ListSegments(), ElementsAre(MakeId(2, 100)));
+  EXPECT_THAT(log->GetRecoveredOrigins(), ElementsAre(origin));
+}
+
+TEST_F(SegmentLogTest, PurgeDamagesNoSegmentThatRecoveryFinds) {
+  SeededRandom random(1);
+  std::vector<SegmentId> kept_ids;
+  for (uint64_t number = 0; number < 600;) {
+    std::vector<SegmentId> purged_ids;
+    for (int index = 0; index < 60; ++index) {
+      const SegmentId id =
+          MakeId(++number, random.GenerateBelow(size_t{8} << random.GenerateBelow(14)));
+      (random.GenerateBelow(3) == 0 ? kept_ids : purged_ids).push_back(id);
+      StartAppend(id);
+      // Ends the group.
+      if (random.GenerateBelow(3) == 0) simulator.RunFor(1s);
+    }
+    simulator.RunFor(1s);
+    Purge(purged_ids);
+    if (number % 120 != 0) continue;
+    Restart();
+    EXPECT_TRUE(std::ranges::includes(log->ListSegments(), kept_ids));
+    for (const SegmentId id : log->ListSegments()) EXPECT_EQ(Verify(id), Status::OK());
+  }
 }
 
 TEST_F(SegmentLogTest, TinySegmentsShareWritesAndReads) {
