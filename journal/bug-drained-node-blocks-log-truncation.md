@@ -1,14 +1,14 @@
-# A drained node with a full disk stops log truncation
+# A drained node with a full disk stopped log truncation
 
-**Found by** an independent test of the operator's procedures.
-
-**Symptom.** After `drain-node` of a running node with a full disk, `durable_round` does not advance. The log
-fills the other disks, while `status` reports a healthy cluster. Freeing space on the drained node avoids it.
-
-**Cause.** `ProcessMonitor::ComputeDurableRound` takes the minimum over every node that is not down, including
-one that has no replicas and cannot write a checkpoint.
-
-**Still open.** No fix has been attempted. From reading the code, omitting the node from the minimum is not
-enough: `RoundApplier` waits for the round after its last applied one, which truncation could remove. And
-`HasUsableCheckpoint` treats a checkpoint before `durable_round` as outdated, so a restart would reset the
-node's directory. A fix must first establish that the node holds no needed results or segments.
+- **Found by** an independent test of the operator's procedures.
+- **Symptom.** After `drain-node` of a running node with a full disk, `durable_round` did not advance. The log filled the other disks, while
+  `status` reported a healthy cluster. An active node without replicas had the same effect.
+- **Cause.** `ProcessMonitor::ComputeDurableRound` took the minimum over every node that is not down, including one that has no replicas and
+  cannot write a checkpoint.
+- **Fix.** Such a node is made `joining`, and then counts with its applied round. It is up again only with a checkpoint from the cluster's durable
+  round on. A restart before that resets its tree, as for a node without replicas that was down. Levelling waits for a joining node without
+  replicas only for `--repair-delay`. No transition changes.
+- **Rejected.** Omitting the node from the minimum: `RoundApplier` could wait for a truncated round. Leaving it up: a new table's replicas are
+  complete at once, and its next restart would discard them.
+- **Cost.** `status` is degraded while such a node is active.
+- **Tests.** `FullNodeWithoutReplicasTest`, and `test_log_is_truncated_after_a_full_node_is_drained` in `tests/cluster/test_disk_space.py`.

@@ -42,8 +42,8 @@ std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Ki
   for (const auto& [node, load] : loads_) {
     // A slow node may be joining until it has shed its load.
     if (!state_.IsUp(node) && (load.capacity == 1 || state_.IsDown(node))) {
+      if (load.shard_indexes.empty() && HasPassedRepairDelay(state_, options_, node)) continue;
       if (!IsLost(state_, options_, node)) return std::nullopt;
-      if (load.shard_indexes.empty()) continue;
       // The log grows until the repair ends, and every backfill holds the horizon.
       if (moves_data && !load.is_stable) return std::nullopt;
       if (!moves_data) fractions.coarse = kCoarseQueriedImbalanceAfterLoss;

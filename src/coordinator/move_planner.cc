@@ -35,9 +35,13 @@ std::optional<std::vector<NodeId>> ApplyMove(const ControlState& state, const wi
   return nodes;
 }
 
+bool HasPassedRepairDelay(const ControlState& state, const CoordinatorOptions& options,
+                          NodeId node) {
+  return Duration(state.cluster.time() - state.nodes.at(node).state_time()) >= options.repair_delay;
+}
+
 bool IsLost(const ControlState& state, const CoordinatorOptions& options, NodeId node) {
-  return state.IsDown(node) &&
-         Duration(state.cluster.time() - state.nodes.at(node).state_time()) >= options.repair_delay;
+  return state.IsDown(node) && HasPassedRepairDelay(state, options, node);
 }
 
 wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& nodes) {

@@ -40,6 +40,9 @@ wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& 
 
 uint64_t GetMaxMoveBytes(const NodeLoad& source, const CoordinatorOptions& options);
 
+// Returns whether `node` has been in its current state for the repair delay.
+bool HasPassedRepairDelay(const ControlState& state, const CoordinatorOptions& options,
+                          NodeId node);
 // Returns whether `node` has been down for the repair delay.
 bool IsLost(const ControlState& state, const CoordinatorOptions& options, NodeId node);
 

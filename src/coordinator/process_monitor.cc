@@ -160,6 +160,13 @@ uint64_t ProcessMonitor::ComputeClosedRound() const {
   return closed_round;
 }
 
+bool ProcessMonitor::IsFullWithoutReplicas(const wire::ProcessReport& report) const {
+  if (!report.is_disk_space_low() || state_.directory->HasReplicas(report.id())) return false;
+  // Without tables no node has replicas, and the creation of one needs nodes that are up.
+  return !state_.IsLasting(report.id()) ||
+         (report.reserve_usage().writable_bytes() == 0 && !state_.tables.empty());
+}
+
 uint64_t ProcessMonitor::ComputeDurableRound() const {
   uint64_t durable_round = state_.cluster.planned_round();
   for (const auto& [node, record] : state_.nodes) {
@@ -170,7 +177,15 @@ uint64_t ProcessMonitor::ComputeDurableRound() const {
       continue;
     }
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
-    durable_round = std::min(durable_round, report != nullptr ? report->durable_round() : 0);
+    if (report == nullptr) {
+      durable_round = 0;
+    } else if (!state_.IsUp(node) && IsFullWithoutReplicas(*report)) {
+      // It may never write a checkpoint, and a restart without one loses no replica. It must still
+      // find the rounds that it has not applied.
+      durable_round = std::min(durable_round, report->applied_round());
+    } else {
+      durable_round = std::min(durable_round, report->durable_round());
+    }
   }
   return KeepsLogForFormerDirectory(state_, durable_round) ? state_.cluster.durable_round()
                                                            : durable_round;
@@ -244,8 +259,12 @@ wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit,
     process.lag_allowance_bytes = GetLagBytes(applied_round);
     return wire::NODE_STATE_JOINING;
   }
-  if (excluded_nodes_.contains(node)) return wire::NODE_STATE_JOINING;
+  if (excluded_nodes_.contains(node) || IsFullWithoutReplicas(process.report)) {
+    return wire::NODE_STATE_JOINING;
+  }
+  // A node that is up gets new replicas without a backfill, so a restart must not reset it.
   const bool has_caught_up = process.report.has_checkpoint() &&
+                             process.report.durable_round() >= state_.cluster.durable_round() &&
                              applied_round >= process.target_round &&
                              GetLagBytes(applied_round) <= lag_limit;
   return has_caught_up ? wire::NODE_STATE_UP : state_.nodes.at(node).state();

@@ -77,6 +77,8 @@ class ProcessMonitor {
   uint64_t GetLagBytes(uint64_t applied_round) const;
   uint64_t GetLagLimit() const;
   uint64_t ComputeClosedRound() const;
+  // Such a node is kept joining, and the log is then truncated without its checkpoints.
+  bool IsFullWithoutReplicas(const wire::ProcessReport& report) const;
   uint64_t ComputeDurableRound() const;
   // For a node that has not been silent for the node timeout.
   wire::NodeState ChooseNodeState(NodeId node, uint64_t lag_limit, Time now);

@@ -1,6 +1,7 @@
 """Nodes on small loop-mounted file systems keep answering queries, and can free space."""
 
 import contextlib
+import json
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -197,3 +198,18 @@ def test_removed_segments_leave_space_for_the_next_batch(tmp_path: Path) -> None
             # Extending that file does not allocate the freed pages again.
             client.submit("records", pa.table({"op": ["lookup"] * 2500, "id": keys[:2500]}))
             assert shutil.disk_usage(node_directory).used < used_bytes + 9 * MIB
+
+
+def test_log_is_truncated_after_a_full_node_is_drained(tmp_path: Path) -> None:
+    with open_bounded_cluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+        node_directory = cluster.directory / "node2"
+        stack.enter_context(mount_small_disk(node_directory, tmp_path / "image", 150))
+        stack.callback(cluster.kill_servers)
+        cluster.run_command("cluster", "start", "--nodes=3", "--flush-interval=3s")
+        cluster.create_table("records")
+        cluster.run_command("submit", "records", "-", input_text="id\n1\n")
+        fill_disk(node_directory / "other")
+        cluster.run_command("drain-node", 2)
+        drained_round = json.loads(cluster.run_command("status", "--json"))["planned_round"]
+        cluster.run_command("submit", "records", "-", input_text="id\n2\n")
+        cluster.wait_for_status(lambda status: status["durable_round"] > drained_round)

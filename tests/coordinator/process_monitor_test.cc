@@ -41,6 +41,7 @@ class SlowNodeTest : public testing::Test {
       report.set_report_number(now_.count());
       report.set_has_checkpoint(true);
       report.set_applied_round(100);
+      report.set_durable_round(100);
       report.set_answered_round(node == kSlowNode ? slow_answered_round : 90);
       report.set_result_deadline(Duration(seconds(60)).count());
       report.mutable_read_speed()->set_byte_count(1e8);

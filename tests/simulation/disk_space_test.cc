@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/cluster_fixture.h"
+#include "simulation/placed_table_fixture.h"
 
 namespace buftree {
 namespace {
@@ -117,6 +118,60 @@ TEST_F(DiskSpaceTest, LevellingDoesNotFillAnAddedSmallerDisk) {
   EXPECT_LT(node.disk.GetUsedBytes(), kSmallDiskBytes / 2);
   EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
 }
+
+// Node 2 has no replicas, and cannot write a checkpoint. The parameter tells whether it is drained.
+class FullNodeWithoutReplicasTest : public PlacedTableFixture,
+                                    public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    LoadTable(4);
+    ASSERT_FALSE(proposer_->state().directory->HasReplicas(2));
+    GetNode(2).disk.SetCapacity(GetNode(2).disk.GetUsedBytes());
+    if (GetParam()) SetMode(NodeMode::kDraining);
+    RunFor(seconds(2));
+  }
+
+  void SetMode(NodeMode mode) {
+    ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(2, mode)), Status::OK());
+  }
+
+  void ExpectTruncation() {
+    SubmitUntilSaved(MakeInserts(0, 100));
+    RunFor(seconds(20));
+    const Json status = GetStatus();
+    EXPECT_EQ(status["durable_round"], status["planned_round"]);
+  }
+
+  void ExpectReturnWithSpace() {
+    GetNode(2).disk.SetCapacity(kGiB);
+    WaitForStatus([](const Json& status) { return CountNodes(status, "up") == 4; });
+    MoveRange(GetTableRange(1), {2, 1});
+    cluster_->KillProcess(GetNode(2));
+    cluster_->StartProcess(GetNode(2));
+    WaitForRepair();
+    EXPECT_FALSE(proposer_->state().nodes.at(2).was_reset());
+    ReadEveryCopy();
+  }
+};
+
+TEST_P(FullNodeWithoutReplicasTest, LogIsTruncatedAndTheNodeIsUpOnlyWithANewCheckpoint) {
+  ExpectTruncation();
+  SetMode(NodeMode::kActive);
+  ExpectTruncation();
+  EXPECT_FALSE(proposer_->state().CanTakeData(2));
+  ExpectReturnWithSpace();
+}
+
+TEST_P(FullNodeWithoutReplicasTest, LogIsTruncatedAfterARestartOfTheNode) {
+  ExpectTruncation();
+  cluster_->KillProcess(GetNode(2));
+  cluster_->StartProcess(GetNode(2));
+  ExpectTruncation();
+  SetMode(NodeMode::kActive);
+  ExpectReturnWithSpace();
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, FullNodeWithoutReplicasTest, testing::Bool());
 
 // The parameter tells whether the nodes have more updates to apply than their memory holds.
 class FullDiskTest : public DiskSpaceTest, public testing::WithParamInterface<bool> {
