@@ -1,11 +1,13 @@
-# Levelling moves data to nodes that no gateway reaches
+# Levelling moved data to nodes that no gateway reached
 
-**Found by** an independent test of the operator's procedures.
-
-**Symptom.** Two added machines with closed inbound ports register and pull backfills. Exports then fail with
-"no replica of an exported range answers it". `status` names the gateways, and counts no unreachable shard.
-
-**Cause.** `NodeLoad::is_target` ignores the gateways' probes, of which a gateway reports only a count.
-
-**Still open.** No fix has been attempted. Gateways would have to report node ids, and a gateway that is itself
-partitioned must not stop repairs.
+- **Found by** an independent test of the operator's procedures.
+- **Symptom.** Two added machines with closed inbound ports registered and pulled backfills. Exports then failed with "no replica of an exported
+  range answers it". `status` named the gateways, and counted no unreachable shard.
+- **Cause.** A node opens the connections for its reports, rounds and backfills itself, so it was up without ever having been called.
+- **Fix.** In a cluster with tables, a node without replicas stays `joining` until it has answered a call of the active coordinator. It gets no
+  replica from levelling, repairs or new tables until then, `status` names it, and the coordinator logs its address. No format changes.
+- **Rejected.** Using the gateways' probes. They begin only after a failed request, when the data may have moved, and a gateway that is itself
+  cut off must not stop repairs.
+- **Not covered.** A port that is open to the coordinator alone, or that closes later. Those are partitions between gateways and nodes.
+- **Cost.** One call per start of such a node.
+- **Test.** `ClosedPortTest.AddedNodesGetNoDataUntilTheirPortsAreOpen`.

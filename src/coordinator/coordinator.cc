@@ -13,6 +13,7 @@
 #include "control/recovery_transitions.h"
 #include "coordinator/background_queue.h"
 #include "coordinator/balancer.h"
+#include "coordinator/inbound_prober.h"
 #include "coordinator/log_recovery.h"
 #include "coordinator/pin_document.h"
 #include "coordinator/process_monitor.h"
@@ -50,6 +51,7 @@ class CoordinatorProcess final : public Coordinator {
         sequencer_(rpc_, store, replica_, monitor_, options_),
         balancer_(rpc_, state_, monitor_, sequencer_, options_),
         traffic_balancer_(runtime, state_, monitor_, sequencer_, balancer_, options_),
+        inbound_prober_(rpc_, replica_, monitor_, sequencer_),
         recovery_(rpc_, state_, sequencer_, options_),
         standby_monitor_(runtime, replica_, client_, options_),
         background_queue_(runtime),
@@ -81,6 +83,7 @@ class CoordinatorProcess final : public Coordinator {
     scope_.Spawn(SendReports());
     scope_.Spawn(TimeRounds());
     scope_.Spawn(balancer_.Run());
+    scope_.Spawn(inbound_prober_.Run());
     if (options_.on_log_verified) scope_.Spawn(ReportLogVerification());
   }
 
@@ -316,6 +319,7 @@ class CoordinatorProcess final : public Coordinator {
   Sequencer sequencer_;
   Balancer balancer_;
   TrafficBalancer traffic_balancer_;
+  InboundProber inbound_prober_;
   LogRecovery recovery_;
   RoundTimer round_timer_;
   StandbyMonitor standby_monitor_;

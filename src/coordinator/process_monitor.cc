@@ -91,6 +91,16 @@ bool ProcessMonitor::HasJustReported(NodeId node, Time now) const {
   return process != nullptr && now - process->report_time <= kMinPauseDuration;
 }
 
+bool ProcessMonitor::NeedsInboundProbe(NodeId node) const {
+  const wire::NodeRecord& record = state_.nodes.at(node);
+  if (record.state() != wire::NODE_STATE_JOINING || state_.tables.empty() ||
+      state_.directory->HasReplicas(node)) {
+    return false;
+  }
+  const auto probed = probed_incarnations_.find(node);
+  return probed == probed_incarnations_.end() || probed->second != record.incarnation();
+}
+
 uint64_t ProcessMonitor::GetIncarnation(wire::Role role, uint32_t id) const {
   constexpr uint64_t kUnregistered = std::numeric_limits<uint64_t>::max();
   if (role == wire::ROLE_NODE) {
@@ -259,7 +269,8 @@ wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit,
     process.lag_allowance_bytes = GetLagBytes(applied_round);
     return wire::NODE_STATE_JOINING;
   }
-  if (excluded_nodes_.contains(node) || IsFullWithoutReplicas(process.report)) {
+  if (excluded_nodes_.contains(node) || IsFullWithoutReplicas(process.report) ||
+      NeedsInboundProbe(node)) {
     return wire::NODE_STATE_JOINING;
   }
   // A node that is up gets new replicas without a backfill, so a restart must not reset it.

@@ -36,6 +36,13 @@ class ProcessMonitor {
   // The same within a few heartbeats, however long node_timeout is.
   bool HasJustReported(NodeId node, Time now) const;
 
+  // Returns whether `node` would get replicas once it is up, and has answered no call yet. It stays
+  // joining until it has.
+  bool NeedsInboundProbe(NodeId node) const;
+  void RecordInboundProbe(NodeId node, uint64_t incarnation) {
+    probed_incarnations_[node] = incarnation;
+  }
+
   // Returns the round through which `node` has answered its queries and delivered the results.
   uint64_t GetDeliveredRound(NodeId node) const;
 
@@ -108,6 +115,8 @@ class ProcessMonitor {
   uint64_t view_limit_bytes_ = 0;
   // Slow nodes that are kept joining, so that other replicas answer the queries which they hold.
   std::set<NodeId> excluded_nodes_;
+  // By node: the last incarnation that has answered a call of this coordinator.
+  std::map<NodeId, uint64_t> probed_incarnations_;
   std::map<std::pair<wire::Role, uint32_t>, Process> processes_;
 };
 

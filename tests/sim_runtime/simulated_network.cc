@@ -46,6 +46,7 @@ class SimulatedNetwork::Endpoint final : public Transport {
     network_.simulator_.AddToTrace(frame_bytes);
     Endpoint* receiver = network_.FindEndpoint(peer);
     if (receiver == nullptr || network_.IsPartitioned(address_, receiver->address_) ||
+        (network_.closed_addresses_.contains(peer) && receiver != this) ||
         GetRandom().GenerateBool(network_.conditions_.loss_probability)) {
       ScheduleDisconnectHint(peer);
       return;

@@ -49,7 +49,13 @@ class SimulatedNetwork {
                        const std::vector<std::string>& destinations);
   // Drops frames in both directions.
   void Partition(const std::vector<std::string>& left, const std::vector<std::string>& right);
-  void Heal() { partitions_.clear(); }
+  // Drops the frames that other processes send to `address` until Heal, as a firewall does. Those
+  // on the connections that its process has opened still arrive.
+  void CloseInboundPort(const std::string& address) { closed_addresses_.insert(address); }
+  void Heal() {
+    partitions_.clear();
+    closed_addresses_.clear();
+  }
 
  private:
   class Endpoint;
@@ -69,6 +75,7 @@ class SimulatedNetwork {
   // Holds each endpoint under both its address and its opaque name.
   std::unordered_map<std::string, Endpoint*> endpoints_;
   std::vector<OneWayPartition> partitions_;
+  std::unordered_set<std::string> closed_addresses_;
 };
 
 }  // namespace buftree
