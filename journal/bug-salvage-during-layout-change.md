@@ -12,7 +12,10 @@
   keys stay unreachable. A copy from the middle of a move was already correct, and a split changes no range.
 - **Rejected.** Giving up a source at the start of its striping: if the copy finds it damaged, the striping may need its salvage to end.
 - **Cost.** One more field in a node's checkpoint, which 0.3.0 ignores.
-- **No exact fix is possible** for a copy that 0.3.0 wrote last. Neither it nor the control state records when a settled change had ended.
+- **Copies of 0.3.0.** Neither such a copy nor the control state records when a settled change had ended, so no exact fix is possible. A checkpoint
+  now has `tracks_layout_changes`. One without it loses every set-aside range that may have been the target of a change: all stripes, and all
+  keys if the state does not list every change that was ever made. A checkpoint that the node replays keeps its complete ranges.
+- **Cost of that.** A checkpoint of 0.3.1 cannot be told from one of 0.3.0, so its outdated copies lose the same ranges, although they are complete.
 - **Also examined.** A report that a salvage had not ended after 28 s. In 4 of 4 runs it ended, after about 0.5 s per shard, because each shard
   has a checkpoint of its own. Keys that cannot be salvaged also stay unreachable.
-- **Tests.** `ReturnedCopyTest.SalvageOmitsA*` and `SalvageIncludesAFilledStripeOfAnUnsettledChange`.
+- **Tests.** `ReturnedCopyTest.SalvageOmitsA*`, `*ReleasedCheckpoint*` and `SalvageIncludesAFilledStripeOfAnUnsettledChange`.

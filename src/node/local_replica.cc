@@ -1,6 +1,7 @@
 #include "node/local_replica.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -34,6 +35,22 @@ bool IsDescribedBy(const wire::NodeCheckpoint& checkpoint,
              std::pair(required.incarnation(), required.counter()) &&
          version.incarnation() <= released.last_incarnation() &&
          checkpoint.round() >= released.min_round();
+}
+
+// Returns the keys among `ranges` that no layout change can ever have had as its target.
+RangeSet RemovePossibleTargets(const ControlState& state, RangeSet ranges) {
+  std::set<uint32_t> known_ids;
+  for (const wire::Striping& striping : state.settled_layout.stripings()) {
+    known_ids.insert(striping.id());
+    ranges.Remove(GetStripeArea(striping));
+  }
+  for (const wire::LayoutChange& change : state.layout_changes) {
+    known_ids.insert(change.striping().id());
+  }
+  // The state has forgotten the other changes, each of which may have unstriped any keys.
+  if (known_ids.size() != state.cluster.last_layout_id()) return {};
+  // Every target is unfilled before the first round.
+  return ranges.Subtract(FindUnfilledRanges(state, /*round=*/0));
 }
 
 // A striping that has settled stays listed until a round has removed its unstriped keys.
@@ -211,7 +228,10 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   if (applied_.cluster_id() == state().cluster.cluster_id() &&
       IsDescribedBy(applied_, record.released_directory())) {
     *applied_.mutable_salvageable_ranges() = record.released_directory().complete_ranges();
+  } else if (!applied_.tracks_layout_changes() && state().cluster.last_layout_id() != 0) {
+    RemoveUnprovenRanges(record.was_reset());
   }
+  applied_.set_tracks_layout_changes(true);
   applied_.set_format_version(kCheckpointFormatVersion);
   applied_.set_cluster_id(state().cluster.cluster_id());
   applied_.set_node(id_);
@@ -266,6 +286,24 @@ void LocalReplica::UpdateSalvageableRanges(const Round& round) {
   ranges.Add(round.directory->GetRanges(Directory::Duty::kCompleteReplica, {id_})
                  .Intersect(GetCompleteRanges()));
   *applied_.mutable_salvageable_ranges() = ToWire(ranges.Subtract(unfilled_ranges));
+  UpdateUnsettledStripings(state(), applied_);
+}
+
+void LocalReplica::RemoveUnprovenRanges(bool was_reset) {
+  const RangeSet listed_ranges =
+      FromWire(applied_.salvageable_ranges()).Intersect(state().directory->FindReplicaRanges(id_));
+  RangeSet ranges = RemovePossibleTargets(state(), listed_ranges);
+  // A checkpoint that can be replayed has the copies of every change that has settled.
+  if (!was_reset) {
+    ranges.Add(listed_ranges.Intersect(GetCompleteRanges())
+                   .Subtract(FindUnfilledRanges(state(), applied_.round())));
+  }
+  if (was_reset && ranges != listed_ranges) {
+    spdlog::warn(
+        "a version before 0.3.2 wrote the outdated tree, so --salvage omits the keys that may have "
+        "been striped or unstriped");
+  }
+  *applied_.mutable_salvageable_ranges() = ToWire(ranges);
   UpdateUnsettledStripings(state(), applied_);
 }
 

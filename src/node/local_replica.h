@@ -102,6 +102,8 @@ class LocalReplica {
                const NodeOptions& options);
 
   void UpdateSalvageableRanges(const Round& round);
+  // For a checkpoint without tracks_layout_changes.
+  void RemoveUnprovenRanges(bool was_reset);
   RangeSet FindSalvageableRangesAtReset() const;
   wire::CheckpointVersion StartCheckpoint();
   bool IsDurable(const wire::CheckpointVersion& version) const;

@@ -57,7 +57,7 @@ Task<> SetAsideCopies::SalvageCopies(bool is_requested) {
                  local_.applied().salvages_size());
     if (local_.applied().salvageable_ranges().empty() && local_.tree().HasSetAsideVersions()) {
       spdlog::warn(
-          "nothing records which keys the old copy has completely; a version before 0.3.0 may have "
+          "nothing records which keys the old copy has completely; a version before 0.3.2 may have "
           "written it before keys were last moved or striped");
     }
     co_await local_.WriteCheckpoint();

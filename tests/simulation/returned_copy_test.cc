@@ -2,7 +2,9 @@
 
 #include <chrono>
 
+#include "node/checkpoint.pb.h"
 #include "simulation/placed_table_fixture.h"
+#include "tree/buffer_tree.h"
 
 namespace buftree {
 namespace {
@@ -57,6 +59,29 @@ class ReturnedCopyTest : public PlacedTableFixture {
       cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
     WaitUntilLayoutIsSettled();
     return directory;
+  }
+
+  // Returns `directory` with a checkpoint as of 0.3.0, which lists every replica as salvageable.
+  static SimulatedFileSystem::Snapshot ConvertToReleasedCheckpoint(
+      const SimulatedFileSystem::Snapshot& directory) {
+    Simulator simulator(1);
+    SimulatedFileSystem disk;
+    disk.RestoreSnapshot(directory);
+    SimulatedRuntime runtime(simulator);
+    TreeOptions options;
+    options.memory_bytes = 16 * kMiB;
+    const auto tree = BufferTree::Open(runtime, disk, options, [] {}).ValueOrDie();
+    wire::NodeCheckpoint checkpoint;
+    EXPECT_TRUE(checkpoint.ParseFromString(tree->GetDurableState()));
+    *checkpoint.mutable_salvageable_ranges() = ToWire(RangeSet(KeyRange()));
+    checkpoint.clear_unsettled_stripings();
+    checkpoint.clear_tracks_layout_changes();
+    tree->SetCheckpointState(checkpoint.SerializeAsString());
+    tree->RequestCheckpoint();
+    simulator.RunFor(seconds(1));
+    EXPECT_EQ(tree->GetDurableState(), checkpoint.SerializeAsString());
+    runtime.Kill();
+    return disk.TakeSnapshot();
   }
 
   void ExpectOnlyLowerHalfIsServed() {
@@ -118,6 +143,37 @@ TEST_F(ReturnedCopyTest, SalvageOmitsARangeThatWasStillBeingUnstriped) {
   ChangeLayoutAndSettle(upper_half_, /*stripe_count=*/1, {2, 3});
   ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(TakeSnapshotDuringLayoutChange(/*stripe_count=*/0)));
   ExpectOnlyLowerHalfIsServed();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsTheStripesOfAReleasedCheckpoint) {
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(
+      ConvertToReleasedCheckpoint(TakeSnapshotDuringLayoutChange(/*stripe_count=*/1))));
+  ExpectOnlyLowerHalfIsServed();
+}
+
+TEST_F(ReturnedCopyTest, SalvageOmitsWhatMayHaveBeenUnstripedInAReleasedCheckpoint) {
+  ChangeLayoutAndSettle(upper_half_, /*stripe_count=*/1, {2, 3});
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(
+      ConvertToReleasedCheckpoint(TakeSnapshotDuringLayoutChange(/*stripe_count=*/0))));
+  EXPECT_FALSE(Submit(MakeBatch(Operation::Type::kLookup, kKeyCount / 2, kKeyCount)));
+  FetchResults();
+}
+
+TEST_F(ReturnedCopyTest, SalvageIncludesAllKeysOnceAReleasedCheckpointHasBeenContinued) {
+  ChangeLayoutAndSettle(upper_half_, /*stripe_count=*/1, {2, 3});
+  ChangeLayoutAndSettle(upper_half_, /*stripe_count=*/0, {0, 1});
+  RestartOn(0, ConvertToReleasedCheckpoint(GetNode(0).disk.TakeSnapshot()));
+  WaitForRepair();
+  RunFor(seconds(5));
+  ASSERT_FALSE(proposer_->state().nodes.at(0).was_reset());
+  const auto directory = GetNode(0).disk.TakeSnapshot();
+  // Further rounds make that copy outdated.
+  SubmitUntilSaved(MakeBatch(Operation::Type::kLookup, 0, 1));
+  FetchResults();
+  RunFor(seconds(20));
+  ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(directory));
+  ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
+  ReadTable();
 }
 
 TEST_F(ReturnedCopyTest, SalvageIncludesAFilledStripeOfAnUnsettledChange) {
