@@ -237,12 +237,17 @@ bool Backfiller::MustSuspend(const wire::Shard& shard) const {
 
 Task<> Backfiller::ChangeSuspensions(bool suspends) {
   const Directory& directory = *state_.directory;
+  RangeSet idle_ranges = local_.GetIncompleteRanges().Subtract(running_ranges_);
+  // A salvage ends only the backfill that it has named.
+  for (const wire::Salvage& salvage : local_.applied().salvages()) {
+    idle_ranges.Remove(FromWire(salvage.range()));
+  }
   RangeSet ranges;
-  for (const KeyRange& range : directory.GetRanges(Directory::Duty::kReplica, {local_.id()})
-                                   .Subtract(local_.GetCompleteRanges())
-                                   .Subtract(running_ranges_)) {
+  for (const KeyRange& range : idle_ranges) {
     for (const size_t index : directory.FindShards(range)) {
       const wire::Shard& shard = directory.GetShard(index);
+      // Without a source, a resumption would only race with a salvage.
+      if (!suspends && state_.GetAddresses(GetCopySources(shard)).empty()) continue;
       if (MustSuspend(shard) == suspends &&
           IsSuspended(*FindReplica(shard, local_.id())) != suspends) {
         ranges.Add(directory.GetRange(index).Intersect(range));

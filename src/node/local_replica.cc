@@ -151,6 +151,12 @@ const RangeSet& LocalReplica::GetCompleteRanges() const {
   return state().directory->GetRanges(Directory::Duty::kCompleteReplica, {id_});
 }
 
+RangeSet LocalReplica::GetIncompleteRanges() const {
+  return state()
+      .directory->GetRanges(Directory::Duty::kReplica, {id_})
+      .Subtract(GetCompleteRanges());
+}
+
 RangeSet LocalReplica::FindUnreplacedRanges(const RangeSet& ranges) const {
   const Directory& directory = *state().directory;
   RangeSet unreplaced_ranges;
@@ -370,11 +376,16 @@ Horizon LocalReplica::ComputeHorizon() const {
   for (const wire::LayoutChange& change : state().layout_changes) {
     if (durable_.round() < change.last_round()) horizon = std::min(horizon, change.first_stamp());
   }
+  // A salvage needs the stamps and the tombstones that hide the versions which are set aside.
+  const RangeSet held_ranges =
+      GetIncompleteRanges().Intersect(FromWire(applied_.salvageable_ranges()));
   std::vector<RangeHorizon> exceptions;
+  for (const KeyRange& range : held_ranges) exceptions.push_back({range, 0});
   for (const wire::TableHorizon& table : state().cluster.table_horizons()) {
     const Stamp stamp = std::min(horizon, table.stamp());
-    exceptions.push_back({GetTableRange(table.table_id()), stamp});
-    exceptions.push_back({GetStripeArea(table.table_id(), 0, UINT32_MAX), stamp});
+    RangeSet ranges(GetTableRange(table.table_id()));
+    ranges.Add(GetStripeArea(table.table_id(), 0, UINT32_MAX));
+    for (const KeyRange& range : ranges.Subtract(held_ranges)) exceptions.push_back({range, stamp});
   }
   return Horizon(horizon, std::move(exceptions));
 }
@@ -393,10 +404,7 @@ Task<> LocalReplica::WatchControlState() {
     co_await control_.changed().Wait();
     if (HasCheckpoint()) {
       tree_->AdvanceHorizon(ComputeHorizon());
-      tree_->SetCompleteStamp(ComputeCompleteStamp(),
-                              state()
-                                  .directory->GetRanges(Directory::Duty::kReplica, {id_})
-                                  .Subtract(GetCompleteRanges()));
+      tree_->SetCompleteStamp(ComputeCompleteStamp(), GetIncompleteRanges());
     }
     changed_.NotifyAll();
   }

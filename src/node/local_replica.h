@@ -54,6 +54,8 @@ class LocalReplica {
 
   // Returns the keys for which the current directory counts on this node's copy.
   const RangeSet& GetCompleteRanges() const;
+  // Returns the keys of its other replicas.
+  RangeSet GetIncompleteRanges() const;
   // Returns the keys among `ranges` that lack a copy, and of which this node has no complete one.
   // What the node has stored of them may be needed.
   RangeSet FindUnreplacedRanges(const RangeSet& ranges) const;

@@ -147,7 +147,7 @@ Task<> RoundApplier::AdoptDirectory(const Round& round) {
           RangeSet(round.directory->GetRange(index)).Subtract(local_.GetCompleteRanges()));
     }
   }
-  co_await SetUnreplacedCopiesAside(dropped_ranges);
+  co_await SetUnreplacedCopiesAside(dropped_ranges, get_ranges(*round.directory));
   if (IsCancelled()) co_return;
   started_round_ = round.plan.number();
   directory_ = round.directory;
@@ -155,13 +155,16 @@ Task<> RoundApplier::AdoptDirectory(const Round& round) {
   for (const KeyRange& range : dropped_ranges) local_.tree().DropObsoleteRange(range);
 }
 
-Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges) {
+Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_ranges) {
+  // A salvage also needs the updates since these keys were last set aside, even if they are only in
+  // memory.
+  RangeSet stored_ranges =
+      ranges.Intersect(replica_ranges).Intersect(FromWire(local_.applied().salvageable_ranges()));
   // The rest are partial copies of backfills that start again or are given up.
   if (directory_ != nullptr) {
     ranges =
         ranges.Intersect(directory_->GetRanges(Directory::Duty::kCompleteReplica, {local_.id()}));
   }
-  RangeSet stored_ranges;
   for (const KeyRange& range : ranges) {
     if (local_.tree().EstimateBytes(range) > 0) stored_ranges.Add(range);
   }

@@ -61,7 +61,8 @@ class RoundApplier {
   bool IsCancelled() const { return reset_count_ != local_.reset_count(); }
   Task<> AdoptDirectory(const Round& round);
   // Keeps what may be the last copy of some keys in `ranges`, which are about to be dropped.
-  Task<> SetUnreplacedCopiesAside(RangeSet ranges);
+  // `replica_ranges` are this node's keys from then on.
+  Task<> SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_ranges);
   Task<> ApplyRound(const Round& round);
   void CreateFetchers(Progress& progress);
   // Fetches from all sources, as many at once as the memory allows.

@@ -269,6 +269,63 @@ TEST_F(LastCopyTest, DamagedRangeIsSalvagedAfterTheSourceIsLostDuringTheRepair) 
   ExpectExportFromNodeOne();
 }
 
+// Node 1 has set a copy with all records aside, and has no space for its refill.
+class SuspendedRefillTest : public LastCopyTest {
+ protected:
+  void SetUp() override {
+    LastCopyTest::SetUp();
+    const auto directory = MakeOutdatedDirectory();
+    cluster_->KillProcess(GetNode(1));
+    SimulatedFileSystem& disk = GetNode(1).disk;
+    disk.RestoreSnapshot(directory);
+    // The reserve is then 4 MiB, of which 3 MiB are free.
+    ASSERT_EQ((*disk.CreateFile("filler"))->Allocate(40 * kMiB), Status::OK());
+    disk.SetCapacity(disk.GetUsedBytes() + 3 * kMiB);
+    cluster_->StartProcess(GetNode(1));
+    WaitForSuspension(true);
+    ASSERT_GT(GetSetAsideBytes(GetStatus()), 0);
+    ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kDelete, 0, kKeyCount / 2)));
+    // Further batches let the horizon pass those tombstones.
+    for (int count = 0; count < 6; ++count, RunFor(seconds(10))) {
+      ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kDelete, kKeyCount, kKeyCount + 1)));
+    }
+  }
+
+  void WaitForSuspension(bool is_suspended) {
+    WaitForStatus([&](const Json& status) {
+      return (GetNodeCounter(status, 1, "is_backfill_suspended") == 1) == is_suspended;
+    });
+    RunFor(seconds(5));
+  }
+
+  void ExpectCompleteSalvage() {
+    ASSERT_NO_FATAL_FAILURE(LoseNodeZeroDuringTheRefill());
+    RestartNodeOne(/*salvages=*/true);
+    ExpectExportFromNodeOne();
+  }
+};
+
+TEST_F(SuspendedRefillTest, SalvageHasTheUpdatesFromBeforeTheResumption) {
+  SeparateNodes();
+  GetNode(1).disk.SetCapacity(kGiB);
+  WaitForSuspension(false);
+  ExpectCompleteSalvage();
+}
+
+TEST_F(SuspendedRefillTest, SalvageHasTheUpdatesIfTheDiskStaysAtItsReserve) {
+  SlowDownCopies();
+  ExpectCompleteSalvage();
+}
+
+TEST_F(SuspendedRefillTest, RefillResumesWhenItsSourceReturns) {
+  ASSERT_NO_FATAL_FAILURE(LoseNodeZeroDuringTheRefill());
+  GetNode(1).disk.SetCapacity(kGiB);
+  WaitForSuspension(false);
+  cluster_->StartProcess(GetNode(0));
+  ReadEveryCopy();
+  EXPECT_EQ(GetSetAsideBytes(WaitForRepair()), 0);
+}
+
 TEST_F(LastCopyTest, TreeWithAnUnreadableManifestIsUsedAgainOnceItIsReadable) {
   cluster_->KillProcess(GetNode(0));
   cluster_->KillProcess(GetNode(1));

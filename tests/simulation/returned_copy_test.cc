@@ -134,6 +134,26 @@ TEST_F(ReturnedCopyTest, SalvageOmitsTheKeysThatTheOldCopyNeverHad) {
   FetchResults();
 }
 
+TEST_F(ReturnedCopyTest, SalvageHasTheUpdatesThatWereReplayedAfterTheDamage) {
+  cluster_->KillProcess(GetNode(0));
+  // Only the last of these rounds has keys of the damaged blocks.
+  for (int count = 0; count < 60; ++count, RunFor(std::chrono::milliseconds(50))) {
+    SubmitUntilSaved(MakeBatch(Operation::Type::kDelete, 2 * kKeyCount, 2 * kKeyCount + 1));
+  }
+  SubmitUntilSaved(MakeBatch(Operation::Type::kDelete, 10, 20));
+  cluster_->network().SetConditions(
+      {.min_delay = std::chrono::milliseconds(50), .max_delay = std::chrono::milliseconds(50)});
+  GetNode(0).disk.FailReads("tree-data");
+  cluster_->StartProcess(GetNode(0));
+  const Json status = WaitForStatus(
+      [](const Json& current) { return GetNodeCounter(current, 0, "set_aside_bytes") > 0; });
+  ASSERT_LT(GetNodeCounter(status, 0, "applied_round") + 10, status["planned_round"]);
+  GetNode(0).disk.ClearReadFaults();
+  LoseSourceAndSalvage();
+  ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
+  ReadTable();
+}
+
 TEST_F(ReturnedCopyTest, SalvageOmitsAStripeThatWasStillBeingFilled) {
   ASSERT_NO_FATAL_FAILURE(LoseSourceAndSalvage(TakeSnapshotDuringLayoutChange(/*stripe_count=*/1)));
   ExpectOnlyLowerHalfIsServed();
