@@ -28,6 +28,12 @@ bool HasBatchEvents(const ResultEvents& events) {
          !events.expired_sequences.empty();
 }
 
+// Returns a reference to `bytes` that any thread may release.
+Bytes CountUntilReleased(const Bytes& bytes, const std::shared_ptr<std::atomic<size_t>>& counter) {
+  *counter += bytes->size();
+  return {bytes.get(), [bytes, counter](const arrow::Buffer*) { *counter -= bytes->size(); }};
+}
+
 }  // namespace
 
 ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
@@ -132,14 +138,23 @@ bool ResultRouter::IsHalfFull(const Stream& stream) const {
   return stream.queued_bytes > GetStreamCapacity(stream) / 2;
 }
 
+const ResultRouter::ByteCounter& ResultRouter::GetOversizedBytes(const Stream& stream) {
+  ByteCounter& counter = oversized_bytes_[{stream.owner, stream.has_reader}];
+  if (counter == nullptr) counter = std::make_shared<std::atomic<size_t>>(0);
+  return counter;
+}
+
 Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duration timeout) {
   BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
+  stream->has_reader = true;
+  if (waiting_bytes_[stream->owner] > 0) changed_.NotifyAll();
   co_await changed_.WaitUntil(
       [&] {
         CollectCompletions(stream_id, *stream);
         return HasBatchEvents(stream->events) || IsHalfFull(*stream) || stream->is_closed;
       },
       timeout);
+  stream->has_reader = false;
   BUFTREE_CO_RETURN_NOT_OK(stream->link_error);
   // Nodes drop the rows of a fenced stream.
   BUFTREE_CO_RETURN_NOT_OK(FindStream(stream_id).status());
@@ -169,8 +184,14 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
   // Each stream has its own share, so a slow one does not hold up the others. Urgent rows have a
   // further one, for which the stream's other rows do not compete.
   size_t& urgent_bytes = stream->urgent_bytes;
+  size_t packed_bytes = 0;
+  for (const Bytes& payload : rows.payloads) packed_bytes += GetPackedBytes(payload, is_compressed);
+  // A node repeats its refused rows once an empty probe is accepted, whatever their size.
+  const bool is_oversized = rows.payloads.empty() || packed_bytes > GetStreamShare(*stream);
   const auto has_room = [&] {
-    return stream->is_closed || stream->queued_bytes <= GetStreamCapacity(*stream) ||
+    if (stream->is_closed) return true;
+    if (is_oversized && *GetOversizedBytes(*stream) >= GetOwnerShare()) return false;
+    return stream->queued_bytes <= GetStreamCapacity(*stream) ||
            (rows.is_urgent && urgent_bytes <= GetStreamCapacity(*stream) / 4);
   };
   if (!has_room()) {
@@ -189,6 +210,7 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
     if (!packed.ok()) co_return wire::DeliverResults::OUTCOME_UNREACHABLE;
     stream->queued_bytes += (*packed)->size();
     if (rows.is_urgent) urgent_bytes += (*packed)->size();
+    if (is_oversized) packed = CountUntilReleased(*packed, GetOversizedBytes(*stream));
     stream->events.rows.push_back(*std::move(packed));
   }
   if (IsHalfFull(*stream)) changed_.NotifyAll();

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
@@ -29,6 +31,8 @@ class ResultRouter {
   void CloseStream(uint64_t stream_id);
 
  private:
+  using ByteCounter = std::shared_ptr<std::atomic<size_t>>;
+
   struct Stream {
     uint32_t table_id = 0;
     uint64_t owner = 0;
@@ -43,6 +47,8 @@ class ResultRouter {
     bool is_closed = false;
     // Ends the stream.
     Status link_error;
+    // A call of ReadResults is waiting.
+    bool has_reader = false;
   };
 
   // Returns whether EndStreamsWithoutNodes has ended the streams, and no link has worked since.
@@ -53,6 +59,8 @@ class ResultRouter {
   size_t GetStreamShare(const Stream& stream) const;
   size_t GetStreamCapacity(const Stream& stream) const;
   bool IsHalfFull(const Stream& stream) const;
+  // Returns the element of `oversized_bytes_` for rows that arrive for `stream` now.
+  const ByteCounter& GetOversizedBytes(const Stream& stream);
   void CollectCompletions(uint64_t stream_id, Stream& stream);
   Task<DeliveryOutcome> AcceptRows(StreamRows rows, bool is_compressed);
   // Completions arrive through the control log, so without it clients must use another gateway.
@@ -67,6 +75,10 @@ class ResultRouter {
   // By owner. No stream count is 0.
   std::map<uint64_t, size_t> waiting_bytes_;
   std::map<uint64_t, size_t> stream_counts_;
+  // The rows of deliveries that exceeded their stream's share, as one record can, until their
+  // reader releases them. By owner and by `has_reader` at their arrival, so that the queues of
+  // paused clients block no other stream.
+  std::map<std::pair<uint64_t, bool>, ByteCounter> oversized_bytes_;
   Time last_delivery_time_ = Time::min();
   // When EndStreamsWithoutNodes last ended the streams.
   Time cut_off_time_ = Time::min();

@@ -1,12 +1,18 @@
-"""Nodes stay within a small --memory with large records."""
+"""Servers stay within a small --memory with large records."""
+
+import contextlib
+import json
+import time
 
 import numpy as np
 import pyarrow as pa
 from local_cluster import MIB, TIMEOUT_SECONDS, LocalCluster
+from pyarrow import flight
 
 import buftree
 
 _MEMORY_MIB = 64
+_READER_PAUSE_SECONDS = 8
 
 
 def _assert_nodes_within_memory(cluster: LocalCluster) -> None:
@@ -41,3 +47,29 @@ def test_largest_records_stay_within_small_memory(private_cluster: LocalCluster)
             client.submit_many("documents", batches)
             client.execute("documents", whole_range)
             _assert_nodes_within_memory(private_cluster)
+
+
+def test_gateway_with_many_paused_readers_stays_within_memory(
+    private_cluster: LocalCluster,
+) -> None:
+    memory_mib = 2 * _MEMORY_MIB
+    private_cluster.start(2, "--memory", f"{memory_mib}MiB")
+    address = private_cluster.get_gateway_addresses()[0]
+    random = np.random.default_rng(1)
+    rows = pa.table({"k": range(8), "v": [random.bytes(1_000_000) for _ in range(8)]})
+    whole_range = pa.table({"op": ["range"], "k": pa.array([None], pa.int64())})
+    with buftree.connect(address, retry_timeout=TIMEOUT_SECONDS) as client:
+        client.create_table("documents", rows.schema, ["k"])
+        client.submit("documents", rows)
+        with contextlib.ExitStack() as stack:
+            for acknowledgement in client.submit_many("documents", [whole_range] * 150):
+                ticket = json.dumps({"type": "results", "sequences": [acknowledgement.sequence]})
+                connection = stack.enter_context(flight.connect(f"grpc://{address}"))
+                stack.callback(connection.do_get(flight.Ticket(ticket)).cancel)
+            time.sleep(_READER_PAUSE_SECONDS)
+        assert (
+            client.execute("documents", whole_range).select(["k", "v"]).to_pydict()
+            == rows.to_pydict()
+        )
+    for gateway in private_cluster.get_processes("gateway"):
+        assert gateway["counters"]["peak_memory_bytes"] <= memory_mib * MIB
