@@ -1,6 +1,7 @@
 // Changes to the directory.
 
 #include <algorithm>
+#include <vector>
 
 #include "control/transitions.h"
 #include "record/entry.h"
@@ -155,9 +156,14 @@ void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command
       MarkComplete(*replica);
     }
     if (command.is_salvaged() && replica != nullptr && IsComplete(*replica)) {
-      for (const NodeId node : GetCompleteNodes(shard)) {
-        if (node != command.node()) DiscardReplica(state, shard, node);
+      // An incomplete replica may have a part of the lost source's versions.
+      std::vector<NodeId> discarded_nodes;
+      for (const wire::Replica& other : shard.replicas()) {
+        if (other.node() != command.node() && (IsComplete(other) || command.restarts_backfills())) {
+          discarded_nodes.push_back(other.node());
+        }
       }
+      for (const NodeId node : discarded_nodes) DiscardReplica(state, shard, node);
     }
   });
   if (command.is_salvaged()) RepeatQueries(state, RangeSet(FromWire(command.range())));

@@ -106,6 +106,7 @@ Task<> SetAsideCopies::FinishSalvage(wire::Salvage salvage) {
     completion.set_backfill_round(salvage.backfill_round());
     *completion.mutable_checkpoint() = version;
     completion.set_is_salvaged(true);
+    completion.set_restarts_backfills(true);
     const auto outcome = co_await client_.Propose(std::move(command));
     // The command has taken effect if it has raised the required checkpoint.
     const wire::CheckpointVersion& required = state_.nodes.at(local_.id()).required_checkpoint();
