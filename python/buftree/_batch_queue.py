@@ -23,11 +23,13 @@ class BatchQueue:
             )
         self.max_in_flight = max_in_flight
         self.result_deadline = result_deadline
+        self.has_reader_or_function = False
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._sources: collections.deque[BatchSource] = collections.deque()
         self._has_ended = False
         self._is_closed = False
+        self._close_error: Exception | None = None
         self._iterable_error: BaseException | None = None
 
     def add_all(self, batches: Iterable[Batch]) -> None:
@@ -41,6 +43,7 @@ class BatchQueue:
             for batch in batches:
                 # The iterable may refill the batch's buffers once it is resumed.
                 source = BatchSource(batch, copies_rows=self.max_in_flight > 1)
+                self.has_reader_or_function |= not source.is_in_memory
                 with self._changed:
                     self._sources.append(source)
                     self._changed.notify_all()
@@ -74,17 +77,19 @@ class BatchQueue:
             self._changed.notify_all()
 
     def wait_until(self, is_ready: Callable[[], bool]) -> None:
-        """Calls `is_ready` after each change. Raises CancelledError once the queue is closed."""
+        """Calls `is_ready` after each change. Raises once the queue is closed."""
         with self._changed:
             self._changed.wait_for(lambda: self._is_closed or is_ready())
             if self._is_closed:
-                raise CancelledError
+                raise self._close_error or CancelledError
 
     def notify_waiters(self) -> None:
         with self._changed:
             self._changed.notify_all()
 
-    def close(self) -> None:
+    def close(self, error: Exception | None = None) -> None:
+        """`error` replaces the CancelledError of `wait_until`."""
+        self._close_error = self._close_error or error
         self._is_closed = True
         self.notify_waiters()
 

@@ -27,7 +27,7 @@ from buftree._errors import (
 from buftree._exit import exit_handlers
 from buftree._export import Export
 from buftree._gateways import GatewayPool, JsonObject
-from buftree._pipeline import Confirmer, run_pipeline
+from buftree._pipeline import Confirmer, run_pipeline, stop_earlier_pipeline
 from buftree._result_stream import ResultStream
 from buftree._schema import TableInfo, format_schema, parse_table_info, remove_pandas_index
 from buftree._selection import (
@@ -210,11 +210,13 @@ class Client:
         caller stores each result durably before it takes the next, which confirms it. Raises
         ResultExpiredError if a result is neither stored nor available.
         """
+        result_columns = self._select_columns(table, columns)
+        stop_earlier_pipeline(result_columns, session)
         committer = BatchCommitter(self._gateways, session, resume=False)
         with (
             self._open_pipeline(
                 committer,
-                self._select_columns(table, columns),
+                result_columns,
                 batches,
                 BatchQueue(max_in_flight, result_deadline),
                 max_pending_results,

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import math
 import re
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, wait
@@ -12,12 +13,14 @@ from concurrent.futures import Future, wait
 from buftree._batch_queue import BatchQueue
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
 from buftree._exit import exit_handlers
+from buftree._function_uploads import UploadInfo, start_ordered_upload
 from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
 from buftree._schema import format_table_reference
 from buftree._upload import BatchSource, SourceError, upload_batch
 
 # Bounded, because the caller's function or reader may block forever.
 _EXIT_TIMEOUT_SECONDS = 5.0
+CANCELLATION_TIMEOUT_SECONDS = 5.0
 
 _INVALID_REPETITION = re.compile(
     r"batch \d+ of this session is already saved; this upload is invalid"
@@ -55,6 +58,8 @@ class BatchCommitter:
         self._is_replayable = not resume
         self._is_closed = False
         self._completed_close_actions: set[str] = set()
+        # The latest upload of a reader or function.
+        self._reading_upload: Future[JsonObject] | None = None
         self._attempt = self._open_attempt()
         # The batches that were saved under this name before it was opened here.
         self._repeated_batch_count = self._attempt.first_unsaved_counter
@@ -79,10 +84,19 @@ class BatchCommitter:
             while source := queue.wait_for_source():
                 on_acknowledgement(self._commit_first_batch(table_reference, queue, source))
         except BaseException:
-            self._attempt.cancellation.set()
+            self.cancel_uploads()
             raise
         finally:
             queue.close()
+
+    def cancel_uploads(self) -> None:
+        """Waits for a reader or function, whose cursor or file the caller may use next.
+
+        May be called while another thread commits a queue that is closed.
+        """
+        self._attempt.cancellation.set()
+        if (upload := self._reading_upload) and not sys.is_finalizing():
+            wait([upload], CANCELLATION_TIMEOUT_SECONDS)
 
     def close_session(self, *, cancels_queries: bool) -> None:
         """Skips what an earlier call has completed. May be called while another thread commits."""
@@ -182,12 +196,15 @@ class BatchCommitter:
             attempt.uploads[-1].add_done_callback(lambda _: queue.notify_waiters())
 
     def _start_upload(self, command: JsonObject, source: BatchSource) -> Future[JsonObject]:
-        """Runs the call in a daemon thread, because only the exit waits for a cancelled attempt."""
+        """Runs the call in a daemon thread, because a cancelled attempt may never end."""
         gateway = self.gateways.select_gateway(is_upload=True)
         cancellation = self._attempt.cancellation
-        upload = self.gateways.upload_threads.start_call(
-            functools.partial(upload_batch, gateway, command, source, cancellation)
-        )
+        send_batch = functools.partial(upload_batch, gateway, command, source, cancellation)
+        if source.is_in_memory:
+            upload = self.gateways.upload_threads.start_call(send_batch)
+        else:
+            info = UploadInfo(command["table"], self.name, source.function, cancellation)
+            upload = self._reading_upload = start_ordered_upload(self.gateways, info, send_batch)
 
         def end_upload() -> None:
             cancellation.set()

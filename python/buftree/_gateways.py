@@ -215,7 +215,7 @@ class GatewayPool:
         """`check_addresses` precedes each try of a call until one has succeeded, and may raise."""
         self._check_addresses = check_addresses
         self._gateways = [Gateway(address, credentials) for address in addresses]
-        self._retry_timeout = retry_timeout
+        self.retry_timeout = retry_timeout
         # A retry of a batch makes one call of each kind, so a shared counter would skip gateways.
         self._call_counter = itertools.count()
         self._upload_counter = itertools.count()
@@ -233,7 +233,7 @@ class GatewayPool:
         return candidates[next(counter) % len(candidates)]
 
     def create_retry_policy(self) -> RetryPolicy:
-        return RetryPolicy(self._retry_timeout, min_count=len(self._gateways))
+        return RetryPolicy(self.retry_timeout, min_count=len(self._gateways))
 
     def call_with_retries(self, call: Callable[[Gateway], _T]) -> _T:
         """The final error is no refusal if an earlier try may have been applied."""

@@ -1,6 +1,7 @@
 """Submits batches in the background while their results are consumed."""
 
 import queue
+import sys
 import threading
 from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import Future
@@ -9,8 +10,8 @@ from typing import Self
 import pyarrow as pa
 
 from buftree._batch_queue import BatchQueue
-from buftree._committer import Acknowledgement, BatchCommitter
-from buftree._errors import InvalidInputError
+from buftree._committer import CANCELLATION_TIMEOUT_SECONDS, Acknowledgement, BatchCommitter
+from buftree._errors import InvalidInputError, UnknownOutcomeError
 from buftree._exit import exit_handlers
 from buftree._gateways import GatewayPool
 from buftree._schema import TableInfo
@@ -19,6 +20,9 @@ from buftree._upload import Batch
 
 # An acknowledged batch; None after the last one; or the error that ended the submission.
 _Item = tuple[Acknowledgement, Future[pa.Table]] | BaseException | None
+
+# By table id and session name, until their submission ends.
+_resumable_pipelines: dict[tuple[str | None, str], tuple[BatchCommitter, BatchQueue]] = {}
 
 
 class Confirmer:
@@ -46,6 +50,16 @@ class Confirmer:
     def _send_confirmations(self) -> None:
         count = self._sequences.qsize()
         self._gateways.confirm_returned_results([self._sequences.get() for _ in range(count)])
+
+
+def stop_earlier_pipeline(table: TableInfo, session: str) -> None:
+    """Stops one whose loop has failed without closing it, and that reads the job's sources."""
+    if not (pipeline := _resumable_pipelines.get((table.id, session))):
+        return
+    committer, batch_queue = pipeline
+    if batch_queue.has_reader_or_function:
+        batch_queue.close(UnknownOutcomeError(f"a later call has taken over session {session!r}"))
+        committer.cancel_uploads()
 
 
 def run_pipeline(
@@ -78,11 +92,18 @@ def run_pipeline(
             items.put(None)
         except BaseException as error:
             items.put(error)
+        finally:
+            if _resumable_pipelines.get(pipeline_key) == (committer, batch_queue):
+                _resumable_pipelines.pop(pipeline_key, None)
 
-    # Neither is joined, because an iterable of batches could block forever.
-    threading.Thread(
+    pipeline_key = (table.id, committer.name)
+    if is_resumable:
+        _resumable_pipelines[pipeline_key] = (committer, batch_queue)
+    # Daemon threads, because an iterable of batches could block forever.
+    iterable_thread = threading.Thread(
         target=batch_queue.read_iterable, args=(batches,), name="buftree-read", daemon=True
-    ).start()
+    )
+    iterable_thread.start()
     threading.Thread(target=run_submission, name="buftree-submit", daemon=True).start()
     try:
         while (item := items.get()) is not None:
@@ -101,3 +122,8 @@ def run_pipeline(
         ]
         if sequences and not is_resumable:
             committer.gateways.release_resource("cancel", sequences=sequences)
+        committer.cancel_uploads()
+        # The iterable's next query could truncate a reader of the caller's next call.
+        can_join = iterable_thread is not threading.current_thread() and not sys.is_finalizing()
+        if batch_queue.has_reader_or_function and can_join:
+            iterable_thread.join(CANCELLATION_TIMEOUT_SECONDS)

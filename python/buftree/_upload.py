@@ -35,7 +35,7 @@ class SourceError(Exception):
 
 
 @contextlib.contextmanager
-def _wrap_source_errors() -> Iterator[None]:
+def wrap_source_errors() -> Iterator[None]:
     try:
         yield
     except Exception as error:
@@ -60,6 +60,7 @@ class BatchSource:
         """With `copies_rows`, later changes to the buffers of a table or record batch are safe."""
         self.is_in_memory = isinstance(batch, pa.Table | pa.RecordBatch)
         self._batch = _copy_rows(batch) if self.is_in_memory and copies_rows else batch
+        self.function = batch if callable(batch) else None
         self._is_repeatable = callable(batch) or self.is_in_memory
         self.is_consumed = False
 
@@ -198,27 +199,34 @@ def upload_batch(
     An exception from `source` is raised in a SourceError. It prevents the commit marker, and so
     does setting `cancellation` before the rows have ended.
     """
-    with _wrap_source_errors():
+
+    def check_is_not_cancelled() -> None:
+        if cancellation.is_set():
+            raise CancelledError
+
+    check_is_not_cancelled()
+    with wrap_source_errors():
         reader = source.open_reader()
     schema = _get_message_schema(reader)
 
-    def read_source() -> Iterator[pa.RecordBatch]:
-        with _wrap_source_errors():
+    def read_source(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+        with wrap_source_errors():
             yield from _read_messages(reader, schema)
 
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
     with gateway.use_client() as client:
         writer, metadata_reader = client.do_put(descriptor, schema, gateway.stream_options)
     try:
+        check_is_not_cancelled()
         source.mark_started()
-        for message in read_source():
-            if cancellation.is_set():
-                raise CancelledError
+        for message in read_source(reader):
+            check_is_not_cancelled()
             with gateway.translate_errors():
                 writer.write_batch(message)
+            # The write may have blocked, and the caller may be using the reader's cursor by now.
+            check_is_not_cancelled()
         # The caller may have resumed, and truncated the reader by another use of its connection.
-        if cancellation.is_set():
-            raise CancelledError
+        check_is_not_cancelled()
         with gateway.translate_errors():
             writer.write_metadata(encode_json({"commit": True}))
             writer.done_writing()
@@ -228,6 +236,8 @@ def upload_batch(
             writer.close()
         raise UnknownOutcomeError(f"{gateway.address} ended the call without an acknowledgement")
     finally:
+        # A traceback would keep it, and defer its cleanup until a later attempt is reading.
+        del reader
         # The destructor would otherwise close the writer, and block while it holds the GIL.
         with contextlib.suppress(BuftreeError), gateway.translate_errors():
             writer.close()

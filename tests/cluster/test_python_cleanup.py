@@ -76,6 +76,7 @@ def start_and_interrupt(*arguments):
 start_uploads = buftree._committer.BatchCommitter._start_uploads
 buftree._committer.BatchCommitter._start_uploads = start_and_interrupt
 buftree._committer._EXIT_TIMEOUT_SECONDS = None
+buftree._committer.CANCELLATION_TIMEOUT_SECONDS = 0
 try:
     buftree.connect(sys.argv[1]).submit(sys.argv[2], read_rows)
 except KeyboardInterrupt:

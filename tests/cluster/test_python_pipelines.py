@@ -277,6 +277,7 @@ def test_reader_that_ends_after_its_pipeline_is_not_committed(
         has_ended.wait(TIMEOUT_SECONDS)
 
     monkeypatch.setattr("buftree._committer.upload_batch", record_upload)
+    monkeypatch.setattr("buftree._committer.CANCELLATION_TIMEOUT_SECONDS", 0)
     reader = pa.RecordBatchReader.from_batches(_create_batch(2).schema, generate_truncated_rows())
     batches = [_create_batch(1), reader]
     results = client.execute_resumable(
