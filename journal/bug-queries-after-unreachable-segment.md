@@ -8,3 +8,6 @@
 - **Cost.** Those batches are refused even if their own keys are reachable. Batches from before the holders were declared down still wait.
   An entry with proposals scans the open rounds and the unplanned batches; that was not measured.
 - **Tests.** `UnreachableRangeTest`, `tests/cluster/test_unreachable_segments.py`.
+- **Open.** An independent test of the fix found that queries are acknowledged again, and wait for the other holder, if one holder returns
+  with an empty directory: the check takes a listed holder that is up to have its copy. No fix was tried.
+  `tests/cluster/test_known_issues_outages.py` shows it, and is expected to fail.
