@@ -22,3 +22,11 @@
 - **Cost.** A new action and field, which older versions ignore. A copy with the same batches, or a cluster whose control log was recovered from before
   the export, is refused once the sequence number is too old. Exports and gateways up to 0.3.1 have no lineage, and are not checked.
 - **Test.** `test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches`.
+
+## Finished shares of the other copy were completed
+
+- **Found by** an independent test of that fix.
+- **Cause.** A writer checked the cluster only when it resumed the pin for a missing range, or found a manifest.
+- **Fix.** A writer that has not resumed the pin checks the table and the lineage before it writes the manifest.
+- **Cost.** Without a cluster that answers, joining shares waits for one more retry timeout.
+- **Test.** The directory `shares` in `test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches`.

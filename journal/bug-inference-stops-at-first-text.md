@@ -4,8 +4,7 @@
 - **Symptoms.** `sort` ordered 10,000 numbers as text without a message, if an earlier file had only `pending` in the key. And it wrote the
   JSON string `"01067"` as 1067 beside a Parquet column of integers.
 - **Cause.** `TextTypeInference` examined only the block that made a column a string column, and never took a JSON string for a code.
-- **Fix.** Later blocks that are mostly numbers or dates count against that block's surplus of text, and make a mixture once they outweigh it.
-  All JSON strings are searched for codes.
-- **Not chosen.** Exact counts would classify every value of every text column, and change the state in each chunk, which ends parallel parsing.
+- **Fix.** A column that starts with text is a mixture if numbers and dates outnumber its text in all blocks and files.
+  All JSON strings are searched for codes. `bug-text-key-with-numeric-run.md` has the first attempt.
 - **Cost.** About 65 more values are classified in each block of a text column; not measured. A block that starts with that many texts counts as text.
 - **Tests.** `test_a_key_of_numbers_after_a_file_of_text_is_refused` and `test_a_code_in_a_json_string_is_refused_beside_integers`.

@@ -255,7 +255,7 @@ class Client:
                 failed_result.set_exception(error)
                 return failed_result
 
-        with ResultStream(self._gateways, table_info) as stream:
+        with ResultStream(self._gateways, table_info, is_daemon=True) as stream:
             items = run_pipeline(
                 committer,
                 table_info,

@@ -194,6 +194,7 @@ class _ExportWriter:
         self.pin = live_pin or ExportPin(
             gateways, **plan["pin"], selection=plan["selection"], table_id=plan["table_id"]
         )
+        self._gateways = gateways
         self._plan = plan
         self._directory = directory
         self._part_bytes = part_bytes
@@ -216,6 +217,9 @@ class _ExportWriter:
                 if not manifest_path.exists():
                     raise
                 return _accept_manifest(self._directory, self._plan)
+            # Resuming the pin would have checked that.
+            if self._live_pin is None:
+                _check_is_of_cluster(self._gateways, _start_manifest(self._plan))
             return self._complete_export(parts)
 
     def _write_parts(self, thread_count: int) -> list[JsonObject]:

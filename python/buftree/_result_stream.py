@@ -51,11 +51,14 @@ class ResultStream:
     It reads in the background, and moves to another gateway if its own fails. Thread-safe.
     """
 
-    def __init__(self, gateways: GatewayPool, table: ResultColumns) -> None:
+    def __init__(
+        self, gateways: GatewayPool, table: ResultColumns, *, is_daemon: bool = False
+    ) -> None:
+        """`is_daemon` is inherited by threads that callbacks start, so it is for internal use."""
         self._gateways = gateways
         self._table = table
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
-        self._sorters = BoundedPool(thread_count, "buftree-sort", is_daemon=True)
+        self._sorters = BoundedPool(thread_count, "buftree-sort", is_daemon=is_daemon)
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._futures: dict[int, Future[pa.Table]] = {}

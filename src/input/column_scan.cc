@@ -1,6 +1,7 @@
 #include "input/column_scan.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -18,10 +19,16 @@ namespace {
 
 using ScannedColumns = std::vector<ScannedColumn>;
 
-// Returns the block's row count.
-Result<int64_t> ScanBlock(const InputOptions& options, InputSurvey& survey,
-                          const ScannedColumns& earlier_columns, const FileBlock& block,
-                          int64_t first_row_index, ScannedColumns& columns) {
+struct BlockCounts {
+  int64_t row_count = 0;
+  // For TextTypeInference::AddNumberSurplus, by column name.
+  std::map<std::string, int64_t> number_surpluses;
+};
+
+Result<BlockCounts> ScanBlock(const InputOptions& options, InputSurvey& survey,
+                              const ScannedColumns& earlier_columns, const FileBlock& block,
+                              int64_t first_row_index, ScannedColumns& columns) {
+  BlockCounts counts{.row_count = block.row_count};
   std::set<std::string> block_names;
   for (const FileColumn& column : block.columns) {
     std::optional<std::string> name = survey.ResolveColumnName(column.name);
@@ -46,14 +53,15 @@ Result<int64_t> ScanBlock(const InputOptions& options, InputSurvey& survey,
       scanned->is_blank = false;
     } else {
       const auto find_evidence = [&] { return survey.FindDecimalSeparator(column.name); };
-      scanned->text_inference.AddValues(column, first_row_index, find_evidence);
+      int64_t& surplus = counts.number_surpluses[*name];
+      surplus += scanned->text_inference.AddValues(column, first_row_index, find_evidence);
       for (const FileColumn& other_kind : column.other_kinds) {
-        scanned->text_inference.AddValues(other_kind, first_row_index, find_evidence);
+        surplus += scanned->text_inference.AddValues(other_kind, first_row_index, find_evidence);
       }
       scanned->is_blank &= IsBlank(column);
     }
   }
-  return block.row_count;
+  return counts;
 }
 
 }  // namespace
@@ -71,15 +79,20 @@ Result<FileScan> ScanColumns(const InputFile& file, const std::vector<std::strin
   const bool is_text = reader->IsText();
   FileScan scan{.has_fixed_columns = reader->HasFixedColumns(), .has_types = !is_text};
   InputSurvey survey(file, key_names);
-  BlockMapper<ScannedColumns, int64_t> mapper(
+  BlockMapper<ScannedColumns, BlockCounts> mapper(
       std::move(reader), {},
       std::bind_front(ScanBlock, file.options(), std::ref(survey), earlier_columns));
+  std::map<std::string, int64_t> number_surpluses;
   while (true) {
-    ARROW_ASSIGN_OR_RAISE(const std::optional<int64_t> row_count, mapper.MapNextBlock());
-    if (!row_count || !is_text) break;
-    scan.has_types |= *row_count > 0;
+    ARROW_ASSIGN_OR_RAISE(const std::optional<BlockCounts> counts, mapper.MapNextBlock());
+    if (!counts || !is_text) break;
+    scan.has_types |= counts->row_count > 0;
+    for (const auto& [name, surplus] : counts->number_surpluses) number_surpluses[name] += surplus;
   }
   scan.columns = mapper.state();
+  for (ScannedColumn& column : scan.columns) {
+    column.text_inference.AddNumberSurplus(number_surpluses[column.name]);
+  }
   // What a delimiter at the end of every line leaves.
   std::erase_if(scan.columns, [](const ScannedColumn& column) {
     return column.is_blank && IsUnnamedColumn(column.name);

@@ -11,6 +11,7 @@
 #include "input/column_names.h"
 #include "input/csv_syntax.h"
 #include "input/text_scanning.h"
+#include "input/text_spelling.h"
 
 namespace buftree {
 namespace {
@@ -108,7 +109,10 @@ bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCand
 bool IsRowOfNumbers(const HeaderCandidate& line) {
   const auto values = std::span(line.names).first(line.required_field_count);
   return values.size() > 1 && std::ranges::all_of(values, [](const std::string& value) {
-           return ParseNumber<double>(value).has_value();
+           std::string scratch;
+           NumberRewriter rewriter(DecimalSeparator::kUnspecified);
+           return ParseNumber<double>(value).has_value() ||
+                  rewriter.RewriteNumber(value, scratch).spelling != Spelling::kUnrecognized;
          });
 }
 

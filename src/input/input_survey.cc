@@ -233,7 +233,11 @@ SeparatorEvidence InputSurvey::WeighSeparatorEvidence(const std::string& column_
   const ShownSeparators others = collect_separators(file);
   const ShownSeparators peers = collect_peer_separators(file.SuggestsComma());
   if (peers.has_point && !peers.has_comma && !others.has_comma) return SeparatorEvidence::kPoint;
-  if (peers.has_comma && !peers.has_point && !others.has_point && file.SuggestsComma()) {
+  // Here a label's point counts too, because it keeps a doubt.
+  const bool has_any_point = std::ranges::any_of(file.columns, [](const auto& entry) {
+    return entry.second.GetSeparator() == DecimalSeparator::kPoint;
+  });
+  if (peers.has_comma && !peers.has_point && !has_any_point && file.SuggestsComma()) {
     return SeparatorEvidence::kComma;
   }
   if (has_chunk_without_doubt) return SeparatorEvidence::kNoComma;

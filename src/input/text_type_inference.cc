@@ -131,14 +131,15 @@ bool HasCode(const arrow::StringArray& values) {
 
 }  // namespace
 
-void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_index,
-                                  const NumberRewriter::EvidenceFinder& find_evidence) {
+int64_t TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_index,
+                                     const NumberRewriter::EvidenceFinder& find_evidence) {
   const auto& values = static_cast<const arrow::StringArray&>(*column.values);
   const bool is_json_number = column.source == ColumnSource::kJsonNumber;
   if (is_json_number && mixture_error_.ok()) mixture_error_ = json_string_error_;
   has_rows_ |= values.length() > 0;
   if (column.source == ColumnSource::kJsonString) has_code_ = has_code_ || HasCode(values);
-  if (text_surplus_ > 0 && mixture_error_.ok()) CheckForLaterNumbers(column, first_row_index);
+  if (starts_with_text_)
+    return mixture_error_.ok() ? CheckForLaterNumbers(column, first_row_index) : 0;
   const bool follows_numbers = has_value_ && !may_be_bool_;
   NumberRewriter json_rewriter(DecimalSeparator::kPoint);
   NumberRewriter& rewriter = is_json_number ? json_rewriter : number_rewriter_;
@@ -181,12 +182,13 @@ void TextTypeInference::AddValues(const FileColumn& column, int64_t first_row_in
     may_be_date_ =
         may_be_date_ && check_spelling(AddDateTime(text, scratch), kAmbiguousDateProblem);
     may_be_time_of_day_ = may_be_time_of_day_ && IsPaddedTimeOfDay(text);
-    if (IsPlainText()) CheckForMixture(column, row, first_row_index, follows_numbers);
+    if (IsPlainText()) return CheckForMixture(column, row, first_row_index, follows_numbers);
   }
+  return 0;
 }
 
-void TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
-                                        int64_t first_row_index, bool follows_numbers) {
+int64_t TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
+                                           int64_t first_row_index, bool follows_numbers) {
   const auto& values = static_cast<const arrow::StringArray&>(*column.values);
   const auto make_error = [&](std::string_view problem, std::string_view remedy) {
     return MakeValueError(
@@ -213,10 +215,10 @@ void TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
     }
   }
   const std::string_view text = TrimSpace(values.GetView(row));
-  if (!is_json_string && IsDigitCode(text) && has_only_digit_codes && time_count == 0) return;
+  if (!is_json_string && IsDigitCode(text) && has_only_digit_codes && time_count == 0) return 0;
   if (time_count + number_count <= other_count && !follows_numbers) {
-    text_surplus_ = other_count - time_count - number_count + 1;
-    return;
+    starts_with_text_ = true;
+    return time_count + number_count - other_count;
   }
   is_mixture_of_times_ = has_time_ || time_count > number_count + other_count;
   const TimeShape shape = FindTimeShape(text);
@@ -231,9 +233,10 @@ void TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
   } else {
     mixture_error_ = make_error("although most values look like numbers or dates", "correct it");
   }
+  return 0;
 }
 
-void TextTypeInference::CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index) {
+int64_t TextTypeInference::CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index) {
   // Keeps the cost for an ordinary text column low.
   constexpr int64_t kMaxTextLead = 64;
   const auto& values = static_cast<const arrow::StringArray&>(*column.values);
@@ -242,25 +245,28 @@ void TextTypeInference::CheckForLaterNumbers(const FileColumn& column, int64_t f
   int64_t number_count = 0;
   int64_t other_count = 0;
   int64_t example_row = 0;
+  const int64_t all_text_surplus = values.null_count() - values.length();
   for (int64_t row = 0; row < values.length(); ++row) {
     const std::string_view text = values.IsNull(row) ? "" : TrimSpace(values.GetView(row));
     if (IsNullSpelling(text) || IsSpreadsheetError(text)) continue;
     const bool is_number = ResemblesNumber(text);
     if (is_number ? is_json_string : FindTimeShape(text) == TimeShape::kNone) {
-      if (++other_count > time_count + number_count + kMaxTextLead) return;
+      if (++other_count > time_count + number_count + kMaxTextLead) return all_text_surplus;
       continue;
     }
-    if (is_number && IsDigitCode(text) && (HasLeadingZero(text) || text.starts_with('+'))) return;
+    if (is_number && IsDigitCode(text) && (HasLeadingZero(text) || text.starts_with('+')))
+      return all_text_surplus;
     if (time_count + number_count == 0) example_row = row;
     ++(is_number ? number_count : time_count);
   }
-  text_surplus_ -= std::max<int64_t>(time_count + number_count - other_count, 0);
-  if (text_surplus_ > 0) return;
+  const int64_t surplus = time_count + number_count - other_count;
+  if (surplus <= 0 || !later_numbers_error_.ok()) return surplus;
   is_mixture_of_times_ = time_count > number_count + other_count;
-  mixture_error_ = MakeValueError(
+  later_numbers_error_ = MakeValueError(
       values, example_row, first_row_index + example_row, column.name,
       "and most others look like numbers or dates, but text in an earlier row or file "
       "makes this a text column; correct that, or pass --text-column NAME");
+  return surplus;
 }
 
 Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText& rewritten,
@@ -319,7 +325,7 @@ Spelling TextTypeInference::AddDateTime(std::string_view text, std::string& scra
 }
 
 Result<std::shared_ptr<arrow::DataType>> TextTypeInference::GetType(bool is_key) const {
-  if (is_key && is_mixture_of_times_) return mixture_error_;
+  if (is_key && is_mixture_of_times_) ARROW_RETURN_NOT_OK(mixture_error());
   if (!has_value_ || (is_key && has_null_word_ && !may_be_date_)) return arrow::utf8();
   if (may_be_bool_) return arrow::boolean();
   if (may_be_number_ || may_be_date_) ARROW_RETURN_NOT_OK(ambiguity_error_);

@@ -22,9 +22,13 @@ class TextTypeInference {
   explicit TextTypeInference(const InputOptions& options)
       : date_order_(options.date_order), number_rewriter_(options.decimal_separator) {}
 
-  // REQUIRES: column.source is not kTyped.
-  void AddValues(const FileColumn& column, int64_t first_row_index,
-                 const NumberRewriter::EvidenceFinder& find_evidence);
+  // Returns the argument for AddNumberSurplus. REQUIRES: column.source is not kTyped.
+  int64_t AddValues(const FileColumn& column, int64_t first_row_index,
+                    const NumberRewriter::EvidenceFinder& find_evidence);
+
+  // Adds the count of numbers and dates less that of other values, for blocks of a string column.
+  // Separate from AddValues, because a state that changes in every block prevents parallel parsing.
+  void AddNumberSurplus(int64_t surplus) { number_surplus_ += surplus; }
 
   // Returns Invalid if the column holds numbers or dates of which one is ambiguous, or if it
   // is a key with dates or times that would be ordered as text.
@@ -48,7 +52,17 @@ class TextTypeInference {
 
   // Invalid, naming a value, if the column is a string column although most of it looks like
   // numbers or dates.
-  const Status& mixture_error() const { return mixture_error_; }
+  const Status& mixture_error() const {
+    return number_surplus_ > 0 ? GetPossibleMixtureError() : mixture_error_;
+  }
+
+  // The mixture_error if enough numbers or dates follow.
+  const Status& GetPossibleMixtureError() const {
+    return mixture_error_.ok() ? later_numbers_error_ : mixture_error_;
+  }
+
+  // Whether there is a mixture_error that no later text can remove.
+  bool IsMixtureCertain() const { return !mixture_error_.ok(); }
 
   bool has_rows() const { return has_rows_; }
 
@@ -59,11 +73,12 @@ class TextTypeInference {
     return !may_be_bool_ && !may_be_number_ && !may_be_date_ && !may_be_time_of_day_;
   }
   // Checks the value that makes `column` a string column. `follows_numbers` tells whether the
-  // earlier blocks had numbers, dates or times.
-  void CheckForMixture(const FileColumn& column, int64_t row, int64_t first_row_index,
-                       bool follows_numbers);
-  // Checks a block that follows the one which made `column` a string column.
-  void CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index);
+  // earlier blocks had numbers, dates or times. Returns the block's surplus of those.
+  int64_t CheckForMixture(const FileColumn& column, int64_t row, int64_t first_row_index,
+                          bool follows_numbers);
+  // Checks a block that follows the one which made `column` a string column, and returns its
+  // surplus of numbers and dates.
+  int64_t CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index);
   Spelling AddNumber(std::string_view text, const RewrittenText& rewritten, bool is_json_number);
   Spelling AddDateTime(std::string_view text, std::string& scratch);
   std::shared_ptr<arrow::DataType> GetNumberType(bool is_key) const;
@@ -87,8 +102,11 @@ class TextTypeInference {
   Status ambiguity_error_;
   Status mixture_error_;
   bool is_mixture_of_times_ = false;
-  // If positive, the surplus of numbers and dates in later blocks that makes a mixture.
-  int64_t text_surplus_ = 0;
+  // Whether the block that made this a string column was mostly text.
+  bool starts_with_text_ = false;
+  int64_t number_surplus_ = 0;
+  // Names a value of the first later block that is mostly numbers or dates.
+  Status later_numbers_error_;
   // Becomes mixture_error_ if a JSON number follows.
   Status json_string_error_;
 

@@ -103,6 +103,9 @@ class ExportWriter {
     return manifest;
   }
 
+  // Whether WriteParts has resumed the plan's pin, which only a cluster with its batches accepts.
+  bool HasResumedPin() const { return export_.has_value(); }
+
   // REQUIRES: WriteParts has returned `manifest` for all ranges.
   Status CompleteExport(Manifest& manifest) {
     const fs::path& directory = options_.directory;
@@ -364,6 +367,9 @@ Result<ExportSummary> WritePlan(const Client& client, const ExportPlan& plan,
   Result<Manifest> manifest = writer.WriteParts();
   if (!manifest.ok() && PathExists(directory / kManifestName)) {
     return AcceptManifest(plan.table, options, &plan);
+  }
+  if (manifest.ok() && !options.share && !writer.HasResumedPin()) {
+    ARROW_RETURN_NOT_OK(CheckIsOfCluster(client, *manifest, directory));
   }
   const Status status =
       manifest.ok() && !options.share ? writer.CompleteExport(*manifest) : manifest.status();

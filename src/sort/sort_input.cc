@@ -48,12 +48,14 @@ class ColumnUnion {
     const std::vector<std::string> names = GetColumnNames(scan.columns);
     for (ScannedColumn& column : scan.columns) {
       // As text, 10 would precede 9.
-      if (FindColumnName(column.name, key_names)) {
+      if (FindColumnName(column.name, key_names) && column.text_inference.IsMixtureCertain()) {
         ARROW_RETURN_NOT_OK(column.text_inference.mixture_error());
       }
       const std::optional<size_t> index = FindColumnName(column.name, earlier_names);
-      if (!column.text_inference.mixture_error().ok()) {
-        mixture_paths_.emplace(index ? earlier_names[*index] : column.name, file.path());
+      const Status& mixture_error = column.text_inference.GetPossibleMixtureError();
+      if (!mixture_error.ok() &&
+          (!index || mixture_error != columns_[*index].text_inference.GetPossibleMixtureError())) {
+        mixture_paths_.insert_or_assign(index ? earlier_names[*index] : column.name, file.path());
       }
       if (!index) {
         if (is_fixed_) return MakeMismatchError(column.name, "this file", "an earlier one");
@@ -103,12 +105,15 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
                         FindKeyColumns(key_names, GetColumnNames(all_columns.columns())));
   arrow::FieldVector fields;
   for (const ScannedColumn& column : all_columns.columns()) {
+    const bool is_key = std::ranges::contains(input.key_indices, std::ssize(fields));
+    const Status& mixture_error = column.text_inference.mixture_error();
+    if (is_key && !mixture_error.ok())
+      return AddFileName(mixture_error, all_columns.GetMixturePath(column));
     TypePointer type = column.stated_type;
     if (type == nullptr || (type->id() == arrow::Type::NA && column.text_inference.has_rows())) {
-      const Status& warning = column.text_inference.mixture_error();
-      if (!warning.ok()) {
+      if (!mixture_error.ok()) {
         input.warnings.push_back(
-            AddFileName(warning, all_columns.GetMixturePath(column)).message());
+            AddFileName(mixture_error, all_columns.GetMixturePath(column)).message());
       }
       // A table's key could have neither floats nor nulls.
       ARROW_ASSIGN_OR_RAISE(type, column.text_inference.GetType(/*is_key=*/false));
@@ -116,7 +121,6 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
       const Status status = column.text_inference.WidenStatedType(type).Value(&type);
       if (!status.ok()) return status.WithMessage("column '", column.name, "': ", status.message());
     }
-    const bool is_key = std::ranges::contains(input.key_indices, std::ssize(fields));
     fields.push_back(arrow::field(column.name, GetOutputType(type, is_key)));
   }
   input.schema = arrow::schema(std::move(fields));

@@ -232,6 +232,8 @@ def test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches(
         client.export_parquet("rows", tmp_path / "python")
     cluster.run("export", "rows", "--output", tmp_path / "cli", "--plan-only")
     plan = (tmp_path / "cli/_plan.json").read_bytes()
+    shutil.copytree(tmp_path / "cli", tmp_path / "shares")
+    cluster.run("export", "rows", "--output", tmp_path / "shares", "--share", "1/1")
     cluster.run("export", "rows", "--output", tmp_path / "cli", "--resume")
     # As if its writer was killed just after writing the manifest.
     shutil.copytree(tmp_path / "cli", tmp_path / "with_plan")
@@ -245,7 +247,7 @@ def test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches(
         # The copy does not have that sequence number yet.
         assert_is_refused("cli")
         client.submit("rows", pa.table({"id": [0], "version": [3]}))
-        for name in ("cli", "python", "with_plan"):
+        for name in ("cli", "python", "with_plan", "shares"):
             assert_is_refused(name)
         assert_is_accepted(tmp_path / "common")
         # Without a sequence number that can be exported, only the log's position decides.

@@ -1,5 +1,6 @@
 """Iterators and exports of the Python client that outlive it leave no pin."""
 
+import queue
 import subprocess
 import sys
 import threading
@@ -205,6 +206,22 @@ def test_interrupted_upload_ends_before_the_interpreter(
 ) -> None:
     client.create_table(table, _ROWS.schema, ["id"])
     assert _run_program(_INTERRUPTED_UPLOAD_PROGRAM, cluster.directory, table) == "True\n"
+
+
+def test_thread_that_a_result_callback_starts_is_no_daemon(
+    client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    new_threads = queue.SimpleQueue()
+    sequence = client.submit(table, pa.table({"op": ["lookup"], "id": [1]})).sequence
+    with client.open_result_stream(table) as stream:
+        # The lock keeps the future incomplete, so that the stream's thread runs the callback.
+        with stream._changed:
+            stream.subscribe(sequence).add_done_callback(
+                lambda _: new_threads.put(threading.Thread())
+            )
+        assert not new_threads.get(timeout=TIMEOUT_SECONDS).daemon
+    client.confirm_results([sequence])
 
 
 def test_busy_daemon_thread_does_not_prevent_exit(

@@ -131,6 +131,11 @@ def test_only_a_column_that_is_read_as_numbers_decides_the_separator(sorter, sub
     assert submitter.read("id;amount\n01.0;1.200\n")["amount"] == [Decimal("1.2"), 950]
 
 
+def test_a_point_in_a_column_with_text_contradicts_the_comma_of_another_file(sorter):
+    contents = ["id;rate;amount\n1;3.5;1.200\n2;-;7.000\n", "id;rate;amount\n3;2;0,5\n"]
+    assert "is ambiguous" in sorter.get_error(contents)
+
+
 def test_create_table_refuses_a_point_that_may_separate_thousands(tmp_path):
     assert "--decimal-separator" in _infer_schema(tmp_path, "id;amount\n1;7.000\n", 2).stderr
 
@@ -238,6 +243,10 @@ def test_rows_of_numbers_above_the_header_are_not_titles(command):
     assert command.read("2024\nPage,1\n31.01.2024,12:00\n" + table)["id"] == [3]
 
 
+def test_rows_with_decimal_commas_above_the_header_are_not_titles(command):
+    assert "rows above the header" in command.get_error("1;2,5\n2;3,5\nid;note;amount\n3;a;4\n")
+
+
 def test_rows_of_quoted_blanks_are_kept(sorter):
     rows = sorter.read('"id","note"\n"b","x"\n" "," "\n,\n"",""\n')
     assert rows == {"id": ["", " ", "b"], "note": ["", " ", "x"]}
@@ -302,6 +311,22 @@ def test_a_key_of_numbers_after_a_file_of_text_is_refused(sorter, later_contents
 def test_a_key_of_text_may_have_later_codes_and_some_numbers(sorter, later_ids):
     ids = sorter.read(["id\nx\ny\n", "\n".join(["id", *later_ids])])["id"]
     assert ids == sorted(["x", "y", *later_ids])
+
+
+@pytest.mark.parametrize("text_counts", [(2, 10), (2, 1000), (2, 0, 10)])
+def test_text_in_any_file_outweighs_fewer_numbers(sorter, text_counts):
+    files = [[f"SKU-{index}" for index in range(count)] for count in text_counts]
+    files.insert(2, ["7", "8", "10"])
+    ids = sorter.read(["\n".join(["id", *ids, ""]) for ids in files])["id"]
+    assert ids == sorted(value for ids in files for value in ids)
+
+
+def test_text_of_all_blocks_counts_against_later_numbers(sorter):
+    text_ids = [f"SKU-{index:060}" for index in range(60_000)]
+    number_ids = [str(10**15 + index) for index in range(150_000)]
+    ids = text_ids + number_ids[:55_000]
+    assert sorter.read("\n".join(["id", *ids]))["id"] == sorted(ids)
+    assert "makes this a text column" in sorter.get_error("\n".join(["id", *text_ids, *number_ids]))
 
 
 @pytest.mark.parametrize("code", ["01067", "+4412345678"])
