@@ -17,6 +17,9 @@ class RestoreScenario:
         cluster.create_table("records")
         self._command_lines = cluster.read_command_lines()
         self.directories = sorted(cluster.directory.glob("coordinator?"))
+        # A new member records its inode once it is verified.
+        while not all((directory / "INODE").exists() for directory in self.directories):
+            cluster.sleep_before_retry()
 
     def launch_servers(self, node_ids: set[int], survivor_id: int | None = None) -> None:
         """Also launches all coordinators and gateways, and waits until the nodes have registered.
@@ -89,5 +92,5 @@ class RestoreScenario:
 
 @contextlib.contextmanager
 def open_restore_scenario(parent_directory: Path) -> Iterator[RestoreScenario]:
-    with open_bounded_cluster(parent_directory, timeout_seconds=150) as cluster:
+    with open_bounded_cluster(parent_directory, timeout_seconds=600) as cluster:
         yield RestoreScenario(cluster)

@@ -34,7 +34,9 @@ def test_flood_has_no_mismatch(
     assert report["mismatch_count"] == 0
     assert report["measured_batch_count"] > 0
     assert report["checked_row_count"] > 0
-    # The rate counts only what completes within `--seconds`, which may be nothing.
+    # The rate counts only what completes within the 3 s of `--seconds`.
+    max_delay_seconds = max(report["ack_max_seconds"], report["result_delay_max_seconds"])
+    assert report["ops_per_second_per_node"] > 0 or max_delay_seconds > 2
     assert report["ops_per_second_per_node"] == report["ops_per_second"] / 4
 
 

@@ -97,9 +97,6 @@ def test_copy_from_an_interrupted_start_is_refused_in_place(tmp_path: Path) -> N
 
 def test_change_of_mode_keeps_the_tolerance_of_one_lost_host(tmp_path: Path) -> None:
     with open_restore_scenario(tmp_path) as scenario:
-        # A new member records its inode once it is verified.
-        while not all((directory / "INODE").exists() for directory in scenario.directories):
-            scenario.cluster.sleep_before_retry()
         scenario.stop_with_all_nodes_up()
         subprocess.run(["chmod", "-R", "go-rwx", *scenario.directories], check=True)
         scenario.commit_on_nodes({0, 1, 2})

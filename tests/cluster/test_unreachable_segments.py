@@ -10,6 +10,7 @@ import buftree
 
 _ROWS = pa.table({"id": [1]})
 _LOOKUP = pa.table({"op": ["lookup"], "id": [1]})
+_RESULT_TIMEOUT_SECONDS = 20
 
 
 def _submit_lookups(client: buftree.Client, tables: list[str]) -> dict[str, int]:
@@ -45,5 +46,5 @@ def test_queries_after_an_unreachable_segment_are_refused_or_answered(
             stack.enter_context(stream_client.open_result_stream(table)).subscribe(sequence)
             for table, sequence in _submit_lookups(client, tables).items()
         ]
-        unanswered = concurrent.futures.wait(futures, TIMEOUT_SECONDS).not_done
+        unanswered = concurrent.futures.wait(futures, _RESULT_TIMEOUT_SECONDS).not_done
     assert not unanswered
