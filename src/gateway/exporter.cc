@@ -161,8 +161,13 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
   if (!round) {
     const bool is_unreachable = state_.GetUnreachableKeys(pin.table_id())
                                     .Overlaps(interval.range.lower, interval.range.upper);
-    co_return is_unreachable ? Status::IOError("its previous replicas are down")
-                             : MakeRefusal("the range is being copied");
+    if (is_unreachable) co_return Status::IOError("its previous replicas are down");
+    const uint32_t copy_count = state_.cluster.replication_factor();
+    if (state_.ChooseNodes({}, 0).size() < copy_count) {
+      co_return Status::CapacityError("it is being copied, which needs nodes on ", copy_count,
+                                      " hosts");
+    }
+    co_return MakeRefusal("the range is being copied");
   }
   Snapshot snapshot{pin.end_stamp(), *round};
   if (interval.striping == nullptr) {

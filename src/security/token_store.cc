@@ -34,7 +34,9 @@ Result<Caller> TokenStore::Authenticate(std::string_view authorization) {
     spdlog::warn("denied a call: {}", caller.status().message());
   }
   if (caller.ok() && is_expired_) {
-    return MakeRefusal("the server cannot read its ", kTokenListFileName, "; see its log");
+    // Clients avoid a gateway whose error starts with these words.
+    return MakeRefusal("the gateway cannot use its ", kTokenListFileName,
+                       ", which is unreadable; see its log");
   }
   return caller;
 }

@@ -356,7 +356,7 @@ def test_unreadable_token_list_refuses_calls_and_releases_nothing(
         try:
             client.call_action("status")
         except FLIGHT_ERRORS as error:
-            return "refused: the server cannot read its tokens.json" in str(error)
+            return "refused: the gateway cannot use its tokens.json" in str(error)
         return False
 
     wait_until(is_refused, lambda: "the previous tokens are still accepted")

@@ -87,6 +87,30 @@ TEST_F(CutOffExportTest, FailsAfterItsRangeHasMoved) {
   ExpectOnlyTheOtherGatewayToExport();
 }
 
+class ExportWithOneHostTest : public CutOffExportTest {
+ protected:
+  void SetUp() override { LoadTable(4); }
+};
+
+TEST_F(ExportWithOneHostTest, FailsWhileAStripingCannotSaveItsCopy) {
+  // Keeps the copy from being saved until the hosts are down.
+  cluster_->network().Partition(ListAddresses(Role::kGateway),
+                                {GetNode(1).address, GetNode(2).address, GetNode(3).address});
+  ASSERT_EQ(proposer_->ChangeLayout(GetTableRange(1), 2, {0, 1, 0, 2}), Status::OK());
+  RunFor(std::chrono::seconds(1));
+  cluster_->network().Heal();
+  for (const uint32_t host : {1, 2, 3}) KillNodes(host);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 3; });
+  BeginExport();
+  const Result<size_t> row_count = CountExportedRows(0);
+  EXPECT_TRUE(IsRefusal(row_count.status()))
+      << row_count.status() << ", rows: " << row_count.ValueOr(0);
+
+  StartAllProcesses();
+  WaitForRepair();
+  EXPECT_EQ(CountExportedRows(0), kKeyCount);
+}
+
 // The replicas are cut off too, and have yet to fetch the last batch from the nodes 4 and 5.
 class CutOffReplicasTest : public CutOffExportTest {
  protected:

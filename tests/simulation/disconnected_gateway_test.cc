@@ -126,17 +126,20 @@ TEST_F(DisconnectedGatewayTest, RefusesBatchesAndIsReportedUntilThePartitionEnds
 }
 
 TEST_F(DisconnectedGatewayTest, GatewaysDetectACommonPartitionConcurrently) {
-  cluster_->network().Partition({cluster_->GetProcess(Role::kGateway, 0).address,
-                                 cluster_->GetProcess(Role::kGateway, 1).address},
-                                {GetNode(0).address, GetNode(1).address, GetNode(2).address});
-  const Time start_time = cluster_->runtime().GetTime();
-  for (const uint32_t gateway_id : {0, 1}) {
-    EXPECT_THAT(SubmitLookup(gateway_id).status().message(), StartsWith(kCutOffFromNodesMessage));
+  for (const auto partition : {&SimulatedNetwork::Partition, &SimulatedNetwork::PartitionOneWay}) {
+    (cluster_->network().*partition)({cluster_->GetProcess(Role::kGateway, 0).address,
+                                      cluster_->GetProcess(Role::kGateway, 1).address},
+                                     {GetNode(0).address, GetNode(1).address, GetNode(2).address});
+    const Time start_time = cluster_->runtime().GetTime();
+    for (const uint32_t gateway_id : {0, 1}) {
+      EXPECT_THAT(SubmitLookup(gateway_id).status().message(), StartsWith(kCutOffFromNodesMessage));
+    }
+    EXPECT_LT(cluster_->runtime().GetTime() - start_time, seconds(10));
+    cluster_->network().Heal();
+    RunFor(seconds(3));
+    for (const uint32_t gateway_id : {0, 1}) EXPECT_TRUE(SubmitLookup(gateway_id).ok());
+    RunFor(seconds(30));
   }
-  EXPECT_LT(cluster_->runtime().GetTime() - start_time, seconds(10));
-  cluster_->network().Heal();
-  RunFor(seconds(3));
-  for (const uint32_t gateway_id : {0, 1}) EXPECT_TRUE(SubmitLookup(gateway_id).ok());
 }
 
 TEST_F(DisconnectedGatewayTest, EndsAStreamThatNoNodeCanReach) {
