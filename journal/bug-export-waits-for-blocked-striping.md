@@ -5,5 +5,7 @@
   without a message until a third host returned.
 - **Cause.** The striping's copy needs `replication_factor` hosts for its log segments. `Exporter::ReadInterval` refuses the range until the
   copy is ready, and `ReadExport` turns each refusal into an empty chunk, without a deadline.
-- **Open.** No fix was tried. `ReadInterval` could return an error instead while too few hosts are up.
-- **Test.** `tests/cluster/test_known_issues_outages.py`, expected to fail.
+- **Fix.** While too few hosts can take the copy, `ReadInterval` returns an error that is no refusal, so the export fails after 10 s and names the cause. A first attempt used
+  `CapacityError`, which is how refusals are represented, and changed nothing.
+- **Test.** `ExportWithOneHostTest.FailsWhileAStripingCannotSaveItsCopy`, which timed out without the fix.
+- **Cost.** An export that would have gone on after the hosts' return needs `--resume` if that takes longer than its `--retry-timeout`.

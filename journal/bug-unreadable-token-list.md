@@ -6,5 +6,7 @@
 - **Cause.** The previous list was kept to bridge a copy in progress, without a time limit.
 - **Fix.** After 5 s, the gateway ends its calls and refuses new ones, and `monitor` admits no request, until the file is readable. The error is
   `refused:`, so clients try another gateway. The gateway still reports the previous tokens to the cluster, so no session or result is released.
+- **A regression of that fix**, found by an independent test of the servers: clients kept selecting such a gateway, so half of the submits that cannot be retried
+  failed beside a healthy one. The message now starts with `the gateway cannot use`, which clients of every release avoid.
 - **Cost.** A gateway without a readable `tokens.json` serves nothing.
 - **Test.** `test_unreadable_token_list_refuses_calls_and_releases_nothing`.

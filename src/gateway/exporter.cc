@@ -164,8 +164,8 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
     if (is_unreachable) co_return Status::IOError("its previous replicas are down");
     const uint32_t copy_count = state_.cluster.replication_factor();
     if (state_.ChooseNodes({}, 0).size() < copy_count) {
-      co_return Status::CapacityError("it is being copied, which needs nodes on ", copy_count,
-                                      " hosts");
+      co_return Status::ExecutionError("it is being copied, which needs nodes on ", copy_count,
+                                       " hosts");
     }
     co_return MakeRefusal("the range is being copied");
   }
