@@ -12,5 +12,7 @@
 - **Not chosen.** Calling the next function once the previous reader has ended would keep the pipeline full. But a retry calls a function again,
   at a time when the iterable, or a function of the abandoned attempt, may be using the connection.
 - **Cost.** Functions are no longer pipelined, so each waits for one commit; not measured. Tables and record batches are pipelined as before.
+- **Cost for programs of 0.3.1.** A function that waits for a later function, or for its iterable to be resumed, now deadlocks. Resuming after a timeout would
+  truncate the reader of a slow query again. `test_known_issues_clients.py` has the expected failure.
 - **Limit.** The client cannot order the body of a loop over `execute_many`, or other threads, against a reader.
 - **Tests.** `test_batch_functions_and_their_iterable_may_share_a_connection` and `test_reader_that_ends_after_its_pipeline_is_not_committed`.

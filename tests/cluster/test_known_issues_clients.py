@@ -1,12 +1,16 @@
 """Open bugs of the clients."""
 
 import queue
+import subprocess
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from local_cluster import TIMEOUT_SECONDS
+from csv_round_trip import sort_through_csv
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster
 
 import buftree
 
@@ -66,3 +70,59 @@ def test_blocked_reader_of_an_ended_pipeline_takes_no_later_row(
     results.close()
     source.put(_ROWS.to_batches()[0])
     assert not has_taken_rows.wait(30)
+
+
+@pytest.mark.xfail(
+    reason="a row of only nulls in a CSV part with only string columns is skipped when it is read",
+    raises=AssertionError,
+    strict=True,
+)
+def test_row_of_only_null_strings_is_read_back_from_csv(tmp_path: Path) -> None:
+    assert sort_through_csv(tmp_path, pa.table({"id": ["a", None]})).num_rows == 2
+
+
+@pytest.mark.xfail(
+    reason="a batch function that waits for its iterable to be resumed deadlocks, unlike in 0.3.1",
+    raises=AssertionError,
+    strict=True,
+)
+def test_batch_function_may_wait_for_its_iterable(client: buftree.Client, table: str) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    is_resumed = threading.Event()
+
+    def wait_for_rows() -> pa.Table:
+        assert is_resumed.wait(1)
+        return _ROWS
+
+    def generate_functions() -> Iterator[Callable[[], pa.Table]]:
+        yield wait_for_rows
+        is_resumed.set()
+
+    client.submit_many(table, generate_functions())
+
+
+_LATE_CALL_PROGRAM = """
+import atexit, sys, threading
+import buftree
+
+client = buftree.connect(sys.argv[1])
+atexit._run_exitfuncs()
+thread = threading.Thread(target=lambda: print(client.list_tables()), daemon=True)
+thread.start()
+thread.join(5)
+"""
+
+
+@pytest.mark.xfail(
+    reason="a daemon thread can start a call after the exit handlers, in which pyarrow may abort",
+    raises=AssertionError,
+)
+def test_daemon_thread_starts_no_call_after_the_exit_handlers(cluster: LocalCluster) -> None:
+    process = subprocess.run(
+        [sys.executable, "-c", _LATE_CALL_PROGRAM, cluster.directory],
+        cwd=REPOSITORY / "python",
+        capture_output=True,
+        check=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert not process.stdout
