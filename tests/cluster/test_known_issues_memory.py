@@ -43,7 +43,7 @@ def _read_export(client: buftree.Client, _random: np.random.Generator) -> None:
 
 @pytest.mark.xfail(
     reason="under faults, a node with a small --memory and many --threads can exceed its memory",
-    raises=AssertionError,
+    raises=(AssertionError, buftree.BuftreeError),
 )
 def test_nodes_with_many_threads_stay_within_small_memory(private_cluster: LocalCluster) -> None:
     cluster = private_cluster
