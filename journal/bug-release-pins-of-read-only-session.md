@@ -12,3 +12,6 @@ passes its `session` field on unchanged.
 **Cost.** One control log entry for each read-only token. Sessions of one name under different tokens are released together.
 
 **Test.** `test_pins_of_a_read_only_session_are_released_by_name`.
+
+**Second fix.** A test of that fix found that the command timed out with 5,000 tokens, because it waited for each entry in turn. The gateway now sends 64
+at a time, which took 1.2 s. `test_pins_of_a_session_are_released_among_thousands_of_tokens` shows it.

@@ -146,6 +146,13 @@ Reply ListPins(ServerContext& context, const Caller&, const JsonRequest&) {
   co_return Json::parse(pins, nullptr, /*allow_exceptions=*/false);
 }
 
+// Keeps the first error in `status`.
+Task<> AddReleasedCount(Task<Result<uint64_t>> release, uint64_t& total_count, Status& status) {
+  const Result<uint64_t> count = co_await std::move(release);
+  status &= count.status();
+  total_count += count.ValueOr(0);
+}
+
 Reply ReleasePins(ServerContext& context, const Caller&, const JsonRequest& request) {
   std::optional<std::string> table;
   std::optional<std::string> session;
@@ -161,11 +168,19 @@ Reply ReleasePins(ServerContext& context, const Caller&, const JsonRequest& requ
   for (const Caller& caller : context.token_callers) {
     if (session) stored_names.insert(GetStoredSessionName(caller, *session));
   }
+  // Concurrent commands share a write of the control log.
+  constexpr int kMaxConcurrentReleases = 64;
   uint64_t released_count = 0;
-  for (const std::optional<std::string>& name : stored_names) {
-    BUFTREE_CO_ASSIGN(const uint64_t count,
-                      co_await context.CallGateway(&Gateway::ReleasePins, table, name, revision));
-    released_count += count;
+  for (const auto names : stored_names | std::views::chunk(kMaxConcurrentReleases)) {
+    Status status;
+    std::vector<Task<>> releases;
+    for (const std::optional<std::string>& name : names) {
+      releases.push_back(
+          AddReleasedCount(context.CallGateway(&Gateway::ReleasePins, table, name, revision),
+                           released_count, status));
+    }
+    co_await AwaitAll(context.runtime, std::move(releases));
+    if (!status.ok()) co_return status;
   }
   co_return Json{{"released_count", released_count}};
 }

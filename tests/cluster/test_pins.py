@@ -109,3 +109,29 @@ def test_pins_of_a_read_only_session_are_released_by_name(
         assert ": 2" in secure_cluster.run("release-pins", "--session", table).stdout
         assert [pin["first_sequence"] for pin in _list_pins(writer, table)] == [kept_sequence]
         writer.drop_table(table)
+
+
+def test_pins_of_a_session_are_released_among_thousands_of_tokens(
+    private_cluster: LocalCluster,
+) -> None:
+    cluster = private_cluster
+    credentials = cluster.directory / "credentials"
+    cluster.start(2, "--secure")
+    cluster.stop()
+    unused_tokens = [
+        {"name": f"analyst{index}", "is_read_only": True, "sha256": f"{index:064x}"}
+        for index in range(5000)
+    ]
+    for path in credentials.glob("**/tokens.json"):
+        document = json.loads(path.read_text())
+        document["tokens"] += unused_tokens
+        path.write_text(json.dumps(document))
+    cluster.start(2, "--secure")
+    with buftree.connect(cluster.directory) as writer:
+        bulk_data.create_table(writer, "rows")
+        for token in ("writer", "reader"):
+            token_directory = credentials / "clients" / token
+            with buftree.connect(cluster.directory, credentials=token_directory) as client:
+                client.open_session("nightly").submit("rows", _LOOKUP)
+        assert ": 2" in cluster.run("release-pins", "--session=nightly").stdout
+        assert writer.list_pins() == []
