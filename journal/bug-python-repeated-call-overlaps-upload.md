@@ -7,6 +7,8 @@
 - **Fix.** A call that ends early waits for its reader or function and releases the reader, and a pipeline also waits for an iterable that has yielded one.
   After 5 s it returns anyway, and later readers and functions wait instead for a function that is the same or has the same table. They are refused after
   `retry_timeout`. `execute_resumable` stops an open pipeline of its session.
+- **A regression of that fix**, found by another independent test: sessions of one name in two clusters waited for each other, and the second could be refused.
+  An upload that is not cancelled now precedes only those of clients with a gateway address in common.
 - **Not chosen.** Waiting only in the next upload misses a query that the caller runs before it. Waiting without a timeout would hang on a reader
   that is blocked on a queue.
 - **Cost.** An error, Ctrl-C or `close` can take 5 s longer.

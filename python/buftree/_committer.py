@@ -203,7 +203,9 @@ class BatchCommitter:
         if source.is_in_memory:
             upload = self.gateways.upload_threads.start_call(send_batch)
         else:
-            info = UploadInfo(command["table"], self.name, source.function, cancellation)
+            info = UploadInfo(
+                self.gateways.addresses, command["table"], self.name, source.function, cancellation
+            )
             upload = self._reading_upload = start_ordered_upload(self.gateways, info, send_batch)
 
         def end_upload() -> None:

@@ -12,6 +12,7 @@ from buftree._upload import wrap_source_errors
 
 @dataclasses.dataclass(frozen=True)
 class UploadInfo:
+    gateway_addresses: frozenset[str]
     table: str
     session: str
     # None for a reader.
@@ -22,7 +23,8 @@ class UploadInfo:
         if self.cancellation.is_set():
             return self.table == other.table or self.function is other.function
         # Such as a pipeline that was not closed, and that the repeated call has fenced.
-        return (self.table, self.session) == (other.table, other.session)
+        is_same_cluster = not self.gateway_addresses.isdisjoint(other.gateway_addresses)
+        return is_same_cluster and (self.table, self.session) == (other.table, other.session)
 
 
 _start_lock = threading.Lock()

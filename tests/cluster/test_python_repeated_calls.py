@@ -110,6 +110,25 @@ def test_function_waits_for_the_open_pipeline_of_its_session(
         cursor.may_fetch.set()
 
 
+def test_function_does_not_wait_for_a_session_of_another_cluster(
+    private_cluster: LocalCluster, client: buftree.Client, id_table: str
+) -> None:
+    private_cluster.start(2)
+    cursor = _Cursor(TIMEOUT_SECONDS)
+    results = client.execute_resumable(
+        id_table, [_LOOKUP, cursor.run_query], session=id_table, is_stored=lambda _: False
+    )
+    with contextlib.closing(results), buftree.connect(private_cluster.directory) as other:
+        next(results)
+        assert cursor.is_fetching.wait(TIMEOUT_SECONDS)
+        try:
+            other.create_table(id_table, _SCHEMA, ["id"])
+            other.open_session(id_table).submit(id_table, lambda: pa.table({"id": _IDS}))
+        finally:
+            cursor.may_fetch.set()
+        assert _read_ids(other, id_table) == _IDS
+
+
 def test_repeated_job_stops_its_open_pipeline(client: buftree.Client, id_table: str) -> None:
     def start_job() -> Iterator[tuple[int, pa.Table]]:
         return client.execute_resumable(

@@ -42,7 +42,14 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
 
 @pytest.mark.parametrize(
     "archive_name",
-    ["cluster-0.1.0", "cluster-0.2.0", "cluster-0.3.0", "upgraded-0.3.0", "cluster-0.3.1"],
+    [
+        "cluster-0.1.0",
+        "cluster-0.2.0",
+        "cluster-0.3.0",
+        "upgraded-0.3.0",
+        "cluster-0.3.1",
+        "cluster-0.3.2",
+    ],
 )
 def test_released_directory_opens_whole(
     port_lock: None, private_cluster: LocalCluster, archive_name: str

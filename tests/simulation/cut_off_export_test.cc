@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/placed_table_fixture.h"
 
 namespace buftree {
@@ -140,6 +142,17 @@ class CutOffReplicasTest : public CutOffExportTest {
 
 TEST_F(CutOffReplicasTest, ExportHasTheLastBatch) {
   ReconnectHolders();
+  EXPECT_EQ(CountExportedRows(0), kKeyCount + kAddedCount);
+}
+
+// An expected failure: the export waits without a deadline for the round of an unreachable segment.
+TEST_F(CutOffReplicasTest, ExportFailsWhileEveryHolderOfTheLastBatchIsDown) {
+  for (const uint32_t host : {4, 5}) KillNodes(host);
+  cluster_->network().Heal();
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  const bool has_timed_out = CountExportedRows(0).status().IsCancelled();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_timed_out), "has_timed_out");
+  StartAllProcesses();
   EXPECT_EQ(CountExportedRows(0), kKeyCount + kAddedCount);
 }
 

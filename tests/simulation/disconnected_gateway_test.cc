@@ -132,7 +132,9 @@ TEST_F(DisconnectedGatewayTest, GatewaysDetectACommonPartitionConcurrently) {
                                      {GetNode(0).address, GetNode(1).address, GetNode(2).address});
     const Time start_time = cluster_->runtime().GetTime();
     for (const uint32_t gateway_id : {0, 1}) {
-      EXPECT_THAT(SubmitLookup(gateway_id).status().message(), StartsWith(kCutOffFromNodesMessage));
+      const Status status = SubmitLookup(gateway_id).status();
+      EXPECT_TRUE(IsRefusal(status)) << status;
+      EXPECT_THAT(status.message(), StartsWith(kCutOffFromNodesMessage));
     }
     EXPECT_LT(cluster_->runtime().GetTime() - start_time, seconds(10));
     cluster_->network().Heal();
@@ -140,6 +142,16 @@ TEST_F(DisconnectedGatewayTest, GatewaysDetectACommonPartitionConcurrently) {
     for (const uint32_t gateway_id : {0, 1}) EXPECT_TRUE(SubmitLookup(gateway_id).ok());
     RunFor(seconds(30));
   }
+}
+
+TEST_F(DisconnectedGatewayTest, GatewaysDetectClosedPortsConcurrently) {
+  for (const uint32_t node : {0, 1, 2}) cluster_->network().CloseInboundPort(GetNode(node).address);
+  const Time start_time = cluster_->runtime().GetTime();
+  for (const uint32_t gateway_id : {0, 1}) {
+    const Status status = SubmitLookup(gateway_id).status();
+    EXPECT_TRUE(IsRefusal(status)) << status;
+  }
+  EXPECT_LT(cluster_->runtime().GetTime() - start_time, seconds(10));
 }
 
 TEST_F(DisconnectedGatewayTest, EndsAStreamThatNoNodeCanReach) {
