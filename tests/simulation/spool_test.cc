@@ -5,6 +5,8 @@
 #include <chrono>
 #include <string>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -32,6 +34,18 @@ class SpoolTest : public ClusterFixture {
     return Batch(range_count, {.type = Operation::Type::kRange, .key = "0", .end_key = "a"});
   }
 
+  void OpenPausedStreams(int stream_count, size_t range_count) {
+    for (int count = 0; count < stream_count; ++count) {
+      SubmitUntilSaved(MakeRanges(range_count));
+      const uint64_t sequence = client_->last_sequence();
+      const auto subscribe = [sequence](Gateway& gateway) { return OpenStream(gateway, sequence); };
+      ASSERT_TRUE(cluster_
+                      ->RunTask(cluster_->CallGateway<bool>(cluster_->GetProcess(Role::kGateway, 0),
+                                                            subscribe, kTimeout))
+                      .ok());
+    }
+  }
+
   static uint64_t SumCounters(const Json& status, const std::string& name) {
     return GetNodeCounter(status, 0, name) + GetNodeCounter(status, 1, name);
   }
@@ -51,15 +65,7 @@ TEST_F(SpoolTest, UnreadableRowsAreComputedAgain) {
 }
 
 TEST_F(SpoolTest, PausedReadersDelayNoOtherStream) {
-  for (int count = 0; count < 12; ++count) {
-    SubmitUntilSaved(MakeRanges(10));
-    const uint64_t sequence = client_->last_sequence();
-    const auto subscribe = [sequence](Gateway& gateway) { return OpenStream(gateway, sequence); };
-    ASSERT_TRUE(cluster_
-                    ->RunTask(cluster_->CallGateway<bool>(cluster_->GetProcess(Role::kGateway, 0),
-                                                          subscribe, kTimeout))
-                    .ok());
-  }
+  ASSERT_NO_FATAL_FAILURE(OpenPausedStreams(/*stream_count=*/12, /*range_count=*/10));
   RunFor(seconds(5));
   SimulatedClient other_client(*cluster_, history_, "other", "other");
   cluster_->RunTask(other_client.CreateTable());
@@ -70,6 +76,24 @@ TEST_F(SpoolTest, PausedReadersDelayNoOtherStream) {
   cluster_->RunTask(other_client.FetchResults());
   EXPECT_FALSE(other_client.HasOutstandingResults());
   EXPECT_LT(cluster_->simulator().GetTime() - start_time, seconds(10));
+}
+
+// Known issue: the sweep advances all ranges together, at the rate of the paused streams' spool
+// writes. See journal/bug-many-paused-readers.md.
+TEST_F(SpoolTest, PausedReadersDelayNoReaderOfTheSameKeys) {
+  SimulatedClient active_client(*cluster_, history_, "active");
+  const auto measure_range_duration = [&] {
+    EXPECT_EQ(cluster_->RunTask(active_client.SubmitBatches({MakeRanges(1)})), 1);
+    const Time start_time = cluster_->simulator().GetTime();
+    cluster_->RunTask(active_client.FetchResults());
+    EXPECT_FALSE(active_client.HasOutstandingResults());
+    return cluster_->simulator().GetTime() - start_time;
+  };
+  constexpr Duration kMaxRangeDuration = seconds(10);
+  EXPECT_LT(measure_range_duration(), kMaxRangeDuration);
+  ASSERT_NO_FATAL_FAILURE(OpenPausedStreams(/*stream_count=*/20, /*range_count=*/1));
+  const Duration duration = measure_range_duration();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kMaxRangeDuration), "kMaxRangeDuration");
 }
 
 }  // namespace
