@@ -126,3 +126,44 @@ def test_daemon_thread_starts_no_call_after_the_exit_handlers(cluster: LocalClus
         timeout=TIMEOUT_SECONDS,
     )
     assert not process.stdout
+
+
+_SUBSCRIBER_PROGRAM = """
+import itertools, sys, threading
+import pyarrow as pa
+import buftree
+
+client, table = buftree.connect(sys.argv[1]), sys.argv[2]
+stream = client.open_result_stream(table)
+has_results = threading.Semaphore(0)
+
+def subscribe(saved):
+    stream.subscribe(saved.sequence).add_done_callback(lambda _: has_results.release())
+
+def submit_lookups():
+    lookups = itertools.repeat(pa.table({"op": ["lookup"], "id": [1]}))
+    client.submit_many(table, lookups, on_acknowledgement=subscribe)
+
+threading.Thread(target=submit_lookups, daemon=True).start()
+for _ in range(50):
+    has_results.acquire()
+"""
+
+
+@pytest.mark.xfail(
+    reason="a daemon thread that keeps subscribing to the main thread's stream prevents the exit",
+    raises=subprocess.TimeoutExpired,
+)
+def test_daemon_subscriber_does_not_prevent_the_exit(private_cluster: LocalCluster) -> None:
+    private_cluster.start(2)
+    with buftree.connect(private_cluster.directory) as client:
+        client.create_table("records", _ROWS.schema, ["id"])
+    process = subprocess.run(
+        [sys.executable, "-c", _SUBSCRIBER_PROGRAM, private_cluster.directory, "records"],
+        cwd=REPOSITORY / "python",
+        capture_output=True,
+        check=False,
+        timeout=15,
+    )
+    # The abort at exit has the test above.
+    assert process.returncode <= 0
