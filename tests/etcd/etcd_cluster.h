@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/file.h>
+
 #include <array>
 #include <atomic>
 #include <chrono>
@@ -102,7 +104,7 @@ class EtcdCluster {
 
   // Both kinds of member end by SIGKILL.
   void Kill(uint32_t id) {
-    supervisors_[id].reset();
+    if (supervisors_[id]) StopSupervisor(id);
     if (plain_members_[id]) plain_members_[id]->Kill();
     plain_members_[id].reset();
   }
@@ -164,6 +166,16 @@ class EtcdCluster {
   }
 
  private:
+  // The supervisors share this process, so another one's child holds copies of this one's lock and
+  // listening socket from its fork until just before its exec.
+  void StopSupervisor(uint32_t id) {
+    supervisors_[id].reset();
+    const Descriptor lock = LockFile(GetDirectory(id) / "LOCK", /*is_blocking=*/true).ValueOrDie();
+    // Closing would not suffice, since a child may have a copy of this descriptor too.
+    BUFTREE_CHECK(flock(lock.get(), LOCK_UN) == 0);
+    WaitUntil([&] { return IsLoopbackPortFree(addresses_[id].port + kSupervisorPortOffset); });
+  }
+
   std::filesystem::path GetCopyPath(uint32_t id) const {
     return GetDirectory(id).string() + ".copy";
   }

@@ -201,6 +201,21 @@ TEST_F(MemberSupervisorTest, RefusesADirectoryInUse) {
   EXPECT_TRUE(IsRefusal(MemberSupervisor::Start(cluster_.GetOptions(0)).status()));
 }
 
+// The child stands for that of another supervisor, descheduled before it closes its descriptors.
+TEST_F(MemberSupervisorTest, KilledMemberRestartsAlthoughAChildInheritedItsDescriptors) {
+  const pid_t pid = _Fork();
+  ASSERT_GE(pid, 0);
+  if (pid == 0) {
+    sleep(2);
+    // At _exit, ThreadSanitizer would report the parent's threads as leaked.
+    kill(getpid(), SIGKILL);
+  }
+  cluster_.Kill(0);
+  cluster_.StartAll();
+  ProcessHandle::Open(pid)->Kill();
+  ExpectEqualMembers(cluster_, 10);
+}
+
 // Each step kills a random subset under load, and may interrupt the previous step's rejoin.
 TEST_F(MemberSupervisorTest, RandomKillsLoseNoAcknowledgedWrite) {
   BackgroundWriter writer(cluster_);
