@@ -23,7 +23,6 @@ class BatchQueue:
             )
         self.max_in_flight = max_in_flight
         self.result_deadline = result_deadline
-        self.has_reader_or_function = False
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._sources: collections.deque[BatchSource] = collections.deque()
@@ -43,7 +42,6 @@ class BatchQueue:
             for batch in batches:
                 # The iterable may refill the batch's buffers once it is resumed.
                 source = BatchSource(batch, copies_rows=self.max_in_flight > 1)
-                self.has_reader_or_function |= not source.is_in_memory
                 with self._changed:
                     self._sources.append(source)
                     self._changed.notify_all()
@@ -68,7 +66,11 @@ class BatchQueue:
         self.wait_until(lambda: bool(self._sources) or self._has_ended)
         source = next(iter(self.get_concurrent_sources()), None)
         if source is None and self._iterable_error:
-            raise self._iterable_error
+            try:
+                raise self._iterable_error
+            finally:
+                # Its traceback refers to this queue.
+                self._iterable_error = None
         return source
 
     def remove_source(self) -> None:

@@ -37,6 +37,7 @@ from buftree._selection import (
     select_result_columns,
 )
 from buftree._session import DEFAULT_MAX_IN_FLIGHT, Session
+from buftree._tracebacks import clear_frames_on_error, clear_generator_frames_on_error
 from buftree._upload import Batch
 
 
@@ -75,12 +76,14 @@ class Client:
             if any(info.id == table_id for info in self.list_tables()):
                 raise
 
+    @clear_frames_on_error
     def submit(
         self, table: str, batch: Batch, *, result_deadline: float | None = None
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
         return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
 
+    @clear_frames_on_error
     def submit_many(
         self,
         table: str,
@@ -133,6 +136,7 @@ class Client:
         """
         return Session(BatchCommitter(self._gateways, name, resume))
 
+    @clear_frames_on_error
     def execute(
         self,
         table: str,
@@ -158,6 +162,7 @@ class Client:
             self._gateways.confirm_returned_results([sequence])
             return result
 
+    @clear_generator_frames_on_error
     def execute_many(
         self,
         table: str,
@@ -192,6 +197,7 @@ class Client:
                     confirmer.confirm_result(acknowledgement.sequence)
                 yield result
 
+    @clear_generator_frames_on_error
     def execute_resumable(
         self,
         table: str,

@@ -85,6 +85,9 @@ class BatchCommitter:
                 on_acknowledgement(self._commit_first_batch(table_reference, queue, source))
         except BaseException:
             self.cancel_uploads()
+            # Their tracebacks would defer the cleanup of the caller's sources until the next call.
+            self._attempt.uploads.clear()
+            self._reading_upload = None
             raise
         finally:
             queue.close()

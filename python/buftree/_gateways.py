@@ -23,6 +23,7 @@ from buftree._errors import (
 )
 from buftree._fork import fork_detector
 from buftree._threads import DaemonPool
+from buftree._tracebacks import ErrorTranslator
 
 JsonObject = dict[str, Any]
 _T = TypeVar("_T")
@@ -126,18 +127,23 @@ class Gateway:
     def _exclude(self) -> None:
         self.excluded_until = time.monotonic() + _FAILED_GATEWAY_EXCLUSION_SECONDS
 
-    @contextlib.contextmanager
-    def translate_errors(self) -> Iterator[None]:
+    def translate_errors(self) -> ErrorTranslator:
         """Raises the Flight errors of the enclosed calls as BuftreeError."""
-        try:
-            yield
-        except (flight.FlightError, pa.ArrowException, OSError) as error:
-            if gateway_error := parse_gateway_error(str(error)):
-                if str(gateway_error).startswith(_CUT_OFF_PREFIXES):
-                    self._exclude()
+        return ErrorTranslator(self._raise_translated_error)
+
+    def _raise_translated_error(self, error: Exception) -> None:
+        if not isinstance(error, flight.FlightError | pa.ArrowException | OSError):
+            return
+        if gateway_error := parse_gateway_error(str(error)):
+            if str(gateway_error).startswith(_CUT_OFF_PREFIXES):
+                self._exclude()
+            try:
                 raise gateway_error from None
-            self._exclude()
-            raise UnknownOutcomeError(f"connection to {self.address} failed: {error}") from error
+            finally:
+                # Its traceback refers to this frame.
+                del gateway_error
+        self._exclude()
+        raise UnknownOutcomeError(f"connection to {self.address} failed: {error}") from error
 
     def call_action(self, action: str, body: JsonObject) -> JsonObject:
         request = flight.Action(action, encode_json(body))

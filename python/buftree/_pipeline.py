@@ -21,8 +21,10 @@ from buftree._upload import Batch
 # An acknowledged batch; None after the last one; or the error that ended the submission.
 _Item = tuple[Acknowledgement, Future[pa.Table]] | BaseException | None
 
-# By table id and session name, until their submission ends.
-_resumable_pipelines: dict[tuple[str | None, str], tuple[BatchCommitter, BatchQueue]] = {}
+_Pipeline = tuple[BatchCommitter, BatchQueue, threading.Thread]
+
+# By table id and session name, until their submission and the thread of their iterable have ended.
+_resumable_pipelines: dict[tuple[str | None, str], _Pipeline] = {}
 
 
 class Confirmer:
@@ -56,10 +58,17 @@ def stop_earlier_pipeline(table: TableInfo, session: str) -> None:
     """Stops one whose loop has failed without closing it, and that reads the job's sources."""
     if not (pipeline := _resumable_pipelines.get((table.id, session))):
         return
-    committer, batch_queue = pipeline
-    if batch_queue.has_reader_or_function:
-        batch_queue.close(UnknownOutcomeError(f"a later call has taken over session {session!r}"))
-        committer.cancel_uploads()
+    committer, batch_queue, iterable_thread = pipeline
+    batch_queue.close(UnknownOutcomeError(f"a later call has taken over session {session!r}"))
+    _wait_for_sources(committer, iterable_thread)
+
+
+def _wait_for_sources(committer: BatchCommitter, iterable_thread: threading.Thread) -> None:
+    """Cancels the uploads of a pipeline whose queue is closed, and waits for the caller's code."""
+    committer.cancel_uploads()
+    # The iterable's next query could truncate a reader of the caller's next call.
+    if iterable_thread is not threading.current_thread() and not sys.is_finalizing():
+        iterable_thread.join(CANCELLATION_TIMEOUT_SECONDS)
 
 
 def run_pipeline(
@@ -93,17 +102,20 @@ def run_pipeline(
         except BaseException as error:
             items.put(error)
         finally:
-            if _resumable_pipelines.get(pipeline_key) == (committer, batch_queue):
+            if is_resumable:
+                iterable_thread.join()
+            if _resumable_pipelines.get(pipeline_key) is pipeline:
                 _resumable_pipelines.pop(pipeline_key, None)
 
-    pipeline_key = (table.id, committer.name)
-    if is_resumable:
-        _resumable_pipelines[pipeline_key] = (committer, batch_queue)
     # Daemon threads, because an iterable of batches could block forever.
     iterable_thread = threading.Thread(
         target=batch_queue.read_iterable, args=(batches,), name="buftree-read", daemon=True
     )
     iterable_thread.start()
+    pipeline_key = (table.id, committer.name)
+    pipeline = (committer, batch_queue, iterable_thread)
+    if is_resumable:
+        _resumable_pipelines[pipeline_key] = pipeline
     threading.Thread(target=run_submission, name="buftree-submit", daemon=True).start()
     try:
         while (item := items.get()) is not None:
@@ -122,8 +134,4 @@ def run_pipeline(
         ]
         if sequences and not is_resumable:
             committer.gateways.release_resource("cancel", sequences=sequences)
-        committer.cancel_uploads()
-        # The iterable's next query could truncate a reader of the caller's next call.
-        can_join = iterable_thread is not threading.current_thread() and not sys.is_finalizing()
-        if batch_queue.has_reader_or_function and can_join:
-            iterable_thread.join(CANCELLATION_TIMEOUT_SECONDS)
+        _wait_for_sources(committer, iterable_thread)

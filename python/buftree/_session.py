@@ -8,6 +8,7 @@ from concurrent.futures import wait
 from buftree._batch_queue import BatchQueue
 from buftree._committer import Acknowledgement, BatchCommitter
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
+from buftree._tracebacks import clear_frames_on_error
 from buftree._upload import Batch
 
 DEFAULT_MAX_IN_FLIGHT = 8
@@ -34,12 +35,14 @@ class Session:
         """
         return self._committer.next_counter
 
+    @clear_frames_on_error
     def submit(
         self, table: str, batch: Batch, *, result_deadline: float | None = None
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
         return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
 
+    @clear_frames_on_error
     def submit_many(
         self,
         table: str,

@@ -27,6 +27,8 @@ def _run_call(function: Callable[[], _T], future: Future[_T]) -> None:
         future.set_result(function())
     except BaseException as error:
         future.set_exception(error)
+        # The traceback refers to this frame.
+        del function, future
 
 
 class DaemonPool:

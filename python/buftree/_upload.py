@@ -13,6 +13,7 @@ from pyarrow import flight
 
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._gateways import Gateway, JsonObject, decode_json, encode_json
+from buftree._tracebacks import ErrorTranslator
 
 _ArrowData: TypeAlias = pa.Table | pa.RecordBatch | pa.RecordBatchReader
 
@@ -34,12 +35,12 @@ class SourceError(Exception):
         self.error = error
 
 
-@contextlib.contextmanager
-def wrap_source_errors() -> Iterator[None]:
-    try:
-        yield
-    except Exception as error:
-        raise SourceError(error) from None
+def _raise_source_error(error: Exception) -> None:
+    raise SourceError(error) from None
+
+
+def wrap_source_errors() -> ErrorTranslator:
+    return ErrorTranslator(_raise_source_error)
 
 
 def open_reader(data: _ArrowData) -> pa.RecordBatchReader:

@@ -1,6 +1,7 @@
 """Calls that are repeated while the readers, functions or iterable of a cancelled one still run."""
 
 import contextlib
+import gc
 import itertools
 import threading
 import time
@@ -201,3 +202,85 @@ def test_cancelled_reader_is_cleaned_up_before_its_call_ends(
         next(results)
         assert is_reading.wait(TIMEOUT_SECONDS)
     assert is_cleaned_up.is_set()
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("first_batch", [_LOOKUP, lambda: _LOOKUP], ids=["table", "function"])
+def test_repeated_job_starts_after_the_earlier_iterable(
+    client: buftree.Client, id_table: str, first_batch: object, is_closed: bool
+) -> None:
+    is_resumed, is_repeated = threading.Event(), threading.Event()
+    events = []
+
+    def generate_batches() -> Iterator[object]:
+        events.append("start")
+        if is_resumed.is_set():
+            is_repeated.set()
+        yield first_batch
+        is_resumed.set()
+        is_repeated.wait(_FETCH_DELAY_SECONDS)
+        events.append("query")
+
+    def start_job() -> Iterator[tuple[int, pa.Table]]:
+        return client.execute_resumable(
+            id_table,
+            generate_batches(),
+            session=id_table,
+            is_stored=lambda _: False,
+            max_in_flight=1,
+        )
+
+    with contextlib.closing(start_job()) as results:
+        next(results)
+        assert is_resumed.wait(TIMEOUT_SECONDS)
+        if is_closed:
+            results.close()
+        assert len(list(start_job())) == 1
+    assert events == ["start", "query", "start", "query"]
+
+
+@pytest.fixture
+def disable_garbage_collector() -> Iterator[None]:
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("disable_garbage_collector")
+@pytest.mark.parametrize("method", ["session", "submit_many", "execute_many", "execute_resumable"])
+@pytest.mark.parametrize("fault", ["invalid", "refused", "function", "reader", "iterable"])
+def test_failed_call_leaves_no_generator_to_the_garbage_collector(
+    cluster: LocalCluster, id_table: str, monkeypatch: pytest.MonkeyPatch, method: str, fault: str
+) -> None:
+    is_cleaned_up = threading.Event()
+
+    def raise_error(*_: object) -> None:
+        raise buftree.RefusedError("injected") if fault == "refused" else OSError("injected")
+
+    def generate_batches() -> Iterator[object]:
+        reader = pa.RecordBatchReader.from_batches(_SCHEMA, map(raise_error, _IDS))
+        batch = {"function": raise_error, "reader": reader}.get(fault, pa.table({"unknown": [1]}))
+        try:
+            yield from itertools.repeat(batch)
+        finally:
+            is_cleaned_up.set()
+
+    def run_job() -> None:
+        batches = generate_batches()
+        if fault == "iterable":
+            batches = map(raise_error, batches)
+        if method == "session":
+            session.submit_many(id_table, batches)
+        elif method == "execute_resumable":
+            list(client.execute_resumable(id_table, batches, session=id_table, is_stored=bool))
+        else:
+            list(getattr(client, method)(id_table, batches))
+
+    with buftree.connect(cluster.directory) as client:
+        session = client.open_session(id_table)
+        if fault == "refused":
+            monkeypatch.setattr("buftree._committer.upload_batch", raise_error)
+            monkeypatch.setattr(client._gateways, "retry_timeout", 0)
+        with contextlib.suppress(buftree.BuftreeError, OSError):
+            run_job()
+        assert is_cleaned_up.wait(TIMEOUT_SECONDS)
