@@ -10,3 +10,11 @@
   failed beside a healthy one. The message now starts with `the gateway cannot use`, which clients of every release avoid.
 - **Cost.** A gateway without a readable `tokens.json` serves nothing.
 - **Test.** `test_unreadable_token_list_refuses_calls_and_releases_nothing`.
+
+## An idle `monitor` still admitted a revoked token
+
+- **Found by** an independent test of the operator's tools.
+- **Cause.** The 5 s began at the first failed read, and `monitor` reads the file only for a request.
+- **Fix.** They begin at the last successful read.
+- **Cost.** A request that reaches an idle `monitor` while the file is being copied gets 401.
+- **Test.** `test_idle_monitor_refuses_the_tokens_of_an_unreadable_list`.

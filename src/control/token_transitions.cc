@@ -10,14 +10,6 @@
 namespace buftree {
 namespace {
 
-bool IsAcceptedByLiveGateway(const ControlState& state, uint64_t owner) {
-  return std::ranges::any_of(std::views::values(state.token_owners), [&](const auto& list) {
-    const auto gateway = state.gateways.find(list.gateway());
-    return gateway != state.gateways.end() && gateway->second.is_up() &&
-           std::ranges::binary_search(list.owners(), owner);
-  });
-}
-
 void ReleaseOwner(ControlState& state, uint64_t owner) {
   for (wire::TokenOwners& list : std::views::values(state.token_owners)) {
     const auto matches = std::ranges::equal_range(*list.mutable_owners(), owner);
@@ -31,6 +23,14 @@ void ReleaseOwner(ControlState& state, uint64_t owner) {
 }
 
 }  // namespace
+
+bool IsAcceptedByLiveGateway(const ControlState& state, uint64_t owner) {
+  return std::ranges::any_of(std::views::values(state.token_owners), [&](const auto& list) {
+    const auto gateway = state.gateways.find(list.gateway());
+    return gateway != state.gateways.end() && gateway->second.is_up() &&
+           std::ranges::binary_search(list.owners(), owner);
+  });
+}
 
 void SetTokenOwners(ControlState& state, const wire::TokenOwners& command) {
   const wire::TokenOwners previous = std::exchange(state.token_owners[command.gateway()], command);

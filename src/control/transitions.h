@@ -93,6 +93,8 @@ Status AbortBatch(ControlState& state, const wire::BatchId& id);
 
 // token_transitions.cc
 
+bool IsAcceptedByLiveGateway(const ControlState& state, uint64_t owner);
+
 // Also releases what an owner holds if the gateway has removed it and no live gateway accepts it.
 void SetTokenOwners(ControlState& state, const wire::TokenOwners& command);
 

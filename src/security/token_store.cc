@@ -13,15 +13,14 @@ Result<TokenStore> TokenStore::Open(const HostCredentials& credentials) {
 bool TokenStore::Reload() {
   has_logged_rejection_ = false;
   Result<TokenList> tokens = TokenList::Read(path_);
+  const auto now = std::chrono::steady_clock::now();
   if (!tokens.ok()) {
-    const auto now = std::chrono::steady_clock::now();
-    if (!failure_time_) failure_time_ = now;
-    if (is_expired_ || now - *failure_time_ < kUnreadableTimeout) return false;
+    if (is_expired_ || now - last_read_time_ < kUnreadableTimeout) return false;
     spdlog::error("refusing all tokens: {}", tokens.status().message());
     is_expired_ = true;
     return true;
   }
-  failure_time_.reset();
+  last_read_time_ = now;
   if (!std::exchange(is_expired_, false) && *tokens == tokens_) return false;
   tokens_ = std::move(*tokens);
   spdlog::info("loaded the changed token list {}", path_.string());

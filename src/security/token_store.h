@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <filesystem>
-#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -22,7 +21,7 @@ class TokenStore {
   static Result<TokenStore> Open(const HostCredentials& credentials);
 
   // Returns whether the results of Authenticate may have changed. If the file is unreadable, as it
-  // is while it is being copied, the previous list stays valid for kUnreadableTimeout.
+  // is while it is being copied, the previous list is valid for kUnreadableTimeout from its read.
   bool Reload();
 
   // See TokenList::Authenticate. Logs the first rejection after each Reload. Returns a refusal
@@ -37,8 +36,7 @@ class TokenStore {
 
   std::filesystem::path path_;
   TokenList tokens_;
-  // Of the first Reload that has failed since the last successful one.
-  std::optional<std::chrono::steady_clock::time_point> failure_time_;
+  std::chrono::steady_clock::time_point last_read_time_ = std::chrono::steady_clock::now();
   bool is_expired_ = false;
   bool has_logged_rejection_ = false;
 };

@@ -4,6 +4,7 @@ import copy
 import json
 import os
 import re
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -183,6 +184,20 @@ def test_secure_monitor_needs_a_token(
         browser.get(url.replace("//", f"//user:{token}@"))
         wait_for_text(browser, "#summary", "4 nodes")
         browser.get("about:blank")
+
+
+def test_idle_monitor_refuses_the_tokens_of_an_unreadable_list(secure_cluster, tmp_path) -> None:
+    credentials = secure_cluster.directory / "credentials"
+    reader = credentials / "clients/reader"
+    host_directory = shutil.copytree(credentials / "hosts/localhost", tmp_path / "host")
+    options = ["--host-credentials", host_directory, "--credentials", reader]
+    with run_monitor(secure_cluster.directory, *options) as url:
+        assert "buftree_up" in fetch_metrics(url, reader)
+        (host_directory / "tokens.json").write_text("{")
+        # The previous list is valid for 5 s, during which the monitor must get no request.
+        time.sleep(6)
+        with pytest.raises(HTTPError, match="401"):
+            fetch_metrics(url, reader)
 
 
 def test_page_follows_load_a_failure_and_its_repair(

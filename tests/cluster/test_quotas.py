@@ -149,8 +149,9 @@ def test_opening_sessions_does_not_grow_the_control_state(
     assert _submit_in_session(writer, "job", _ROWS) == sequence
 
 
+@pytest.mark.parametrize("stops_other_gateway", [False, True])
 def test_revocation_releases_results_and_exports(
-    private_cluster: LocalCluster, writer: PlainClient
+    private_cluster: LocalCluster, writer: PlainClient, stops_other_gateway: bool
 ) -> None:
     writer.submit(_ROWS, table="t")
     revoked, other = (_connect(private_cluster, name) for name in ("reader0", "reader1"))
@@ -159,6 +160,8 @@ def test_revocation_releases_results_and_exports(
         sequences.append(client.submit(_LOOKUP, table="t")["sequence"])
         info = client.begin_export(table="t", idle_timeout_seconds=7 * 24 * 3600)
         tickets.append(info.endpoints[0].ticket.ticket)
+    if stops_other_gateway:
+        private_cluster.kill_processes(private_cluster.find_pids("gateway1"))
     _change_tokens(private_cluster, "--revoke-token=reader0")
 
     def get_export_error() -> str:
