@@ -12,3 +12,5 @@
   complete at once, and its next restart would discard them.
 - **Cost.** `status` is degraded while such a node is active.
 - **Tests.** `FullNodeWithoutReplicasTest`, and `test_log_is_truncated_after_a_full_node_is_drained` in `tests/cluster/test_disk_space.py`.
+- **A regression of that fix**, found by an independent test of the operator's tools: `cluster start` and the rolling restarts waited until their timeout for the
+  drained node to be up. They now accept a drained node that is joining. The test of real processes ends with such a start.

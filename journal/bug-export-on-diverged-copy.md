@@ -30,3 +30,11 @@
 - **Fix.** A writer that has not resumed the pin checks the table and the lineage before it writes the manifest.
 - **Cost.** Without a cluster that answers, joining shares waits for one more retry timeout.
 - **Test.** The directory `shares` in `test_complete_export_is_accepted_only_by_a_copy_with_the_same_batches`.
+
+## A recovered cluster refused its own exports
+
+- **Found by** an independent test of the operator's tools.
+- **Cause.** An idle cluster does not extend its control backup, so the recovered log lacked the position in `lineage`, although it had every batch.
+- **Fix.** If no number was issued since the backup, `lineage` has the backup's position.
+- **Limit.** An export that begins while the last backup is being written is still refused after a recovery.
+- **Test.** `test_finished_exports_of_an_idle_cluster_are_accepted_after_its_recovery`.

@@ -209,6 +209,10 @@ bool IsProcessServing(const json& process) {
   return process.at("state") != "down" && process.at("state") != "joining";
 }
 
+bool HasProcessStarted(const json& process) {
+  return IsRequired(process) ? IsProcessServing(process) : process.at("state") != "down";
+}
+
 bool AcceptsBatches(const json& status) {
   return status.at("is_halted") == false && !status.value("is_log_unverified", false) &&
          HasEnoughHosts(status);

@@ -21,6 +21,8 @@ std::string GetProcessName(const nlohmann::json& process);
 
 // Returns false for a process that is down or has not caught up.
 bool IsProcessServing(const nlohmann::json& process);
+// Also accepts a drained node that is joining, which it stays while its disk is full.
+bool HasProcessStarted(const nlohmann::json& process);
 
 enum class Severity : uint8_t { kNone, kWarning, kError };
 

@@ -162,7 +162,7 @@ class ClusterLauncher {
     // The pid distinguishes a process from its predecessor, which may still be listed as up.
     std::map<std::string, int> pids;
     for (const nlohmann::json& entry : status->at("processes")) {
-      if (IsProcessServing(entry)) pids[GetProcessName(entry)] = entry.at("pid");
+      if (HasProcessStarted(entry)) pids[GetProcessName(entry)] = entry.at("pid");
     }
     for (const TrackedProcess& tracked : processes_) {
       const std::string name = tracked.process.GetName();

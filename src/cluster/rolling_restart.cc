@@ -39,7 +39,7 @@ Status RunStep(const Client& client, const RestartStep& step, const std::string&
     for (const json& process : current.at("processes")) {
       const std::string name = GetProcessName(process);
       if (!step.process_names.contains(name)) continue;
-      if (!IsProcessServing(process)) return name + " is not up";
+      if (!HasProcessStarted(process)) return name + " is not up";
       if (old_processes.contains(name) && !HasRestarted(old_processes.at(name), process)) {
         return name + " has not restarted";
       }

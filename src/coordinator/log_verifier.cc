@@ -57,8 +57,10 @@ void LogVerifier::RecordReport(const wire::ProcessReport& report) {
 bool LogVerifier::CanCompleteVerification(Time now) const {
   if (!state_.cluster.has_pending_verification()) return false;
   const wire::LogVerification& verification = state_.cluster.pending_verification();
-  return has_surviving_process_ || HasEnoughWitnesses(verification, witnesses_) ||
-         (!verification.is_store_restored() && !options_.is_store_copied() &&
+  if (HasEnoughWitnesses(verification, witnesses_)) return true;
+  if (options_.is_store_copied()) return false;
+  return has_surviving_process_ ||
+         (!verification.is_store_restored() &&
           now - term_start_time_ >= kVerificationTimeouts * options_.node_timeout);
 }
 

@@ -18,7 +18,8 @@ namespace buftree {
 // before the coordinators started.
 //
 // An old copy does not show which nodes became active later. A store that is known to be a copy
-// therefore waits for every node that it has not removed, also for a drained or replaced one.
+// therefore waits for every node that it has not removed, also for a drained or replaced one. No
+// running process verifies it, since that may have been paused or cut off since before the copy.
 //
 // A store that shows no sign of a restore is accepted after a timeout, so that a cluster of which
 // many hosts stay down still serves the keys of the others.

@@ -97,6 +97,29 @@ def test_allow_missing_hosts_recovers_without_two_hosts(private_cluster: LocalCl
         bulk_data.assert_records_equal(read_export(client, "records"), range(10))
 
 
+def test_finished_exports_of_an_idle_cluster_are_accepted_after_its_recovery(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    private_cluster.start(3, "--flush-interval=1s")
+    with buftree.connect(private_cluster.directory) as client:
+        bulk_data.create_table(client, "records")
+        client.submit("records", bulk_data.create_records(range(10)))
+        log_index = client.get_status()["control_log_index"]
+    private_cluster.wait_for_status(
+        lambda status: (
+            status["control_backup_index"] >= log_index
+            and status["durable_round"] == status["planned_round"] > 0
+        )
+    )
+    for name, *options in (["complete"], ["shares", "--plan-only"], ["shares", "--share=1/1"]):
+        private_cluster.run("export", "records", "--output", tmp_path / name, *options)
+    _delete_etcd_directories(private_cluster)
+    _recover(private_cluster)
+    for name in ("complete", "shares"):
+        private_cluster.run("export", "records", "--output", tmp_path / name, "--resume")
+        assert json.loads((tmp_path / name / "_manifest.json").read_text())["row_count"] == 10
+
+
 def test_start_after_the_recovery_of_a_moved_cluster_keeps_its_ports(
     private_cluster: LocalCluster, tmp_path: Path
 ) -> None:

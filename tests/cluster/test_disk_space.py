@@ -213,3 +213,5 @@ def test_log_is_truncated_after_a_full_node_is_drained(tmp_path: Path) -> None:
         drained_round = json.loads(cluster.run_command("status", "--json"))["planned_round"]
         cluster.run_command("submit", "records", "-", input_text="id\n2\n")
         cluster.wait_for_status(lambda status: status["durable_round"] > drained_round)
+        # The node is now joining, which does not delay a start.
+        cluster.run_command("cluster", "start")

@@ -163,6 +163,18 @@ TEST_F(RestoredLogTest, RunningProcessesVerifyTheLogWithoutTwoHosts) {
   EXPECT_EQ(OpenSession(), Status::OK());
 }
 
+// A running process may have been paused since before the copy was taken.
+TEST_F(RestoredLogTest, RunningProcessesDoNotVerifyACopy) {
+  KillNodes(0);
+  KillNodes(2);
+  *is_store_copied_ = true;
+  RestartCoordinators();
+  ExpectRefusal();
+  StartAllProcesses();
+  SubmitUntilSaved(MakeInserts(0, 10));
+  ReadTable();
+}
+
 TEST_F(RestoredLogTest, EmptyDirectoryStandsInForALostOne) {
   CutAllPower();
   GetNode(0).disk.Wipe();
