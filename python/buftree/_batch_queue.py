@@ -10,11 +10,19 @@ from concurrent.futures import CancelledError
 from buftree._errors import InvalidInputError
 from buftree._upload import Batch, BatchSource
 
+# Bounded, because the callback may wait for the iterable, such as for a lock that it holds.
+_CALLBACK_TIMEOUT_SECONDS = 5.0
+
 
 class BatchQueue:
     """The unacknowledged batches. Defers an exception of the iterable until they are saved."""
 
-    def __init__(self, max_in_flight: int, result_deadline: float | None) -> None:
+    def __init__(
+        self, max_in_flight: int, result_deadline: float | None, *, waits_for_callback: bool = False
+    ) -> None:
+        """With `waits_for_callback`, a batch that is in flight alone suspends the iterable until
+        the next `wait_for_source`, because its callback could truncate the iterable's next reader.
+        """
         if max_in_flight < 1:
             raise InvalidInputError(f"max_in_flight must be at least 1, not {max_in_flight}")
         if result_deadline is not None and not 0 <= result_deadline < math.inf:
@@ -26,6 +34,8 @@ class BatchQueue:
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._sources: collections.deque[BatchSource] = collections.deque()
+        self._waits_for_callback = waits_for_callback
+        self._is_callback_pending = False
         self._has_ended = False
         self._is_closed = False
         self._close_error: Exception | None = None
@@ -46,6 +56,11 @@ class BatchQueue:
                     self._sources.append(source)
                     self._changed.notify_all()
                     self._changed.wait_for(lambda: self._is_closed or self._has_space())
+                    self._waits_for_callback &= self._changed.wait_for(
+                        lambda: self._is_closed or not self._is_callback_pending,
+                        _CALLBACK_TIMEOUT_SECONDS,
+                    )
+                    self._is_callback_pending = False
                     if self._is_closed:
                         return
         except BaseException as error:
@@ -63,6 +78,9 @@ class BatchQueue:
 
     def wait_for_source(self) -> BatchSource | None:
         """Returns the first batch. After the last, returns None or raises the iterable's error."""
+        if self._is_callback_pending:
+            self._is_callback_pending = False
+            self.notify_waiters()
         self.wait_until(lambda: bool(self._sources) or self._has_ended)
         source = next(iter(self.get_concurrent_sources()), None)
         if source is None and self._iterable_error:
@@ -75,7 +93,9 @@ class BatchQueue:
 
     def remove_source(self) -> None:
         with self._changed:
-            self._sources.popleft()
+            source = self._sources.popleft()
+            was_alone = not source.is_in_memory or self.max_in_flight == 1
+            self._is_callback_pending = self._waits_for_callback and was_alone
             self._changed.notify_all()
 
     def wait_until(self, is_ready: Callable[[], bool]) -> None:

@@ -407,7 +407,7 @@ def _report_saved_batch(sequence: int) -> Iterator[None]:
     """Replaces the errors of reading a result, whose classes could deny that its batch is saved."""
     try:
         yield
-    except BuftreeError as error:
+    except (BuftreeError, pa.ArrowException, MemoryError) as error:
         raise create_result_error(sequence, error) from error
 
 

@@ -38,7 +38,7 @@ class ClientClosedError(BuftreeError):
     """The client was closed, so no retry can succeed."""
 
 
-def create_result_error(sequence: int, error: BuftreeError) -> BuftreeError:
+def create_result_error(sequence: int, error: Exception) -> BuftreeError:
     """Returns the error for a saved batch whose result could not be read because of `error`."""
     error_class = (
         ResultExpiredError if isinstance(error, ResultExpiredError) else UnknownOutcomeError

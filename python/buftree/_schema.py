@@ -1,5 +1,6 @@
 """Conversion between Arrow schemas and the protocol's table schemas."""
 
+import contextlib
 import dataclasses
 import re
 from collections.abc import Sequence
@@ -83,6 +84,15 @@ def remove_pandas_index(schema: pa.Schema, key: Sequence[str]) -> pa.Schema:
         for field in schema
         if field.name in key or not _PANDAS_INDEX_NAME.fullmatch(field.name)
     )
+
+
+def find_range_index_name(schema: pa.Schema) -> str | None:
+    """Returns the name of a pandas index that `schema` has only in its metadata."""
+    with contextlib.suppress(ValueError):
+        match schema.pandas_metadata:
+            case {"index_columns": [{"kind": "range", "name": str(name)}]}:
+                return None if name in schema.names else name
+    return None
 
 
 def parse_table_info(description: JsonObject) -> TableInfo:

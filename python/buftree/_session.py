@@ -63,7 +63,9 @@ class Session:
         `result_deadline` is the number of seconds after its commit within which each batch's
         results are needed. Without it, they are computed at once if that is cheap.
         """
-        queue = BatchQueue(max_in_flight, result_deadline)
+        queue = BatchQueue(
+            max_in_flight, result_deadline, waits_for_callback=on_acknowledgement is not None
+        )
         if not self._call_lock.acquire(blocking=False):
             # A class that states an outcome would be wrong for the outer call, which it may reach.
             raise BuftreeError(

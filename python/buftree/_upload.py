@@ -13,6 +13,7 @@ from pyarrow import flight
 
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._gateways import Gateway, JsonObject, decode_json, encode_json
+from buftree._schema import find_range_index_name, parse_table_info
 from buftree._tracebacks import ErrorTranslator
 
 _ArrowData: TypeAlias = pa.Table | pa.RecordBatch | pa.RecordBatchReader
@@ -192,6 +193,20 @@ def _read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[
             yield from _split_by_bytes(pa.RecordBatch.from_arrays(columns, schema=schema))
 
 
+def _find_omitted_column(gateway: Gateway, table: str, schema: pa.Schema) -> str | None:
+    """Returns the column of `table` that `schema` has only as a pandas RangeIndex."""
+    if (name := find_range_index_name(schema)) is None:
+        return None
+    table_info = parse_table_info(gateway.call_action("describe_table", {"table": table}))
+    return name if name in table_info.schema.names else None
+
+
+def _has_inserts(message: pa.RecordBatch) -> bool:
+    if (op_index := message.schema.get_field_index("op")) < 0:
+        return bool(message.num_rows)
+    return "insert" in message.column(op_index).unique().to_pylist()
+
+
 def upload_batch(
     gateway: Gateway, command: JsonObject, source: BatchSource, cancellation: threading.Event
 ) -> JsonObject:
@@ -209,10 +224,19 @@ def upload_batch(
     with wrap_source_errors():
         reader = source.open_reader()
     schema = _get_message_schema(reader)
+    omitted_column = _find_omitted_column(gateway, command["table"], reader.schema)
 
     def read_source(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
         with wrap_source_errors():
-            yield from _read_messages(reader, schema)
+            for message in _read_messages(reader, schema):
+                # The metadata cannot supply the values: it outlasts a sort or filter of the rows.
+                if omitted_column is not None and _has_inserts(message):
+                    raise InvalidInputError(
+                        f"column {omitted_column!r} is a pandas RangeIndex, whose values are not "
+                        "in the batch; pass preserve_index=True to from_pandas, "
+                        "or preserve_index=False to store nulls"
+                    )
+                yield message
 
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
     with gateway.use_client() as client:

@@ -13,6 +13,8 @@ import pyarrow.parquet as pq
 import pytest
 from local_cluster import run_buftree
 
+import buftree
+
 
 def _run_sort(directory, inputs, *options, key="k", expected_exit_code=0):
     """Writes each table as Parquet and any other input unchanged. Returns standard error."""
@@ -225,6 +227,18 @@ def test_submit_stores_a_range_index_if_the_table_has_it(cluster, client, table,
     cluster.run("submit", table, tmp_path / "input")
     rows = client.execute(table, pa.table({"op": ["range"]}))
     assert rows[names[-1]].to_pylist() == ([5, 6] if "txn_id" in names else [1, 2])
+
+
+@pytest.mark.parametrize("operations", [{}, {"op": ["lookup", "insert"]}])
+def test_python_refuses_to_store_a_range_index_as_null(client, table, operations):
+    rows = _add_range_index(pa.table({"k": [1, 2], **operations}), 5, 7, 1)
+    client.create_table(table, pa.schema({"k": pa.int64(), "txn_id": pa.int64()}), ["k"])
+    with pytest.raises(buftree.InvalidInputError, match="'txn_id' is a pandas RangeIndex"):
+        client.submit(table, rows)
+    assert len(client.execute(table, _add_range_index(pa.table({"op": ["range"]}), 5, 6, 1))) == 0
+    client.drop_table(table)
+    client.create_table(table, pa.schema({"k": pa.int64()}), ["k"])
+    assert client.submit(table, rows).operation_count == 2
 
 
 @pytest.mark.parametrize("codec", ["gzip", "zstd", "lz4", "bz2"])

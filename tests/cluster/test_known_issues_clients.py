@@ -7,10 +7,11 @@ import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pytest
 from csv_round_trip import sort_through_csv
-from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_buftree
 
 import buftree
 
@@ -99,6 +100,45 @@ def test_batch_function_may_wait_for_its_iterable(client: buftree.Client, table:
         is_resumed.set()
 
     client.submit_many(table, generate_functions())
+
+
+@pytest.mark.xfail(
+    reason="on_acknowledgement of a pipelined table runs while the iterable's next reader is open",
+    raises=AssertionError,
+    strict=True,
+)
+def test_callback_of_a_table_does_not_truncate_the_next_reader(
+    client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    connection = duckdb.connect()
+    is_open, has_queried = threading.Event(), threading.Event()
+
+    def generate_batches() -> Iterator[object]:
+        yield _ROWS
+        reader = connection.execute("FROM range(1000000) ids(id)").to_arrow_reader()
+        is_open.set()
+        has_queried.wait(30)
+        yield reader
+
+    def run_query(_: object) -> None:
+        is_open.wait(30)
+        connection.execute("SELECT 1")
+        has_queried.set()
+
+    saved = client.submit_many(table, generate_batches(), on_acknowledgement=run_query)
+    assert saved[1].operation_count == 1_000_000
+
+
+@pytest.mark.xfail(
+    reason="Arrow cannot decode the deltas that DuckDB writes for widely spread 32-bit integers",
+    raises=AssertionError,
+    strict=True,
+)
+def test_32_bit_deltas_of_duckdb_are_read(tmp_path: Path) -> None:
+    query = "SELECT id, (hash(id) >> 32)::UINTEGER AS address FROM range(5000) ids(id)"
+    duckdb.connect().execute(f"COPY ({query}) TO '{tmp_path}/in.parquet' (PARQUET_VERSION V2)")
+    run_buftree("sort", tmp_path / "in.parquet", "--key", "id", "--output", tmp_path / "sorted")
 
 
 _LATE_CALL_PROGRAM = """

@@ -290,3 +290,62 @@ def test_reader_that_ends_after_its_pipeline_is_not_committed(
     has_ended.set()
     assert has_uploaded.wait(TIMEOUT_SECONDS)
     assert client.open_session(counters, resume=True).next_counter == 1
+
+
+@pytest.mark.parametrize("max_in_flight", [1, 8])
+def test_iterable_is_resumed_after_the_callback_of_a_batch_that_was_in_flight_alone(
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch, max_in_flight: int
+) -> None:
+    monkeypatch.setattr("buftree._batch_queue._CALLBACK_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    is_resumed = threading.Event()
+    overlaps = []
+
+    def generate_batches() -> Iterator[object]:
+        rows = pa.table({"id": [1]})
+        yield rows if max_in_flight == 1 else rows.to_reader()
+        is_resumed.set()
+
+    client.submit_many(
+        counters,
+        generate_batches(),
+        on_acknowledgement=lambda _: overlaps.append(is_resumed.wait(0.5)),
+        max_in_flight=max_in_flight,
+    )
+    assert overlaps == [False]
+
+
+def test_callback_may_wait_for_a_lock_of_the_iterable(
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("buftree._batch_queue._CALLBACK_TIMEOUT_SECONDS", 0.1)
+    lock = threading.Lock()
+
+    def generate_readers() -> Iterator[pa.RecordBatchReader]:
+        with lock:
+            yield pa.table({"id": [1]}).to_reader()
+
+    def acquire_lock(_: object) -> None:
+        assert lock.acquire(timeout=TIMEOUT_SECONDS)
+
+    client.submit_many(counters, generate_readers(), on_acknowledgement=acquire_lock)
+
+
+@pytest.mark.parametrize("error_class", [pa.ArrowInvalid, MemoryError])
+@pytest.mark.parametrize("method", ["execute", "execute_many"])
+def test_result_that_is_too_large_for_the_client_stays_readable(
+    client: buftree.Client,
+    counters: str,
+    monkeypatch: pytest.MonkeyPatch,
+    method: str,
+    error_class: type[Exception],
+) -> None:
+    def raise_error(*_: object) -> None:
+        raise error_class("too large")
+
+    client.execute(counters, _create_batch(0))
+    batch = _create_batch(1)
+    with monkeypatch.context() as patch:
+        patch.setattr("buftree._results.sort_distinct_rows", raise_error)
+        with pytest.raises(buftree.UnknownOutcomeError) as raised:
+            list(getattr(client, method)(counters, batch if method == "execute" else [batch]))
+    assert client.read_result(counters, raised.value.sequence)["count"].to_pylist() == [0]
