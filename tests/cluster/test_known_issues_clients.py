@@ -168,11 +168,13 @@ def test_daemon_thread_starts_no_call_after_the_exit_handlers(cluster: LocalClus
     assert not process.stdout
 
 
+# With the default idle timeout, a gap of 0.1 s between two results lets the process exit.
 _SUBSCRIBER_PROGRAM = """
 import itertools, sys, threading
 import pyarrow as pa
 import buftree
 
+buftree._threads._BOUNDED_IDLE_TIMEOUT_SECONDS = 3
 client, table = buftree.connect(sys.argv[1]), sys.argv[2]
 stream = client.open_result_stream(table)
 has_results = threading.Semaphore(0)
