@@ -6,5 +6,5 @@
 - **Cause.** `TextTypeInference` examined only the block that made a column a string column, and never took a JSON string for a code.
 - **Fix.** A column that starts with text is a mixture if numbers and dates outnumber its text in all blocks and files.
   All JSON strings are searched for codes. `bug-text-key-with-numeric-run.md` has the first attempt.
-- **Cost.** About 65 more values are classified in each block of a text column; not measured. A block that starts with that many texts counts as text.
+- **Cost.** About 65 more values are classified in each block of a text column; not measured. That limit was a bug: see `bug-sort-mixed-key-as-text.md`.
 - **Tests.** `test_a_key_of_numbers_after_a_file_of_text_is_refused` and `test_a_code_in_a_json_string_is_refused_beside_integers`.

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
 #include <numeric>
 #include <optional>
 #include <span>
@@ -66,6 +67,23 @@ char* ConcatenateValues(std::span<const std::string_view> values, char* output) 
   return output;
 }
 
+// fastparquet reads wrong values, or crashes, if a miniblock of deltas has more than 28 bits.
+template <typename Value>
+bool HasNarrowDeltas(std::span<const Value> values) {
+  constexpr int kMaxBitWidth = 28;
+  using Unsigned = std::make_unsigned_t<Value>;
+  Value min_delta = std::numeric_limits<Value>::max();
+  Value max_delta = std::numeric_limits<Value>::min();
+  for (size_t index = 1; index < values.size(); ++index) {
+    const auto delta = static_cast<Value>(static_cast<Unsigned>(values[index]) -
+                                          static_cast<Unsigned>(values[index - 1]));
+    min_delta = std::min(min_delta, delta);
+    max_delta = std::max(max_delta, delta);
+  }
+  return std::bit_width(static_cast<Unsigned>(max_delta) - static_cast<Unsigned>(min_delta)) <=
+         kMaxBitWidth;
+}
+
 template <typename Value>
 class ChunkWriter {
  public:
@@ -123,6 +141,7 @@ class ChunkWriter {
     if constexpr (kIsNumber) {
       const parquet::Type::type type = column_.physical_type();
       if (type != parquet::Type::INT32 && type != parquet::Type::INT64) return Encoding::PLAIN;
+      if (!HasNarrowDeltas(values_)) return Encoding::PLAIN;
       const auto sample = values_.first(std::min(values_.size(), kDeltaSampleSize));
       char* output = ReservePage(sample.size(), sample.size_bytes());
       const size_t size = EncodeDeltas(sample, output) - output;

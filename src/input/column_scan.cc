@@ -26,6 +26,7 @@ struct BlockCounts {
 };
 
 Result<BlockCounts> ScanBlock(const InputOptions& options, InputSurvey& survey,
+                              const std::vector<std::string>& key_names,
                               const ScannedColumns& earlier_columns, const FileBlock& block,
                               int64_t first_row_index, ScannedColumns& columns) {
   BlockCounts counts{.row_count = block.row_count};
@@ -46,6 +47,7 @@ Result<BlockCounts> ScanBlock(const InputOptions& options, InputSurvey& survey,
       scanned = columns.insert(scanned, {*name, index ? earlier_columns[*index].text_inference
                                                       : TextTypeInference(options)});
       scanned->text_inference.StartFile(options);
+      if (FindColumnName(*name, key_names)) scanned->text_inference.MarkAsKey();
       if (survey.IsTextColumn(*name)) scanned->text_inference.KeepAsText();
     }
     if (column.source == ColumnSource::kTyped) {
@@ -81,7 +83,7 @@ Result<FileScan> ScanColumns(const InputFile& file, const std::vector<std::strin
   InputSurvey survey(file, key_names);
   BlockMapper<ScannedColumns, BlockCounts> mapper(
       std::move(reader), {},
-      std::bind_front(ScanBlock, file.options(), std::ref(survey), earlier_columns));
+      std::bind_front(ScanBlock, file.options(), std::ref(survey), key_names, earlier_columns));
   std::map<std::string, int64_t> number_surpluses;
   while (true) {
     ARROW_ASSIGN_OR_RAISE(const std::optional<BlockCounts> counts, mapper.MapNextBlock());

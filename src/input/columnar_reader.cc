@@ -94,8 +94,11 @@ class ColumnarReader final : public BlockReader {
     return [block = std::move(block),
             index = range_index_](int64_t first_row_index) -> Result<std::vector<FileBlock>> {
       std::vector blocks{block};
-      if (index)
+      if (index && index->has_values) {
         blocks.front().columns.push_back(index->MakeColumn(first_row_index, block.row_count));
+      } else if (index) {
+        blocks.front().omitted_index_name = index->name;
+      }
       return blocks;
     };
   }

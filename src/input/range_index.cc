@@ -41,7 +41,7 @@ Result<std::optional<RangeIndex>> FindRangeIndex(
   const __int128 distance = __int128{range["stop"].get<int64_t>()} - index.start;
   const __int128 length = (distance + index.step - (index.step > 0 ? 1 : -1)) / index.step;
   ARROW_ASSIGN_OR_RAISE(const int64_t row_count, count_rows());
-  if (row_count != length) return std::nullopt;
+  index.has_values = row_count == length;
   return index;
 }
 

@@ -18,13 +18,14 @@ struct RangeIndex {
   std::string name;
   int64_t start = 0;
   int64_t step = 0;
+  // False if the file has another row count: a filter or a partition keeps the metadata.
+  bool has_values = false;
 
-  // REQUIRES: the rows are within the file.
+  // REQUIRES: `has_values`, and the rows are within the file.
   FileColumn MakeColumn(int64_t first_row_index, int64_t row_count) const;
 };
 
-// As pandas does, disregards an index whose length is not the result of `count_rows`: a filter
-// keeps the metadata. Also disregards one with the name of a column.
+// Disregards an index with the name of a column.
 Result<std::optional<RangeIndex>> FindRangeIndex(
     const arrow::Schema& schema, const std::function<Result<int64_t>()>& count_rows);
 

@@ -221,6 +221,19 @@ class RowReader final : public arrow::RecordBatchReader {
     return columns;
   }
 
+  // Returns Invalid if a field would be null because the file lacks the values of its pandas index.
+  Status CheckOmittedIndex(const FileBlock& block,
+                           const std::vector<const FileColumn*>& columns) const {
+    if (!block.omitted_index_name) return Status::OK();
+    const std::string& index_name = *block.omitted_index_name;
+    const std::optional<std::string> name = survey_->ResolveColumnName(index_name);
+    const auto index = name ? FindResolvedColumn(index_name, *name, field_names_) : std::nullopt;
+    if (!index || columns[*index] != nullptr) return Status::OK();
+    return Status::Invalid("column '", index_name,
+                           "' is a pandas RangeIndex, whose values a partitioned or filtered file "
+                           "lacks; write it with index=True, or pass --ignore-column NAME");
+  }
+
   Status ChooseOutputFields(const std::vector<const FileColumn*>& columns) {
     arrow::FieldVector output_fields;
     for (size_t index = 0; index < columns.size(); ++index) {
@@ -239,6 +252,7 @@ class RowReader final : public arrow::RecordBatchReader {
     ARROW_ASSIGN_OR_RAISE(const auto columns, MatchColumns(block));
     if (schema_ == nullptr) ARROW_RETURN_NOT_OK(ChooseOutputFields(columns));
     if (block.row_count == 0) return nullptr;
+    ARROW_RETURN_NOT_OK(CheckOmittedIndex(block, columns));
     // The writer of a file that quotes even its numbers cannot spell null but as "".
     const bool may_spell_null_with_quotes =
         block.quotes_every_field && std::ranges::any_of(output_indices_, [&](size_t index) {

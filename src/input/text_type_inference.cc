@@ -124,7 +124,8 @@ bool HasCode(const arrow::StringArray& values) {
       continue;
     const auto [spelling, number] =
         NumberRewriter(DecimalSeparator::kUnspecified).RewriteNumber(text, scratch);
-    if (spelling == Spelling::kRecognized && IsCode(text, number)) return true;
+    if (IsIpAddress(text) || (spelling == Spelling::kRecognized && IsCode(text, number)))
+      return true;
   }
   return false;
 }
@@ -137,10 +138,14 @@ int64_t TextTypeInference::AddValues(const FileColumn& column, int64_t first_row
   const bool is_json_number = column.source == ColumnSource::kJsonNumber;
   if (is_json_number && mixture_error_.ok()) mixture_error_ = json_string_error_;
   has_rows_ |= values.length() > 0;
-  if (column.source == ColumnSource::kJsonString) has_code_ = has_code_ || HasCode(values);
+  // AddNumber does not see these values.
+  if (column.source == ColumnSource::kJsonString || (!is_json_number && !may_be_number_))
+    has_code_ = has_code_ || HasCode(values);
   if (starts_with_text_)
     return mixture_error_.ok() ? CheckForLaterNumbers(column, first_row_index) : 0;
   const bool follows_numbers = has_value_ && !may_be_bool_;
+  const bool follows_only_digits =
+      may_be_number_ && !has_separator_ && !has_negative_number_ && !has_float_syntax_;
   NumberRewriter json_rewriter(DecimalSeparator::kPoint);
   NumberRewriter& rewriter = is_json_number ? json_rewriter : number_rewriter_;
   std::string scratch;
@@ -182,13 +187,15 @@ int64_t TextTypeInference::AddValues(const FileColumn& column, int64_t first_row
     may_be_date_ =
         may_be_date_ && check_spelling(AddDateTime(text, scratch), kAmbiguousDateProblem);
     may_be_time_of_day_ = may_be_time_of_day_ && IsPaddedTimeOfDay(text);
-    if (IsPlainText()) return CheckForMixture(column, row, first_row_index, follows_numbers);
+    if (IsPlainText())
+      return CheckForMixture(column, row, first_row_index, follows_numbers, follows_only_digits);
   }
   return 0;
 }
 
 int64_t TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row,
-                                           int64_t first_row_index, bool follows_numbers) {
+                                           int64_t first_row_index, bool follows_numbers,
+                                           bool follows_only_digits) {
   const auto& values = static_cast<const arrow::StringArray&>(*column.values);
   const auto make_error = [&](std::string_view problem, std::string_view remedy) {
     return MakeValueError(
@@ -215,7 +222,11 @@ int64_t TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row
     }
   }
   const std::string_view text = TrimSpace(values.GetView(row));
-  if (!is_json_string && IsDigitCode(text) && has_only_digit_codes && time_count == 0) return 0;
+  if (!is_json_string && has_code_ && IsDigitCode(text) && follows_only_digits &&
+      has_only_digit_codes && time_count == 0) {
+    starts_with_text_ = starts_with_codes_ = true;
+    return -number_count - other_count;
+  }
   if (time_count + number_count <= other_count && !follows_numbers) {
     starts_with_text_ = true;
     return time_count + number_count - other_count;
@@ -237,29 +248,29 @@ int64_t TextTypeInference::CheckForMixture(const FileColumn& column, int64_t row
 }
 
 int64_t TextTypeInference::CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index) {
-  // Keeps the cost for an ordinary text column low.
-  constexpr int64_t kMaxTextLead = 64;
   const auto& values = static_cast<const arrow::StringArray&>(*column.values);
   const bool is_json_string = column.source == ColumnSource::kJsonString;
   int64_t time_count = 0;
   int64_t number_count = 0;
   int64_t other_count = 0;
   int64_t example_row = 0;
-  const int64_t all_text_surplus = values.null_count() - values.length();
-  for (int64_t row = 0; row < values.length(); ++row) {
+  const bool are_digits_codes = starts_with_codes_ || (has_code_ && HasCode(values));
+  // Outside the key, the count decides only a warning, and a sample keeps the cost of text low.
+  constexpr int64_t kSampleSize = 256;
+  const int64_t stride = is_key_ ? 1 : (values.length() / kSampleSize) | 1;
+  for (int64_t row = 0; row < values.length(); row += stride) {
     const std::string_view text = values.IsNull(row) ? "" : TrimSpace(values.GetView(row));
     if (IsNullSpelling(text) || IsSpreadsheetError(text)) continue;
     const bool is_number = ResemblesNumber(text);
-    if (is_number ? is_json_string : FindTimeShape(text) == TimeShape::kNone) {
-      if (++other_count > time_count + number_count + kMaxTextLead) return all_text_surplus;
+    if (is_number ? is_json_string || (are_digits_codes && IsDigitCode(text))
+                  : FindTimeShape(text) == TimeShape::kNone) {
+      ++other_count;
       continue;
     }
-    if (is_number && IsDigitCode(text) && (HasLeadingZero(text) || text.starts_with('+')))
-      return all_text_surplus;
     if (time_count + number_count == 0) example_row = row;
     ++(is_number ? number_count : time_count);
   }
-  const int64_t surplus = time_count + number_count - other_count;
+  const int64_t surplus = (time_count + number_count - other_count) * stride;
   if (surplus <= 0 || !later_numbers_error_.ok()) return surplus;
   is_mixture_of_times_ = time_count > number_count + other_count;
   later_numbers_error_ = MakeValueError(

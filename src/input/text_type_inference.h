@@ -44,6 +44,9 @@ class TextTypeInference {
     number_rewriter_.ResetSeparator(options.decimal_separator);
   }
 
+  // Makes mixture_error count every value instead of a sample.
+  void MarkAsKey() { is_key_ = true; }
+
   // Makes the column a string column.
   void KeepAsText() {
     is_kept_as_text_ = true;
@@ -73,9 +76,10 @@ class TextTypeInference {
     return !may_be_bool_ && !may_be_number_ && !may_be_date_ && !may_be_time_of_day_;
   }
   // Checks the value that makes `column` a string column. `follows_numbers` tells whether the
-  // earlier blocks had numbers, dates or times. Returns the block's surplus of those.
+  // earlier blocks had numbers, dates or times, and `follows_only_digits` whether all their values
+  // could be codes. Returns the block's surplus of numbers and dates.
   int64_t CheckForMixture(const FileColumn& column, int64_t row, int64_t first_row_index,
-                          bool follows_numbers);
+                          bool follows_numbers, bool follows_only_digits);
   // Checks a block that follows the one which made `column` a string column, and returns its
   // surplus of numbers and dates.
   int64_t CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index);
@@ -90,6 +94,7 @@ class TextTypeInference {
   DateOrder date_order_;
   NumberRewriter number_rewriter_;
 
+  bool is_key_ = false;
   bool is_kept_as_text_ = false;
   bool has_rows_ = false;
   bool has_value_ = false;
@@ -102,8 +107,9 @@ class TextTypeInference {
   Status ambiguity_error_;
   Status mixture_error_;
   bool is_mixture_of_times_ = false;
-  // Whether the block that made this a string column was mostly text.
+  // Whether the block that made this a string column was mostly text, or had codes such as 007.
   bool starts_with_text_ = false;
+  bool starts_with_codes_ = false;
   int64_t number_surplus_ = 0;
   // Names a value of the first later block that is mostly numbers or dates.
   Status later_numbers_error_;

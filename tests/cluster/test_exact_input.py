@@ -229,6 +229,15 @@ def test_submit_stores_a_range_index_if_the_table_has_it(cluster, client, table,
     assert rows[names[-1]].to_pylist() == ([5, 6] if "txn_id" in names else [1, 2])
 
 
+def test_submit_refuses_a_range_index_without_values(cluster, client, table, tmp_path):
+    client.create_table(table, pa.schema({"k": pa.int64(), "txn_id": pa.int64()}), ["k"])
+    pq.write_table(_add_range_index(pa.table({"k": [1, 2]}), 5, 9, 1), tmp_path / "input")
+    process = cluster.run("submit", table, tmp_path / "input", expected_exit_code=2)
+    assert "'txn_id' is a pandas RangeIndex" in process.stderr
+    cluster.run("submit", table, tmp_path / "input", "--ignore-column", "txn_id")
+    assert client.execute(table, pa.table({"op": ["range"]}))["txn_id"].to_pylist() == [None, None]
+
+
 @pytest.mark.parametrize("operations", [{}, {"op": ["lookup", "insert"]}])
 def test_python_refuses_to_store_a_range_index_as_null(client, table, operations):
     rows = _add_range_index(pa.table({"k": [1, 2], **operations}), 5, 7, 1)

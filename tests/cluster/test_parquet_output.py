@@ -103,6 +103,17 @@ def test_key_has_bounds_and_is_declared_as_sorted(written_file: Path) -> None:
     assert row_group.sorting_columns == expected
 
 
+@pytest.mark.parametrize(("last_value", "has_deltas"), [(2**28, True), (2**29, False)])
+def test_sort_writes_only_deltas_that_fastparquet_reads_correctly(
+    tmp_path: Path, last_value: int, has_deltas: bool
+) -> None:
+    rows = pa.table({"id": [*range(5000), last_value]})
+    part, _ = _sort_files(tmp_path, _write_arrow_file(tmp_path / "in.arrow", rows))
+    encodings = pq.read_metadata(part).row_group(0).column(0).encodings
+    assert ("DELTA_BINARY_PACKED" in encodings) == has_deltas
+    assert pq.read_table(part) == rows
+
+
 def test_sort_uses_only_encodings_that_spark_reads_correctly(tmp_path: Path) -> None:
     numbers = np.arange(10_000)
     texts = pa.array((numbers**2).astype(str), mask=numbers % 3 == 0)

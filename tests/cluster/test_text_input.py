@@ -307,6 +307,33 @@ def test_a_key_of_numbers_after_a_file_of_text_is_refused(sorter, later_contents
     assert sorter.read(contents, "--text-column", "id")["id"][-1] == "pending"
 
 
+_NUMBERS = [str(number) for number in range(200)]
+_DATES = ["01.02.2024", "02.01.2024", "13.01.2024"]
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        [["unknown"], ["unknown"] * 65 + _NUMBERS],
+        [["unknown"], [*_NUMBERS, "+7"]],
+        [["00000000"], _DATES],
+        [_DATES, ["00000000"]],
+        [["-1", "-2", "-10"], ["007"]],
+        [["FALSE"], _NUMBERS],
+        [["FALSE", *_NUMBERS]],
+    ],
+)
+def test_a_key_of_mostly_numbers_or_dates_is_refused_wherever_its_text_is(sorter, files):
+    contents = ["\n".join(["id", *ids, ""]) for ids in files]
+    assert "makes this a text column" in sorter.get_error(contents)
+
+
+@pytest.mark.parametrize("files", [[["007"], _NUMBERS], [_NUMBERS, ["007"]]])
+def test_a_key_of_digits_with_a_code_in_another_file_is_text(sorter, files):
+    ids = sorter.read(["\n".join(["id", *ids, ""]) for ids in files])["id"]
+    assert ids == sorted(["007", *_NUMBERS])
+
+
 @pytest.mark.parametrize("later_ids", [["9"], ["9", "a", "b", "10"], ["01067", "10115", "80331"]])
 def test_a_key_of_text_may_have_later_codes_and_some_numbers(sorter, later_ids):
     ids = sorter.read(["id\nx\ny\n", "\n".join(["id", *later_ids])])["id"]
@@ -321,6 +348,15 @@ def test_text_in_any_file_outweighs_fewer_numbers(sorter, text_counts):
     assert ids == sorted(value for ids in files for value in ids)
 
 
+def test_numbers_after_leading_text_in_a_value_column_are_named(tmp_path):
+    values = [["unknown"], ["unknown"] * 100 + _NUMBERS * 50]
+    paths = [tmp_path / "first.csv", tmp_path / "second.csv"]
+    for path, amounts in zip(paths, values, strict=True):
+        path.write_text("id,amount\n" + "".join(f"1,{amount}\n" for amount in amounts))
+    process = run_buftree("sort", *paths, "--key", "id", "--output", tmp_path / "sorted")
+    assert "makes this a text column" in process.stderr
+
+
 def test_text_of_all_blocks_counts_against_later_numbers(sorter):
     text_ids = [f"SKU-{index:060}" for index in range(60_000)]
     number_ids = [str(10**15 + index) for index in range(150_000)]
@@ -329,12 +365,13 @@ def test_text_of_all_blocks_counts_against_later_numbers(sorter):
     assert "makes this a text column" in sorter.get_error("\n".join(["id", *text_ids, *number_ids]))
 
 
-@pytest.mark.parametrize("code", ["01067", "+4412345678"])
+@pytest.mark.parametrize("code", ["01067", "+4412345678", "192.168.178.100"])
 def test_a_code_in_a_json_string_is_refused_beside_integers(tmp_path, sorter, code):
     pq.write_table(pa.table({"id": [1], "zip": [10115]}), tmp_path / "integers")
     integers = (tmp_path / "integers").read_bytes()
     rows = _format_json_lines({"id": 2, "zip": "80331"})
     assert sorter.read([integers, rows])["zip"] == [10115, 80331]
+    assert "leading zero" in sorter.get_error([integers, rows, f"id,zip\n3,{code}\n"])
     rows += _format_json_lines({"id": 3, "zip": code})
     assert "leading zero" in sorter.get_error([integers, rows])
 
