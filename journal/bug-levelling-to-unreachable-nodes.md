@@ -11,3 +11,13 @@
 - **Not covered.** A port that is open to the coordinator alone, or that closes later. Those are partitions between gateways and nodes.
 - **Cost.** One call per start of such a node.
 - **Test.** `ClosedPortTest.AddedNodesGetNoDataUntilTheirPortsAreOpen`.
+
+## Closed ports delayed commits, and a replaced node was not probed
+
+- **Found by** an independent test of that fix.
+- **Symptoms.** With 40 added nodes behind a firewall, a submit took up to 10 s. A node that returned behind one with an empty directory was refilled, and `status` was healthy.
+- **Causes.** Gateways preferred the joining nodes as segment holders, since they had written least, and each cost a hedge timeout. The probe omitted every node with replicas.
+- **Fix.** A joining node is chosen as a holder only if too few responsive nodes are up. A node that registered with an empty or outdated directory is probed too.
+- **Cost.** A node that catches up takes no share of the log writes; not measured.
+- **Not covered.** A node that is up before the first table exists is not probed. The gateways' probes then make `status` degraded.
+- **Tests.** The other cases of `ClosedPortTest`.

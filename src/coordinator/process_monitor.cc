@@ -94,7 +94,7 @@ bool ProcessMonitor::HasJustReported(NodeId node, Time now) const {
 bool ProcessMonitor::NeedsInboundProbe(NodeId node) const {
   const wire::NodeRecord& record = state_.nodes.at(node);
   if (record.state() != wire::NODE_STATE_JOINING || state_.tables.empty() ||
-      state_.directory->HasReplicas(node)) {
+      (state_.directory->HasReplicas(node) && !record.was_reset())) {
     return false;
   }
   const auto probed = probed_incarnations_.find(node);

@@ -132,7 +132,9 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
     const NodeId node = node_ids_[(first_position + offset) % node_count];
     const wire::NodeRecord& record = state.nodes.at(node);
     const NodeLoad& load = loads_[node];
-    const std::tuple cost(rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
+    // A joining node may have a closed port.
+    const std::tuple cost(record.state() != wire::NODE_STATE_UP ||
+                              rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
                               now < load.avoidance_end_time,
                           offset >= preferred_count, is_misaligned(node), load.pending_bytes,
                           load.written_bytes);

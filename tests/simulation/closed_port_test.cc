@@ -40,5 +40,39 @@ TEST_F(ClosedPortTest, AddedNodesGetNoDataUntilTheirPortsAreOpen) {
   ReadTable();
 }
 
+TEST_F(ClosedPortTest, AddedNodesDelayNoCommit) {
+  ClusterShape shape = MakeShape();
+  shape.host_count = 16;
+  StartCluster(shape);
+  SubmitUntilSaved(MakeInserts(0, 100));
+  cluster_->network().SetConditions({.disconnect_hint_probability = 0});
+  for (int count = 0; count < 12; ++count) {
+    cluster_->network().CloseInboundPort(cluster_->AddNode().address);
+  }
+  WaitForStatus([](const Json& status) { return CountNodes(status, "joining") == 12; });
+  for (int count = 0; count < 10; ++count) {
+    RunFor(seconds(10));
+    const Time start_time = cluster_->runtime().GetTime();
+    SubmitUntilSaved(MakeInserts(0, 10));
+    // The shortest hedge timeout, in simulated time.
+    EXPECT_LT(cluster_->runtime().GetTime() - start_time, std::chrono::milliseconds(250));
+  }
+}
+
+TEST_F(ClosedPortTest, ReplacedNodeStaysJoiningUntilItsPortIsOpen) {
+  StartCluster();
+  SubmitUntilSaved(MakeInserts(0, kKeyCount));
+  cluster_->KillProcess(GetNode(3));
+  GetNode(3).disk.Wipe();
+  cluster_->network().CloseInboundPort(GetNode(3).address);
+  cluster_->StartProcess(GetNode(3));
+  RunFor(seconds(60));
+  EXPECT_EQ(CountNodes(GetStatus(), "joining"), 1);
+
+  cluster_->network().Heal();
+  WaitForStatus([](const Json& status) { return CountNodes(status, "up") == 4; });
+  ReadTable();
+}
+
 }  // namespace
 }  // namespace buftree
