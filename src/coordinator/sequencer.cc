@@ -197,7 +197,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   DeferExpiredProposals(now);
   placer_.AddCommands(entry, now);
   if (!waiting_proposals_.empty()) {
-    unreachable_segment_ = FindUnreachableSegment(state_, closed_round);
+    unreachable_segment_ = FindUnreachableSegment(state_, monitor_, closed_round);
   }
   included = TakeProposals();
   for (const auto& proposal : included) {
@@ -280,7 +280,9 @@ bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t
   wire::CommitBatch& commit =
       *proposal.request.mutable_command()->mutable_client_request()->mutable_commit_batch();
   if (HasUnanswerableQueries(commit)) {
-    if (!AdmitCommit(commit, next_counters)) return false;
+    if (unreachable_segment_.value().awaits_report || !AdmitCommit(commit, next_counters)) {
+      return false;
+    }
     // Only the control log may refuse a batch: it recognizes one that is already saved, ends the
     // session's attempt, and gives a late duplicate of the request the same outcome.
     *commit.add_holders() = unreachable_segment_.value().holder;

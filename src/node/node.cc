@@ -267,6 +267,7 @@ class NodeProcess final : public Node {
       is_disk_space_low_ = local_->IsDiskSpaceLow();
       insert_limit_bytes_ = local_->ComputeInsertLimit();
       applied_part_count_ = applier_.applied_part_count();
+      missing_segments_ = holder_.ListMissingSegments();
       MeasureUsage();
       MeasureDiskSpeed();
       AddCounters(report);
@@ -290,6 +291,7 @@ class NodeProcess final : public Node {
     report.set_has_checkpoint(local_->HasCheckpoint() && !damage_repairer_.has_initial_damage());
     report.set_applied_part_count(applied_part_count_);
     report.set_segments_complete_index(holder_.complete_index());
+    *report.mutable_missing_segments() = missing_segments_;
     *report.mutable_usage() = usage_;
     report.set_disk_fault(disk_monitor_.fault());
     report.set_is_disk_space_low(is_disk_space_low_);
@@ -364,6 +366,7 @@ class NodeProcess final : public Node {
   const uint64_t nonce_;
   // Measured with the counters.
   wire::NodeUsage usage_;
+  wire::MissingSegments missing_segments_;
   uint64_t insert_limit_bytes_ = 0;
   uint64_t applied_part_count_ = 0;
   bool is_disk_space_low_ = false;

@@ -19,6 +19,7 @@ constexpr CallTimeouts kCopyTimeouts = {std::chrono::seconds(2), std::chrono::se
 // With less spare disk space, dead segments do not wait for the deletion of their files. The commit
 // or the flush of the other segments in those files may need their space.
 constexpr uint64_t kPurgeSpareBytes = 256 * kMiB;
+constexpr int kMaxReportedSegmentCount = 64;
 
 }  // namespace
 
@@ -176,6 +177,29 @@ void SegmentHolder::UpdateMissingSegments() {
   std::erase_if(missing_ids_, [this](SegmentId id) {
     return log_->HasSegment(id) || FindAssignedSegment(id) == nullptr || BelongsToDroppedTable(id);
   });
+}
+
+wire::MissingSegments SegmentHolder::ListMissingSegments() {
+  UpdateMissingSegments();
+  wire::MissingSegments segments;
+  segments.set_holder_change_index(searched_holder_change_index_);
+  for (const SegmentId id : missing_ids_) {
+    // A round can close before the replica that answers its queries has fetched them.
+    const wire::BatchRecord& batch = *state_.FindBatch(state_.sequences_by_upload.at(id.upload_id));
+    const bool is_needed =
+        batch.segments(static_cast<int>(id.index)).holds_queries()
+            ? !std::ranges::all_of(batch.subscriptions(), &wire::Subscription::is_complete)
+            : IsPending(id);
+    if (!is_needed) continue;
+    if (segments.ids_size() == kMaxReportedSegmentCount) {
+      segments.set_is_truncated(true);
+      break;
+    }
+    wire::MissingSegments::Id& reported_id = *segments.add_ids();
+    reported_id.set_upload_id(id.upload_id);
+    reported_id.set_index(id.index);
+  }
+  return segments;
 }
 
 void SegmentHolder::AddMissingSegments(uint64_t after_sequence, uint64_t last_sequence) {

@@ -27,6 +27,9 @@ class SegmentHolder {
   // Returns the latest control log entry that an earlier process knew when it stored a segment.
   wire::LogPosition GetRecoveredPosition() const;
 
+  // REQUIRES: the node has registered.
+  wire::MissingSegments ListMissingSegments();
+
   const SegmentLog& log() const { return *log_; }
   size_t missing_count() const { return missing_ids_.size(); }
   // The control log index as of which no segment was missing; 0 while any is.

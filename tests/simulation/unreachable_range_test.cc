@@ -31,6 +31,27 @@ class UnreachableRangeTest : public PlacedTableFixture {
     WaitForStatus([](const Json& status) { return status["unreachable_shard_count"] > 0; });
   }
 
+  // Returns once the nodes 4 and 5, which alone have `batch`, are down.
+  void SubmitAndKillHolders(const Batch& batch) {
+    cluster_->network().Partition(
+        {GetNode(0).address, GetNode(1).address, GetNode(2).address, GetNode(3).address},
+        {GetNode(4).address, GetNode(5).address, cluster_->GetProcess(Role::kGateway, 0).address,
+         cluster_->GetProcess(Role::kGateway, 1).address});
+    ASSERT_TRUE(Submit(batch));
+    for (const uint32_t host : {4, 5}) KillNodes(host);
+    cluster_->network().Heal();
+    WaitForDownNodes(2);
+  }
+
+  void WaitForDownNodes(size_t node_count) {
+    WaitForStatus([&](const Json& status) { return CountNodes(status, "down") == node_count; });
+  }
+
+  void StartWithEmptyDirectory(NodeId node) {
+    GetNode(node).disk.Wipe();
+    cluster_->StartProcess(GetNode(node));
+  }
+
   void FetchResultsFor(Duration duration) {
     cluster_->Spawn(client_->FetchResults());
     RunFor(duration);
@@ -81,20 +102,42 @@ TEST_F(UnreachableRangeTest, FormerShardOfAnUnsettledStripingDelaysOnlyItsReader
 }
 
 TEST_F(UnreachableRangeTest, QueriesAreRefusedWhileUnappliedUpdatesAreUnreachable) {
-  cluster_->network().Partition(
-      {GetNode(0).address, GetNode(1).address, GetNode(2).address, GetNode(3).address},
-      {GetNode(4).address, GetNode(5).address, cluster_->GetProcess(Role::kGateway, 0).address,
-       cluster_->GetProcess(Role::kGateway, 1).address});
-  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
-  for (const uint32_t host : {4, 5}) KillNodes(host);
-  cluster_->network().Heal();
-  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  SubmitAndKillHolders(MakeInserts(0, 10));
   EXPECT_FALSE(Submit(MakeBatch(kLookup, 0, 20)));
   EXPECT_TRUE(Submit(MakeInserts(5, 15)));
   cluster_->StartProcess(GetNode(5));
   WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
   EXPECT_TRUE(Submit(MakeBatch(kLookup, 0, 20)));
   ReadTable();
+}
+
+TEST_F(UnreachableRangeTest, QueriesAreRefusedWhileTheRunningHolderLacksTheUpdates) {
+  SubmitAndKillHolders(MakeInserts(0, 10));
+  StartWithEmptyDirectory(4);
+  // Includes the time between the node's registration and its first report.
+  const Time end_time = cluster_->simulator().GetTime() + seconds(3);
+  while (cluster_->simulator().GetTime() < end_time) {
+    ASSERT_FALSE(Submit(MakeBatch(kLookup, 0, 20)));
+  }
+  WaitForDownNodes(1);
+  EXPECT_TRUE(Submit(MakeInserts(5, 15)));
+  cluster_->StartProcess(GetNode(5));
+  WaitForDownNodes(0);
+  EXPECT_TRUE(Submit(MakeBatch(kLookup, 0, 20)));
+  ReadTable();
+}
+
+TEST_F(UnreachableRangeTest, QueriesAreRefusedWhileTheRunningHolderLacksAwaitedQueries) {
+  SubmitAndKillHolders(MakeBatch(kLookup, 0, 1000));
+  const uint64_t sequence = client_->last_sequence();
+  StartWithEmptyDirectory(4);
+  WaitForDownNodes(1);
+  FetchResultsFor(seconds(1));
+  EXPECT_FALSE(Submit(MakeBatch(kLookup, 0, 20)));
+  cluster_->StartProcess(GetNode(5));
+  RunFor(seconds(20));
+  EXPECT_TRUE(history_.results.contains(sequence));
+  EXPECT_TRUE(Submit(MakeBatch(kLookup, 0, 20)));
 }
 
 TEST_F(UnreachableRangeTest, QueriesAreAnsweredWhileAppliedUpdatesAreUnreachable) {
