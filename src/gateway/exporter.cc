@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <format>
+#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -176,6 +177,12 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
       co_return Status::ExecutionError("it is being copied, which needs nodes on ", copy_count,
                                        " hosts");
     }
+    // The copy needs further rounds. No replica has applied `min_round`, so each one refuses, and
+    // says whether its rounds are blocked.
+    const Snapshot future_snapshot{.min_round = std::numeric_limits<uint64_t>::max()};
+    const auto probe = co_await ReadStoredRange(rpc_, state_, future_snapshot,
+                                                interval.GetStoredRanges().front(), kChunkBytes);
+    if (probe.status().IsExecutionError()) co_return probe;
     co_return MakeRefusal("the range is being copied");
   }
   Snapshot snapshot{pin.end_stamp(), *round};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/calls.pb.h"
+#include "round/blocked_round.h"
 
 namespace buftree {
 namespace {
@@ -13,6 +14,25 @@ constexpr CallTimeouts kReadTimeouts = {std::chrono::seconds(2), std::chrono::se
 // A range has at least this part of the bytes before it, so their number grows logarithmically.
 constexpr uint64_t kRangeSizeDivisor = 32;
 constexpr Duration kDivisionTimeout = std::chrono::seconds(5);
+
+bool IsRoundBlocked(const Status& status) {
+  return status.message().starts_with(kBlockedRoundMessage);
+}
+
+// A blocked round is an error, not a refusal, unless another replica answers or is only busy.
+Task<Reply<wire::ReadRange>> CallReplicas(Rpc& rpc, std::vector<std::string> addresses,
+                                          wire::ReadRange request) {
+  const auto last_response = co_await rpc.CallAny(addresses, request, kReadTimeouts);
+  if (!IsRoundBlocked(last_response.status())) co_return last_response;
+  // CallAny returns only the last error.
+  for (const std::string& address : addresses) {
+    auto response = co_await rpc.Call(address, request, kReadTimeouts.call);
+    if (response.ok() || (IsRefusal(response.status()) && !IsRoundBlocked(response.status()))) {
+      co_return response;
+    }
+  }
+  co_return Status::ExecutionError(last_response.status().message());
+}
 
 }  // namespace
 
@@ -29,7 +49,7 @@ Task<Result<ExportChunk>> ReadStoredRange(Rpc& rpc, const ControlState& state, S
   request.set_credit_bytes(byte_limit);
   std::vector<NodeId> nodes = GetCompleteNodes(state.directory->GetShard(index));
   std::ranges::stable_partition(nodes, [&](NodeId node) { return node == first_replica; });
-  const auto response = co_await rpc.CallAny(state.GetAddresses(nodes), request, kReadTimeouts);
+  const auto response = co_await CallReplicas(rpc, state.GetAddresses(nodes), request);
   if (!response.ok()) {
     co_return state.directory->GetUnreachableRanges().Contains(piece.lower)
         ? Status::IOError(response.status().message())

@@ -22,6 +22,7 @@ struct Snapshot {
 
 // Makes one attempt to read up to `byte_limit` bytes, or one record, from the start of
 // `stored_range`. The chunk has stored keys. A refusal means that the replicas are busy or behind.
+// Status::ExecutionError means that they wait for a segment that no holder delivers.
 Task<Result<ExportChunk>> ReadStoredRange(Rpc& rpc, const ControlState& state, Snapshot snapshot,
                                           KeyRange stored_range, size_t byte_limit,
                                           std::optional<NodeId> first_replica = std::nullopt);

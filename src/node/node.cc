@@ -108,7 +108,7 @@ class NodeProcess final : public Node {
         repeater_(rpc_.runtime(), links_->client, *local_),
         throttle_(rpc_.runtime(), *local_, spool_, repeater_),
         applier_(rpc_, *local_, throttle_),
-        range_server_(rpc_, *local_),
+        range_server_(rpc_, *local_, [this] { return applier_.CheckProgress(); }),
         backfiller_(rpc_, links_->client, *local_, applier_),
         verifier_(rpc_, *local_),
         damage_repairer_(rpc_.runtime(), links_->client, *local_, applier_, verifier_),

@@ -50,8 +50,12 @@ wire::ReadRange MakeNextRequest(wire::ReadRange request, const Entry& last) {
 
 }  // namespace
 
-RangeServer::RangeServer(Rpc& rpc, LocalReplica& local)
-    : runtime_(rpc.runtime()), local_(local), chunk_read_(runtime_), scope_(runtime_) {
+RangeServer::RangeServer(Rpc& rpc, LocalReplica& local, std::function<Status()> check_progress)
+    : runtime_(rpc.runtime()),
+      local_(local),
+      check_progress_(std::move(check_progress)),
+      chunk_read_(runtime_),
+      scope_(runtime_) {
   rpc.Serve<wire::ReadRange>(
       [this](Message<wire::ReadRange> request) { return ServeRead(std::move(request.body)); });
   rpc.Serve<wire::SelectRanges>(
@@ -62,12 +66,16 @@ RangeServer::RangeServer(Rpc& rpc, LocalReplica& local)
 
 Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
   const KeyRange range = FromWire(request.range());
+  const auto has_applied_rounds = [&] {
+    return local_.applied().end_stamp() >= request.end_stamp() &&
+           local_.applied().round() >= request.min_round();
+  };
   const auto is_covered = [&] {
-    return local_.incarnation() != 0 && local_.applied().end_stamp() >= request.end_stamp() &&
-           local_.applied().round() >= request.min_round() &&
+    return local_.incarnation() != 0 && has_applied_rounds() &&
            RangeSet(range).Subtract(local_.GetCompleteRanges()).IsEmpty();
   };
   if (!co_await local_.changed().WaitUntil(is_covered, kCatchUpTimeout)) {
+    if (!has_applied_rounds()) BUFTREE_CO_RETURN_NOT_OK(check_progress_());
     co_return MakeRefusal("node ", local_.id(), " does not hold every update of the range yet");
   }
   if (request.has_last_layout_id() &&

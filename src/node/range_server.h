@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,7 +21,8 @@ namespace buftree {
 // a response is kept under the request that would continue it, and reads one chunk ahead.
 class RangeServer {
  public:
-  RangeServer(Rpc& rpc, LocalReplica& local);
+  // `check_progress` returns the refusal for a read that waits for a round, if rounds are blocked.
+  RangeServer(Rpc& rpc, LocalReplica& local, std::function<Status()> check_progress = Status::OK);
 
  private:
   // Keeps a whole chunk, so that a reader with little credit causes no small disk reads.
@@ -63,6 +65,7 @@ class RangeServer {
 
   Runtime& runtime_;
   LocalReplica& local_;
+  const std::function<Status()> check_progress_;
   // By position.
   std::map<std::string, std::shared_ptr<Cursor>> cursors_;
   Notifier chunk_read_;

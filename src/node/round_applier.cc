@@ -5,9 +5,11 @@
 #include <string>
 #include <utility>
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/work_counters.h"
+#include "round/blocked_round.h"
 #include "round/entry_transfer.h"
 #include "round/stored_entries.h"
 
@@ -17,6 +19,8 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 // Failed fetches between two log messages.
 constexpr int kWarningInterval = 100;
+// After this many failed fetches without a part in between, the round counts as blocked.
+constexpr int kMinBlockedFailureCount = 20;
 constexpr Duration kTreeWarningInterval = std::chrono::seconds(5);
 constexpr size_t kRelayCandidateCount = 2;
 constexpr size_t kMaxCreditDivisor = 4;
@@ -128,6 +132,24 @@ Task<> RoundApplier::Run() {
   }
 }
 
+Status RoundApplier::CheckProgress() const {
+  if (progress_ == nullptr) return Status::OK();
+  for (const SliceFetcher& fetcher : progress_->fetchers) {
+    const auto failures = progress_->failure_counts.find(&fetcher);
+    if (failures == progress_->failure_counts.end() || failures->second < kMinBlockedFailureCount ||
+        fetcher.item_indexes().empty()) {
+      continue;
+    }
+    const wire::RoundItem& item = GetItem(progress_->round, fetcher.item_indexes().front());
+    if (const wire::SegmentRecord* segment = FindLiveSegment(state_, item)) {
+      return MakeRefusal(fmt::format("{}node {} cannot fetch it from the nodes that hold it: {}",
+                                     kBlockedRoundMessage, local_.id(),
+                                     fmt::join(segment->holders(), ", ")));
+    }
+  }
+  return Status::OK();
+}
+
 Task<> RoundApplier::AdoptDirectory(const Round& round) {
   if (round.directory == directory_) {
     started_round_ = round.plan.number();
@@ -191,6 +213,7 @@ bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) con
 
 Task<> RoundApplier::ApplyRound(const Round& round) {
   Progress progress{.round = round, .ranges = SliceRanges(round, {local_.id()})};
+  progress_ = &progress;
   CreateFetchers(progress);
   co_await RunWorkers(progress);
   progress.has_all_updates = true;
@@ -199,6 +222,7 @@ Task<> RoundApplier::ApplyRound(const Round& round) {
   }
   progress.early_bytes = 0;
   co_await RunWorkers(progress);
+  progress_ = nullptr;
 }
 
 void RoundApplier::CreateFetchers(Progress& progress) {
@@ -259,6 +283,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
   for (int call_count = 0, failure_count = 0; !IsCancelled(); ++call_count) {
     const std::vector<uint32_t>& items = fetcher.item_indexes();
     if (call_count > 0 && !items.empty() && (failure_count > 0 || is_skipped(items.front()))) {
+      if (is_skipped(items.front())) progress.failure_counts.erase(&fetcher);
       fetcher.SkipItems(is_skipped);
     }
     const auto update_count =
@@ -272,6 +297,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
 
     auto parts = co_await FetchParts(progress, fetcher, item_count);
     if (!parts.ok()) {
+      ++progress.failure_counts[&fetcher];
       if (++failure_count % kWarningInterval == 0) {
         spdlog::warn("round {} is waiting for a segment of sequence {}: {}", round.plan.number(),
                      GetItem(round, items.front()).sequence(), parts.status().message());
@@ -279,6 +305,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
       co_await Sleep(rpc_.runtime(), kRetryDelay);
       continue;
     }
+    if (!parts->empty()) progress.failure_counts.erase(&fetcher);
     for (SlicePart& part : *parts) {
       // An urgent item is reported as answered even if this node has none of its queries.
       const bool is_urgent = GetItem(round, part.item_index).is_urgent();

@@ -29,6 +29,10 @@ class RoundApplier {
   // Never returns.
   Task<> Run();
 
+  // Returns a refusal that starts with kBlockedRoundMessage while the fetches of a segment keep
+  // failing.
+  Status CheckProgress() const;
+
   // The round whose directory version the tree has adopted.
   uint64_t started_round() const { return std::max(started_round_, local_.applied().round()); }
   uint64_t applied_part_count() const { return applied_part_count_; }
@@ -44,6 +48,8 @@ class RoundApplier {
     SliceRanges ranges;
     // One per first source, with its updates before its queries.
     std::deque<SliceFetcher> fetchers;
+    // The failed fetches since each fetcher's last part.
+    std::map<const SliceFetcher*, int> failure_counts;
     size_t next_fetcher_index = 0;
     size_t credit_bytes = 0;
     size_t worker_count = 0;
@@ -84,6 +90,8 @@ class RoundApplier {
   uint64_t started_round_ = 0;
   uint64_t applied_part_count_ = 0;
   uint64_t applied_bytes_ = 0;
+  // Null between rounds.
+  const Progress* progress_ = nullptr;
   BusyTimer round_timer_;
   BusyTimer tree_wait_timer_;
   std::shared_ptr<const Directory> directory_;

@@ -4,8 +4,6 @@
 #include <string>
 #include <vector>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/placed_table_fixture.h"
 
 namespace buftree {
@@ -46,10 +44,10 @@ class CutOffExportTest : public PlacedTableFixture {
   }
 
   // Returns Status::Cancelled if the export neither ends nor fails.
-  Result<size_t> CountExportedRows(uint32_t gateway_id) {
+  Result<size_t> CountExportedRows(uint32_t gateway_id, KeyRange range = GetTableRange(1)) {
     const Time deadline = cluster_->simulator().GetTime() + std::chrono::seconds(30);
     size_t row_count = 0;
-    for (KeyRange range = GetTableRange(1); !range.IsEmpty();) {
+    while (!range.IsEmpty()) {
       if (cluster_->simulator().GetTime() > deadline) return Status::Cancelled("timed out");
       ARROW_ASSIGN_OR_RAISE(const ExportChunk chunk,
                             CallGateway<ExportChunk>(gateway_id, [&](Gateway& gateway) {
@@ -66,6 +64,14 @@ class CutOffExportTest : public PlacedTableFixture {
     EXPECT_TRUE(IsRefusal(row_count.status()))
         << row_count.status() << ", rows: " << row_count.ValueOr(0);
     EXPECT_EQ(CountExportedRows(1), kKeyCount);
+  }
+
+  void ExpectUnreachableBatch() {
+    const Status status = CountExportedRows(0).status();
+    EXPECT_TRUE(IsRefusal(status)) << status;
+    EXPECT_TRUE(status.message().starts_with(
+        "no replica of an exported range can be read: an earlier batch is unreachable"))
+        << status;
   }
 
   uint64_t export_id_ = 0;
@@ -145,13 +151,11 @@ TEST_F(CutOffReplicasTest, ExportHasTheLastBatch) {
   EXPECT_EQ(CountExportedRows(0), kKeyCount + kAddedCount);
 }
 
-// An expected failure: the export waits without a deadline for the round of an unreachable segment.
 TEST_F(CutOffReplicasTest, ExportFailsWhileEveryHolderOfTheLastBatchIsDown) {
   for (const uint32_t host : {4, 5}) KillNodes(host);
   cluster_->network().Heal();
   WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
-  const bool has_timed_out = CountExportedRows(0).status().IsCancelled();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_timed_out), "has_timed_out");
+  ExpectUnreachableBatch();
   StartAllProcesses();
   EXPECT_EQ(CountExportedRows(0), kKeyCount + kAddedCount);
 }
@@ -171,6 +175,62 @@ TEST_F(CutOffReplicasTest, ExportOfADroppedTableDoesNotOmitTheLastBatch) {
     return CountNodes(later_status, "up") == 6 &&
            later_status["durable_round"] >= status["planned_round"];
   });
+}
+
+// Only the nodes 4 and 5 have the last batch, which follows the first export.
+class UnreachableBatchExportTest : public CutOffExportTest {
+ protected:
+  static constexpr uint64_t kAddedCount = 100;
+
+  void SetUp() override {
+    LoadTable(6);
+    BeginExport();
+    cluster_->network().Partition(
+        {GetNode(0).address, GetNode(1).address, GetNode(2).address, GetNode(3).address},
+        {GetNode(4).address, GetNode(5).address, cluster_->GetProcess(Role::kGateway, 0).address,
+         cluster_->GetProcess(Role::kGateway, 1).address});
+    SubmitUntilSaved(MakeInserts(kKeyCount, kKeyCount + kAddedCount));
+  }
+
+  void KillHolders() {
+    for (const uint32_t host : {4, 5}) KillNodes(host);
+    cluster_->network().Heal();
+    WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  }
+
+  void ExpectRefusalUntilHoldersStart() {
+    BeginExport();
+    ExpectUnreachableBatch();
+    StartAllProcesses();
+    EXPECT_EQ(CountExportedRows(0), kKeyCount + kAddedCount);
+  }
+};
+
+TEST_F(UnreachableBatchExportTest, EarlierSnapshotIsExported) {
+  KillHolders();
+  RunFor(std::chrono::seconds(20));
+  EXPECT_EQ(CountExportedRows(0), kKeyCount);
+}
+
+TEST_F(UnreachableBatchExportTest, SucceedsWhileOneReplicaReachesTheHolders) {
+  cluster_->network().Heal();
+  cluster_->network().Partition({GetNode(0).address}, ListAddresses(Role::kNode));
+  RunFor(std::chrono::seconds(20));
+  BeginExport();
+  EXPECT_EQ(CountExportedRows(0, MakeRange(kKeyCount, kKeyCount + kAddedCount)), kAddedCount);
+}
+
+TEST_F(UnreachableBatchExportTest, FailsWhileTheRunningHolderLacksTheBatch) {
+  KillHolders();
+  GetNode(4).disk.Wipe();
+  cluster_->StartProcess(GetNode(4));
+  ExpectRefusalUntilHoldersStart();
+}
+
+TEST_F(UnreachableBatchExportTest, FailsWhileAStripingWaitsForTheBatch) {
+  KillHolders();
+  ASSERT_EQ(proposer_->ChangeLayout(GetTableRange(1), 2, {0, 1, 2, 3}), Status::OK());
+  ExpectRefusalUntilHoldersStart();
 }
 
 }  // namespace
