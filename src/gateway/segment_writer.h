@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -41,6 +42,7 @@ class SegmentWriter {
     std::vector<std::shared_ptr<Copy>> copies;
     // When to ask again the nodes that had no disk space.
     std::map<NodeId, Time> retry_times;
+    std::set<NodeId> failed_nodes;
   };
 
   struct NodeLoad {
@@ -48,6 +50,8 @@ class SegmentWriter {
     uint64_t written_bytes = 0;
     // When the node last answered, or had nothing pending.
     Time progress_time{};
+    // When the node last received bytes while a copy was in transit, as far as probes have shown.
+    Time transfer_time = Time::min();
     // The node is not chosen before this time, because it has just refused.
     Time retry_time{};
     // Rises with each copy that took far longer than the mean, and falls with each other one.
@@ -58,6 +62,9 @@ class SegmentWriter {
 
   // Returns whether the nodes that this gateway cannot reach leave too few hosts for a segment.
   bool IsCutOff() const;
+  // Returns the latest time at which all hosts that `write` still needs were receiving segments,
+  // its own or those ahead of it. Retries do not count, so that a write that keeps failing ends.
+  Time GetTransferTime(const Write& write) const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);
