@@ -30,6 +30,22 @@ constexpr Duration kSummaryInterval = std::chrono::milliseconds(500);
 constexpr uint64_t kControlStateDivisor = 5;
 constexpr uint64_t kMinControlStateBytes = 8 * kMiB;
 
+// Returns whether the disk has no more space than the tree may keep for its manifest.
+bool HasFullDisk(const wire::ProcessReport& report) {
+  return report.has_reserve_usage() && report.reserve_usage().writable_bytes() == 0;
+}
+
+bool HasMultipleWaitingStreams(const ControlState& state) {
+  std::set<uint64_t> stream_ids;
+  for (const uint64_t sequence : state.subscribed_sequences) {
+    for (const wire::Subscription& subscription : state.batches.at(sequence).subscriptions()) {
+      if (!subscription.is_complete()) stream_ids.insert(subscription.stream_id());
+      if (stream_ids.size() > 1) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void ProcessMonitor::StartTerm(Time now) {
@@ -329,13 +345,41 @@ void ProcessMonitor::SelectExcludedNodes(const std::vector<const wire::ProcessRe
     if (!state_.IsUp(report->id()) || GetDiskCapacity(report->id()) < 1) continue;
     healthy_answered_round = std::min(healthy_answered_round, report->answered_round());
   }
-  excluded_nodes_.clear();
+  const std::set<NodeId> previous_nodes = std::exchange(excluded_nodes_, {});
+  // These come first, because a slow replica answers sooner than a stalled one.
+  for (const wire::ProcessReport* report : reports) {
+    if (NeedsFullDiskExclusion(*report, previous_nodes.contains(report->id()))) {
+      excluded_nodes_.insert(report->id());
+    }
+  }
   for (const wire::ProcessReport* report : reports) {
     if (GetDiskCapacity(report->id()) < 1 && IsDelayingResults(*report, healthy_answered_round) &&
         HasSubstitutes(report->id())) {
       excluded_nodes_.insert(report->id());
     }
   }
+}
+
+bool ProcessMonitor::NeedsFullDiskExclusion(const wire::ProcessReport& report,
+                                            bool was_excluded) const {
+  if (!HasFullDisk(report)) return false;
+  // The exclusion outlasts the stall, which the next large batch would cause again. But it ends
+  // with the last result if tables cannot be created without this node.
+  if (state_.subscribed_sequences.empty() &&
+      (!was_excluded || state_.ChooseNodes({}, 0).size() < state_.cluster.replication_factor())) {
+    return false;
+  }
+  // A single stream that fills the outbox waits only for its own reader.
+  const bool is_stalled =
+      report.result_stall() == wire::RESULT_STALL_WRITE ||
+      (report.result_stall() == wire::RESULT_STALL_OUTBOX && HasMultipleWaitingStreams(state_));
+  if (!is_stalled && !was_excluded) return false;
+  // Queries do not move to another full disk, nor back to a node that is still stalled.
+  return HasSubstitutes(report.id(), [&](const wire::Replica& replica) {
+    const wire::ProcessReport* other = FindReport(wire::ROLE_NODE, replica.node());
+    const bool has_space = other != nullptr && !HasFullDisk(*other);
+    return !replica.is_damaged() && (has_space || (was_excluded && is_stalled));
+  });
 }
 
 bool ProcessMonitor::IsDelayingResults(const wire::ProcessReport& report,
@@ -366,12 +410,14 @@ bool ProcessMonitor::IsPausedTooLong(NodeId node) const {
   return silence > std::min(age - silence, result_deadline_);
 }
 
-bool ProcessMonitor::HasSubstitutes(NodeId node) const {
+bool ProcessMonitor::HasSubstitutes(
+    NodeId node, const std::function<bool(const wire::Replica&)>& is_eligible) const {
   const auto is_substitute = [&](const wire::Replica& replica) {
     return replica.node() != node && IsComplete(replica) && state_.IsUp(replica.node()) &&
            !excluded_nodes_.contains(replica.node()) &&
            GetDiskFault(replica.node()) == wire::DISK_FAULT_NONE &&
-           failure_detector_.GetSilence(replica.node()) <= kMinPauseDuration;
+           failure_detector_.GetSilence(replica.node()) <= kMinPauseDuration &&
+           (!is_eligible || is_eligible(replica));
   };
   return std::ranges::all_of(state_.directory->shards(), [&](const auto& shard) {
     return FindReplica(*shard, node) == nullptr ||

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -96,7 +97,11 @@ class ProcessMonitor {
   bool IsDelayingResults(const wire::ProcessReport& report, uint64_t healthy_answered_round) const;
   // Returns whether the other replicas would probably answer sooner than the silent `node`.
   bool IsPausedTooLong(NodeId node) const;
-  bool HasSubstitutes(NodeId node) const;
+  // Returns whether the node should be kept joining because its full disk stalls results.
+  bool NeedsFullDiskExclusion(const wire::ProcessReport& report, bool was_excluded) const;
+  // If `is_eligible` is set, only the replicas that it accepts count.
+  bool HasSubstitutes(NodeId node,
+                      const std::function<bool(const wire::Replica&)>& is_eligible = {}) const;
 
   const ControlState& state_;
   const CoordinatorOptions& options_;
@@ -113,7 +118,8 @@ class ProcessMonitor {
   Duration result_deadline_{};
   uint64_t control_state_limit_bytes_ = 0;
   uint64_t view_limit_bytes_ = 0;
-  // Slow nodes that are kept joining, so that other replicas answer the queries which they hold.
+  // Nodes with a slow or full disk that are kept joining, so that other replicas answer the queries
+  // which they hold.
   std::set<NodeId> excluded_nodes_;
   // By node: the last incarnation that has answered a call of this coordinator.
   std::map<NodeId, uint64_t> probed_incarnations_;

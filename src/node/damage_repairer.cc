@@ -104,7 +104,9 @@ Task<> DamageRepairer::RepairRanges() {
 
     // Pages that a failing sync has lost also read as damage. That ends the process here, and
     // recovery keeps the copy.
+    checkpoint_timer_.SetWaiting(true);
     co_await local_.WriteCheckpoint();
+    checkpoint_timer_.SetWaiting(false);
     // A read error may pass, so a last copy is kept.
     *damage->mutable_ranges() =
         ToWire(ranges.Subtract(co_await verifier_.FindUnconfirmedRanges(ranges)));

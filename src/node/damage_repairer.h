@@ -7,6 +7,7 @@
 #include "node/copy_verifier.h"
 #include "node/local_replica.h"
 #include "node/round_applier.h"
+#include "tree/stall_timer.h"
 
 namespace buftree {
 
@@ -22,6 +23,8 @@ class DamageRepairer {
   uint64_t damage_count() const { return damage_count_; }
   // Whether the tree was opened with damage, which has not been reported yet.
   bool has_initial_damage() const { return has_initial_damage_; }
+  // Returns whether a report of damage has waited for a checkpoint for StallTimer::kTimeout.
+  bool IsStalledByCheckpoint() const { return checkpoint_timer_.IsStalled(); }
 
  private:
   // Returns the keys of the tree's damaged blocks, or their whole shards if they are scattered.
@@ -40,6 +43,7 @@ class DamageRepairer {
   CopyVerifier& verifier_;
   uint64_t damage_count_;
   bool has_initial_damage_;
+  StallTimer checkpoint_timer_{runtime_};
   TaskScope scope_;
 };
 

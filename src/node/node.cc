@@ -301,6 +301,15 @@ class NodeProcess final : public Node {
     *report.mutable_read_speed() = read_meter_.speed();
     *report.mutable_write_speed() = write_meter_.speed();
     outbox_.AddProgress(report);
+    report.set_result_stall(FindResultStall(!report.blocked_queries().empty()));
+  }
+
+  wire::ResultStall FindResultStall(bool has_blocked_queries) const {
+    if (outbox_.IsStalledByQueries() || local_->tree().IsStalledBySpill() ||
+        (has_blocked_queries && damage_repairer_.IsStalledByCheckpoint())) {
+      return wire::RESULT_STALL_WRITE;
+    }
+    return outbox_.IsStalledByRows() ? wire::RESULT_STALL_OUTBOX : wire::RESULT_STALL_NONE;
   }
 
   void AddCounters(wire::ProcessReport& report) const {

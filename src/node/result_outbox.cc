@@ -88,8 +88,9 @@ void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
 
 Task<> ResultOutbox::CollectResults() {
   while (true) {
-    if (memory_bytes_ >= local_.memory().outbox_bytes) {
-      const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
+    const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
+    row_timer_.SetWaiting(!has_room());
+    if (!has_room()) {
       const Time start_time = rpc_.runtime().GetTime();
       if (!co_await SpoolChunk())
         co_await local_.changed().WaitUntil(has_room, kSlowStreamTimeout / 4);
@@ -104,7 +105,9 @@ Task<> ResultOutbox::CollectResults() {
       continue;
     }
     if (results->holds_queries) {
+      query_timer_.SetWaiting(true);
       co_await throttle_.KeepQueries(results->stream_id, floor_round, std::move(results->packed));
+      query_timer_.SetWaiting(false);
       continue;
     }
     const uint64_t stream_id = results->stream_id;

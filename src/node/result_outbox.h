@@ -18,6 +18,7 @@
 #include "node/result_relay.h"
 #include "node/result_spool.h"
 #include "node/stream_throttle.h"
+#include "tree/stall_timer.h"
 
 namespace buftree {
 
@@ -33,6 +34,11 @@ class ResultOutbox {
   // so that it delays no other. The rest lower the answered round, which keeps the report small.
   // Also lists the blocked queries, and the urgent items that the answered round does not cover.
   void AddProgress(wire::ProcessReport& report) const;
+
+  // These return whether no results have been taken from the tree for StallTimer::kTimeout, because
+  // undelivered rows, or suspended queries, could not leave memory.
+  bool IsStalledByRows() const { return row_timer_.IsStalled(); }
+  bool IsStalledByQueries() const { return query_timer_.IsStalled(); }
 
  private:
   struct Chunk {
@@ -106,6 +112,8 @@ class ResultOutbox {
   size_t memory_bytes_ = 0;
   // The stream whose rows were added last.
   uint64_t last_stream_id_ = 0;
+  StallTimer row_timer_{rpc_.runtime()};
+  StallTimer query_timer_{rpc_.runtime()};
   ResultRelay relay_;
   TaskScope scope_;
 };

@@ -175,6 +175,8 @@ class BufferTreeImpl final : public BufferTree {
     return queries_.ListBlockedQueries();
   }
 
+  bool IsStalledBySpill() const override { return queries_.AreReturnsStalled(); }
+
   uint64_t GetQueryLossCount() const override { return sweeper_.query_loss_count(); }
   void ReleaseLostQueries(uint64_t loss_count) override { sweeper_.ReleaseLostQueries(loss_count); }
 

@@ -263,6 +263,8 @@ class BufferTree {
   virtual std::optional<uint64_t> GetOldestUnansweredRound() const = 0;
   // Covers the queries that wait for damaged keys, with a few elements per stream.
   virtual std::vector<BlockedStamps> ListBlockedQueries() const = 0;
+  // Returns whether the sweep has waited for a spill of queries for StallTimer::kTimeout.
+  virtual bool IsStalledBySpill() const = 0;
 
   // Increases whenever spilled queries are unreadable. They are lost, and their round stays
   // unanswered until DiscardQueries, or until ReleaseLostQueries is called with the current count.

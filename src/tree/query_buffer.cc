@@ -151,6 +151,7 @@ void QueryBuffer::RecountRuns() {
     resident_bytes_ += GetResidentBytes(item.run, context_.limits);
     ++resident_count_;
   }
+  return_timer_.SetWaiting(!HasMemoryForReturns());
 }
 
 void QueryBuffer::DropRange(const KeyRange& range) {

@@ -11,6 +11,7 @@
 #include "tree/blocked_queries.h"
 #include "tree/query_arrivals.h"
 #include "tree/run.h"
+#include "tree/stall_timer.h"
 #include "tree/tree_context.h"
 #include "tree/tree_state.h"
 
@@ -38,6 +39,7 @@ class QueryBuffer {
   bool CanAddQueries() const;
   // ReturnQueries may exceed the limit of AddQueries, so that new queries cannot stall the sweep.
   bool HasMemoryForReturns() const;
+  bool AreReturnsStalled() const { return return_timer_.IsStalled(); }
 
   // Takes kLookup and kRange entries.
   void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed, Duration age);
@@ -124,6 +126,7 @@ class QueryBuffer {
   BlockedQueries blocked_queries_;
   size_t resident_bytes_ = 0;
   size_t resident_count_ = 0;
+  StallTimer return_timer_{context_.runtime};
 
   UnsealedQueries unsealed_;
   // Workers are reading these. A count of 0 marks discarded queries.

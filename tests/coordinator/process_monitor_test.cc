@@ -1,6 +1,8 @@
 #include "coordinator/process_monitor.h"
 
+#include <array>
 #include <chrono>
+#include <string>
 
 #include <gtest/gtest.h>
 
@@ -78,6 +80,115 @@ TEST_F(SlowNodeTest, ReturnsWhenItHasTheOnlyReplica) {
   EXPECT_EQ(Report(50), wire::NODE_STATE_JOINING);
   state_.nodes[0].set_state(wire::NODE_STATE_DOWN);
   EXPECT_EQ(Report(50), wire::NODE_STATE_UP);
+}
+
+// Node 0 has a full disk, and shares the only shard with node 1. One stream waits for results.
+class FullDiskExclusionTest : public testing::Test {
+ protected:
+  FullDiskExclusionTest() {
+    state_.cluster.set_replication_factor(2);
+    state_.batches[1].add_subscriptions()->set_stream_id(1);
+    state_.subscribed_sequences = {1};
+    for (NodeId node = 0; node < reports_.size(); ++node) {
+      state_.nodes[node].set_incarnation(node + 1);
+      state_.nodes[node].set_state(wire::NODE_STATE_UP);
+      state_.nodes[node].mutable_process()->set_host(std::to_string(node));
+      reports_[node].set_id(node);
+      reports_[node].set_incarnation(node + 1);
+      reports_[node].set_has_checkpoint(true);
+      reports_[node].set_is_disk_space_low(true);
+      SetWritableBytes(node, node == 0 ? 0 : 1);
+    }
+    reports_[0].set_result_stall(wire::RESULT_STALL_WRITE);
+    state_.directory->EditShards({}, [](wire::Shard& shard) {
+      shard.add_replicas()->set_node(0);
+      shard.add_replicas()->set_node(1);
+    });
+  }
+
+  void SetWritableBytes(NodeId node, uint64_t byte_count) {
+    reports_[node].mutable_reserve_usage()->set_writable_bytes(byte_count);
+  }
+
+  // Returns the new state of node 0.
+  wire::NodeState SendReports() {
+    now_ += seconds(1);
+    for (wire::ProcessReport& report : reports_) {
+      report.set_report_number(now_.count());
+      monitor_.RecordReport(report, now_);
+    }
+    for (const wire::Command& command : monitor_.DetectStateChanges(now_)) {
+      EXPECT_EQ(command.set_node_state().node(), 0);
+      state_.nodes[0].set_state(command.set_node_state().state());
+    }
+    return state_.nodes[0].state();
+  }
+
+  ControlState state_;
+  CoordinatorOptions options_;
+  ProcessMonitor monitor_{state_, options_};
+  std::array<wire::ProcessReport, 3> reports_;
+  Time now_{};
+};
+
+TEST_F(FullDiskExclusionTest, LastsUntilTheDiskHasSpace) {
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  reports_[0].clear_result_stall();
+  state_.subscribed_sequences.clear();
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  SetWritableBytes(0, 1);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+TEST_F(FullDiskExclusionTest, RequiresAStall) {
+  reports_[0].clear_result_stall();
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+TEST_F(FullDiskExclusionTest, RequiresAFullDisk) {
+  SetWritableBytes(0, 1);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+TEST_F(FullDiskExclusionTest, FullOutboxCountsOnlyIfAnotherStreamWaits) {
+  reports_[0].set_result_stall(wire::RESULT_STALL_OUTBOX);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+  state_.batches[1].add_subscriptions()->set_stream_id(2);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+}
+
+TEST_F(FullDiskExclusionTest, QueriesDoNotMoveBetweenFullDisks) {
+  SetWritableBytes(1, 0);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+  SetWritableBytes(1, 1);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  SetWritableBytes(1, 0);
+  reports_[1].set_result_stall(wire::RESULT_STALL_WRITE);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  reports_[0].clear_result_stall();
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+TEST_F(FullDiskExclusionTest, EndsWhenTheNodeHasTheOnlyReplica) {
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  state_.nodes[1].set_state(wire::NODE_STATE_DOWN);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+TEST_F(FullDiskExclusionTest, EndsWhenTheOtherReplicaIsDamaged) {
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  state_.directory->EditShards(
+      {}, [](wire::Shard& shard) { FindReplica(shard, 1)->set_is_damaged(true); });
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+TEST_F(FullDiskExclusionTest, EndsWithTheLastResultIfNewTablesNeedTheHost) {
+  state_.nodes[2].set_state(wire::NODE_STATE_DOWN);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  state_.subscribed_sequences.clear();
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
 }
 
 }  // namespace

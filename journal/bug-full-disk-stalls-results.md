@@ -1,0 +1,32 @@
+# One full disk stopped the results of every table
+
+**Found by** an independent test of recorded histories, on three nodes with two copies.
+
+**Symptom.** Another program filled one node's disk. After a large batch of ranges, or after damage to that node's blocks, lookups got no result until
+space was freed. Beside one paused reader they took 50 s. The node stayed `up`, so the other replicas did not take over.
+
+**Cause.** A node left the `up` state only if it fell behind in applying rounds. Inserts are refused while a disk is full, so it applied every round. But
+its answers can need a write in four places:
+
+1. `StreamThrottle::KeepQueries` spools suspended queries, and no rows leave the sweep meanwhile.
+2. The sweep waits for a spill of the queries that it has returned to the buffer.
+3. The outbox spools the rows of a paused reader.
+4. `DamageRepairer` writes a checkpoint before it reports damage.
+
+**Fix.** A node reports `result_stall` once one of these waits has lasted 5 s. If its disk is full, and each of its shards has an undamaged replica that is up
+on a disk that is not, the coordinator makes it `joining`, as it does for a slow disk. That repeats its open queries on those replicas. A full outbox counts only
+while two or more streams wait. A long sweep is none of these waits, and a disk at its reserve is not full: that means at most 4% free, and at most `--memory`.
+
+The node stays `joining` until its disk has space, because each return and stall would repeat all its queries. It returns earlier if a shard has no other
+replica, or if it is no longer stalled and another replica's disk is full. Where `create-table` needs its host, it is `joining` only while results are awaited.
+
+**Not chosen.** A timeout on the answered round cannot tell a stall from a long sweep. Keeping the queries and rows in memory would exceed `--memory`.
+
+**Cost.** Results wait 5 s, and the queries are then answered again. The report has a new field, which older coordinators ignore. With only
+`replication_factor` hosts, `create-table` is refused while the node is `joining`.
+
+**Open.** If the node has the last running replica of some keys, or their other replicas' disks are full too, results still wait for space. They also wait
+if writes fail because of a quota that the file system's free space does not show; that case is from reading the code.
+
+**Tests.** `FullDiskResultsTest` has one test for each wait, which fails without the report of that wait, and the expected failure
+`QueriesAreAnsweredWhileBothReplicasAreFull`. `FullDiskExclusionTest` has the coordinator's conditions.
