@@ -74,9 +74,10 @@ std::vector<std::string> ResultRelay::ChooseRelays(const wire::GatewayRecord& ga
                                                    size_t failure_count) const {
   if (failure_count % kRouteCount == kRouteCount - 1) return {};
   std::vector<NodeId> relays;
-  if (state_.cluster.group_size() != 0) {
-    relays = state_.GetGroupMembers(local_.id());
-  } else if (rpc_.IsSuspected<wire::DeliverResults>(gateway.process().address())) {
+  if (state_.cluster.group_size() != 0) relays = state_.GetGroupMembers(local_.id());
+  // Once the routes within a group have failed, they alternate with routes through any node.
+  const bool uses_any_node = relays.size() <= 1 || failure_count / kRouteCount % 2 == 1;
+  if (uses_any_node && rpc_.IsSuspected<wire::DeliverResults>(gateway.process().address())) {
     relays = state_.ChooseNodes({}, rpc_.runtime().GenerateRandom());
   }
   if (relays.empty()) return {};

@@ -12,8 +12,8 @@
 namespace buftree {
 
 // Carries result rows to their gateways. With the routing level, one member of each group is the
-// relay for a gateway, and combines the rows of the whole group. Without it, a relay is only a
-// detour around a broken link.
+// relay for a gateway, and combines the rows of the whole group. Any node can be a detour
+// around a broken link.
 class ResultRelay {
  public:
   ResultRelay(Rpc& rpc, LocalReplica& local);

@@ -1,7 +1,9 @@
 // A gateway that reaches the coordinators, but not the nodes, and its result streams.
 
+#include "coordinator/move_planner.h"
 #include "gateway/node_prober.h"
 #include "simulation/cluster_fixture.h"
+#include "simulation/control_proposer.h"
 
 namespace buftree {
 namespace {
@@ -209,6 +211,22 @@ TEST_F(DisconnectedGatewayTest, RefusesToExport) {
   const auto chunk = CallGateway<ExportChunk>(
       0, [&](Gateway& gateway) { return ReadFirstChunk(gateway, table_name_); });
   EXPECT_THAT(chunk.status().message(), StartsWith(kCutOffFromNodesMessage));
+}
+
+TEST_F(DisconnectedGatewayTest, RowsOfADisconnectedGroupPassThroughAnotherGroup) {
+  for (const std::vector<uint32_t>& last_group : {std::vector<uint32_t>{3}, {2, 3}}) {
+    ClusterShape shape = MakeShape();
+    shape.coordinator.group_size = last_group.front();
+    shape.coordinator.min_move_bytes = kGiB;
+    StartCluster(shape);
+    ControlProposer proposer(*cluster_);
+    SubmitUntilSaved(MakeInserts(0, kKeyCount));
+    ASSERT_EQ(proposer.Propose(MakeSetReplicas(GetTableRange(1), {3, 0})), Status::OK());
+    WaitForRepair();
+    const uint64_t sequence = SubmitLookup(1).ValueOrDie();
+    DisconnectNodes(last_group);
+    EXPECT_EQ(ReadResults(sequence), Status::OK()) << last_group.size();
+  }
 }
 
 TEST_F(DisconnectedGatewayTest, ServesDespiteOneBrokenLink) {
