@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -12,10 +14,10 @@ class ControlStateLimitTest : public ClusterFixture {
   static constexpr uint64_t kLimitBytes = 32 * kKiB;
   static constexpr int kBatchCount = 200;
 
-  void StartLimitedCluster() {
+  void StartLimitedCluster(Duration repair_delay = std::chrono::hours(1)) {
     ClusterShape shape = MakeShape();
     shape.coordinator.control_state_limit_bytes = kLimitBytes;
-    shape.coordinator.repair_delay = std::chrono::hours(1);
+    shape.coordinator.repair_delay = repair_delay;
     StartCluster(shape);
     ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
     writer_.emplace(*cluster_, history_, "writer");
@@ -40,6 +42,23 @@ class ControlStateLimitTest : public ClusterFixture {
     }
   }
 
+  Task<> RunLookups() {
+    while (saved_count_ < kBatchCount) {
+      std::vector<Batch> batches = {MakeBatch(Operation::Type::kLookup, 0, 1)};
+      saved_count_ += co_await writer_->SubmitBatches(std::move(batches));
+      while (writer_->HasOutstandingResults()) co_await writer_->FetchResults();
+    }
+  }
+
+  // Known issue; see journal/bug-node-without-checkpoints-stops-commits.md.
+  void ExpectCommitsToWaitUntilNodeStops(Process& node) {
+    RunFor(std::chrono::minutes(3));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_count_, kBatchCount), "saved_count_");
+    EXPECT_EQ(GetStatus()["commit_wait_reason"], "control_state");
+    cluster_->KillProcess(node);
+    WaitForStatus([&](const Json&) { return saved_count_ == kBatchCount; });
+  }
+
   std::optional<SimulatedClient> writer_;
   size_t saved_count_ = 0;
 };
@@ -57,6 +76,23 @@ TEST_F(ControlStateLimitTest, RetainedRoundsHoldCommitsUntilTheNodeReturns) {
   cluster_->StartProcess(GetNode(0));
   WaitForStatus([&](const Json&) { return saved_count_ == kBatchCount; });
   ReadTable();
+}
+
+TEST_F(ControlStateLimitTest, NodeWithAFullDiskDoesNotStopCommits) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10));
+  WaitForRepair();
+  GetNode(1).disk.SetCapacity(0);
+  cluster_->Spawn(RunLookups());
+  ExpectCommitsToWaitUntilNodeStops(GetNode(1));
+}
+
+TEST_F(ControlStateLimitTest, NodeThatReachesNoOtherNodeDoesNotStopCommits) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10));
+  WaitForRepair();
+  cluster_->network().Partition({GetNode(1).address},
+                                {GetNode(0).address, GetNode(2).address, GetNode(3).address});
+  cluster_->Spawn(SubmitInserts());
+  ExpectCommitsToWaitUntilNodeStops(GetNode(1));
 }
 
 TEST_F(ControlStateLimitTest, QueriedRangesOfUnconfirmedBatchesDoNotStopCommits) {
