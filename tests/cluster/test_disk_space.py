@@ -166,6 +166,8 @@ def test_drop_frees_log_files_that_it_shares(tmp_path: Path, options: list[str])
         cluster.create_table("kept")
         cluster.run_command("create-table", "dropped", "--from", input_path, "--key", "id")
         for index in range(6):
+            # With repeated keys, a flush before the drop would leave only 4 MiB to free.
+            pq.write_table(_create_rows(4096 * index + np.arange(4096), 1024), input_path)
             cluster.run_command("submit", "dropped", input_path)
             cluster.run_command("submit", "kept", "-", input_text=f"id\n{index}\n")
         fill_disk(node_directory / "other")
