@@ -54,7 +54,8 @@ def _insert_proxy(node_arguments: list[str]) -> Iterator[_SlowProxy]:
 def test_batch_is_saved_over_slow_links(tmp_path: Path) -> None:
     generator = random.Random(1)
     rows = "".join(f"{generator.getrandbits(63)}\n" for _ in range(300_000))
-    with open_bounded_cluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+    # The transfer alone takes about 25 s.
+    with open_bounded_cluster(tmp_path, 300) as cluster, contextlib.ExitStack() as stack:
         cluster.run_command("cluster", "start", "--nodes=2")
         cluster.create_table("records")
         command_lines = cluster.read_command_lines()
