@@ -217,7 +217,7 @@ class Client:
         ResultExpiredError if a result is neither stored nor available.
         """
         result_columns = self._select_columns(table, columns)
-        stop_earlier_pipeline(result_columns, session)
+        stop_earlier_pipeline(self._gateways, result_columns, session)
         committer = BatchCommitter(self._gateways, session, resume=False)
         with (
             self._open_pipeline(

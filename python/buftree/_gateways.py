@@ -221,6 +221,7 @@ class GatewayPool:
         """`check_addresses` precedes each try of a call until one has succeeded, and may raise."""
         self._check_addresses = check_addresses
         self.addresses = frozenset(addresses)
+        self.token = credentials.token if credentials else None
         self._gateways = [Gateway(address, credentials) for address in addresses]
         self.retry_timeout = retry_timeout
         # A retry of a batch makes one call of each kind, so a shared counter would skip gateways.

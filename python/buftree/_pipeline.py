@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from buftree._batch_queue import BatchQueue
 from buftree._committer import CANCELLATION_TIMEOUT_SECONDS, Acknowledgement, BatchCommitter
-from buftree._errors import InvalidInputError, UnknownOutcomeError
+from buftree._errors import AccessDeniedError, BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._exit import exit_handlers
 from buftree._gateways import GatewayPool
 from buftree._schema import TableInfo
@@ -23,8 +23,8 @@ _Item = tuple[Acknowledgement, Future[pa.Table]] | BaseException | None
 
 _Pipeline = tuple[BatchCommitter, BatchQueue, threading.Thread]
 
-# By table id and session name, until their submission and the thread of their iterable have ended.
-_resumable_pipelines: dict[tuple[str | None, str], _Pipeline] = {}
+# By table id, session name and token, until their submission and the iterable's thread have ended.
+_resumable_pipelines: dict[tuple[str | None, str, bytes | None], _Pipeline] = {}
 
 
 class Confirmer:
@@ -54,13 +54,33 @@ class Confirmer:
         self._gateways.confirm_returned_results([self._sequences.get() for _ in range(count)])
 
 
-def stop_earlier_pipeline(table: TableInfo, session: str) -> None:
+def _is_read_only(gateways: GatewayPool) -> bool:
+    """The protocol states a token's access only when it denies an action."""
+    try:
+        gateways.call_action("list_pins")
+    except AccessDeniedError as error:
+        if "is read-only" not in str(error):
+            raise
+        return True
+    return False
+
+
+def _may_share_sessions(earlier: GatewayPool, later: GatewayPool) -> bool:
+    try:
+        return earlier.token == later.token or not (_is_read_only(earlier) or _is_read_only(later))
+    except BuftreeError:
+        # For example, `earlier` is closed, or the token of `later` has replaced its token.
+        return True
+
+
+def stop_earlier_pipeline(gateways: GatewayPool, table: TableInfo, session: str) -> None:
     """Stops one whose loop has failed without closing it, and that reads the job's sources."""
-    if not (pipeline := _resumable_pipelines.get((table.id, session))):
-        return
-    committer, batch_queue, iterable_thread = pipeline
-    batch_queue.close(UnknownOutcomeError(f"a later call has taken over session {session!r}"))
-    _wait_for_sources(committer, iterable_thread)
+    for key, (committer, batch_queue, iterable_thread) in _resumable_pipelines.copy().items():
+        if key[:2] == (table.id, session) and _may_share_sessions(committer.gateways, gateways):
+            batch_queue.close(
+                UnknownOutcomeError(f"a later call has taken over session {session!r}")
+            )
+            _wait_for_sources(committer, iterable_thread)
 
 
 def _wait_for_sources(committer: BatchCommitter, iterable_thread: threading.Thread) -> None:
@@ -112,7 +132,7 @@ def run_pipeline(
         target=batch_queue.read_iterable, args=(batches,), name="buftree-read", daemon=True
     )
     iterable_thread.start()
-    pipeline_key = (table.id, committer.name)
+    pipeline_key = (table.id, committer.name, committer.gateways.token)
     pipeline = (committer, batch_queue, iterable_thread)
     if is_resumable:
         _resumable_pipelines[pipeline_key] = pipeline

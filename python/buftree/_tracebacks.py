@@ -67,13 +67,17 @@ def clear_frames_on_error(function: Callable[_P, _T]) -> Callable[_P, _T]:
 def clear_generator_frames_on_error(
     function: Callable[_P, Iterator[_T]],
 ) -> Callable[_P, Iterator[_T]]:
-    @functools.wraps(function)
-    def run_generator(*args: _P.args, **kwargs: _P.kwargs) -> Iterator[_T]:
+    def run_generator(generator: Iterator[_T]) -> Iterator[_T]:
         try:
-            yield from function(*args, **kwargs)
+            yield from generator
         except (Exception, KeyboardInterrupt) as error:
-            del args, kwargs
+            del generator
             _clear_frames(error)
             raise
 
-    return run_generator
+    # Not a generator function, so that the call itself raises TypeError for wrong arguments.
+    @functools.wraps(function)
+    def create_generator(*args: _P.args, **kwargs: _P.kwargs) -> Iterator[_T]:
+        return run_generator(function(*args, **kwargs))
+
+    return create_generator

@@ -204,7 +204,10 @@ def _find_omitted_column(gateway: Gateway, table: str, schema: pa.Schema) -> str
 def _has_inserts(message: pa.RecordBatch) -> bool:
     if (op_index := message.schema.get_field_index("op")) < 0:
         return bool(message.num_rows)
-    return "insert" in message.column(op_index).unique().to_pylist()
+    names = message.column(op_index).unique().to_pylist()
+    return any(
+        isinstance(name, str | bytes) and name.lower() in ("insert", b"insert") for name in names
+    )
 
 
 def upload_batch(

@@ -27,7 +27,8 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(const Inpu
                                                                       const TableSchema& table) {
   RowLayout layout{.fields = ListBatchFields(table),
                    .listed_names = table.GetArrowSchema()->field_names(),
-                   .has_operations = true};
+                   .has_operations = true,
+                   .value_indices = table.GetValueIndices()};
   const std::vector<std::string> names = arrow::Schema(layout.fields).field_names();
   std::vector<std::string> value_names = names;
   for (const int index : table.GetKeyIndices()) std::erase(value_names, names[index]);

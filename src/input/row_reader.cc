@@ -153,6 +153,15 @@ Result<ArrayPointer> ReplaceNullsWithInsert(const arrow::StringArray& ops) {
   return builder.Finish();
 }
 
+// REQUIRES: `rows` is not empty, and its `op` column, if any, holds strings.
+bool HasInserts(const arrow::RecordBatch& rows) {
+  const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
+  return ops == nullptr ||
+         std::any_of(ops->begin(), ops->end(), [](std::optional<std::string_view> op) {
+           return arrow::internal::AsciiEqualsCaseInsensitive(op.value_or(""), "insert");
+         });
+}
+
 bool HasEmptyString(const arrow::StringArray& strings) {
   return std::any_of(strings.begin(), strings.end(),
                      [](std::optional<std::string_view> text) { return text == ""; });
@@ -221,14 +230,16 @@ class RowReader final : public arrow::RecordBatchReader {
     return columns;
   }
 
-  // Returns Invalid if a field would be null because the file lacks the values of its pandas index.
-  Status CheckOmittedIndex(const FileBlock& block,
-                           const std::vector<const FileColumn*>& columns) const {
+  // Returns Invalid if `rows` need a field that is a pandas index whose values the file lacks.
+  Status CheckOmittedIndex(const FileBlock& block, const std::vector<const FileColumn*>& columns,
+                           const arrow::RecordBatch& rows) const {
     if (!block.omitted_index_name) return Status::OK();
     const std::string& index_name = *block.omitted_index_name;
     const std::optional<std::string> name = survey_->ResolveColumnName(index_name);
     const auto index = name ? FindResolvedColumn(index_name, *name, field_names_) : std::nullopt;
     if (!index || columns[*index] != nullptr) return Status::OK();
+    if (std::ranges::contains(layout_.value_indices, static_cast<int>(*index)) && !HasInserts(rows))
+      return Status::OK();
     return Status::Invalid("column '", index_name,
                            "' is a pandas RangeIndex, whose values a partitioned or filtered file "
                            "lacks; write it with index=True, or pass --ignore-column NAME");
@@ -252,7 +263,6 @@ class RowReader final : public arrow::RecordBatchReader {
     ARROW_ASSIGN_OR_RAISE(const auto columns, MatchColumns(block));
     if (schema_ == nullptr) ARROW_RETURN_NOT_OK(ChooseOutputFields(columns));
     if (block.row_count == 0) return nullptr;
-    ARROW_RETURN_NOT_OK(CheckOmittedIndex(block, columns));
     // The writer of a file that quotes even its numbers cannot spell null but as "".
     const bool may_spell_null_with_quotes =
         block.quotes_every_field && std::ranges::any_of(output_indices_, [&](size_t index) {
@@ -288,7 +298,9 @@ class RowReader final : public arrow::RecordBatchReader {
       }
       arrays.push_back(std::move(values));
     }
-    return arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
+    auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
+    ARROW_RETURN_NOT_OK(CheckOmittedIndex(block, columns, *rows));
+    return rows;
   }
 
   const std::shared_ptr<InputSurvey> survey_;

@@ -22,6 +22,8 @@ struct RowLayout {
   // Whether the last field is a batch's `op` column. The output then lacks the fields that the file
   // lacks, instead of having nulls there.
   bool has_operations = false;
+  // Into `fields`, for those that only inserts need. Empty unless `has_operations`.
+  std::vector<int> value_indices;
 };
 
 // Converts the blocks of `reader`, whose rows count from `first_row_index`, to non-empty record

@@ -145,7 +145,7 @@ int64_t TextTypeInference::AddValues(const FileColumn& column, int64_t first_row
     return mixture_error_.ok() ? CheckForLaterNumbers(column, first_row_index) : 0;
   const bool follows_numbers = has_value_ && !may_be_bool_;
   const bool follows_only_digits =
-      may_be_number_ && !has_separator_ && !has_negative_number_ && !has_float_syntax_;
+      may_be_number_ && !has_separator_ && !has_negative_number_ && !has_exponent_;
   NumberRewriter json_rewriter(DecimalSeparator::kPoint);
   NumberRewriter& rewriter = is_json_number ? json_rewriter : number_rewriter_;
   std::string scratch;
@@ -302,6 +302,7 @@ Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText
       has_separator_ || std::ranges::any_of(text, [](char c) { return c == '.' || c == ','; });
   has_negative_number_ |= number.starts_with('-');
   has_float_syntax_ |= has_exponent;
+  has_exponent_ |= has_exponent;
   fits_int64_ = fits_int64_ && ParseNumber<int64_t>(number);
   fits_uint64_ = fits_uint64_ && ParseNumber<uint64_t>(number);
   fits_float64_ = fits_float64_ && FitsFloat64(number);

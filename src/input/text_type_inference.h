@@ -118,6 +118,7 @@ class TextTypeInference {
 
   // An exponent, NaN or infinity.
   bool has_float_syntax_ = false;
+  bool has_exponent_ = false;
   bool has_negative_number_ = false;
   // A number with a point or comma.
   bool has_separator_ = false;

@@ -238,7 +238,40 @@ def test_submit_refuses_a_range_index_without_values(cluster, client, table, tmp
     assert client.execute(table, pa.table({"op": ["range"]}))["txn_id"].to_pylist() == [None, None]
 
 
-@pytest.mark.parametrize("operations", [{}, {"op": ["lookup", "insert"]}])
+@pytest.mark.parametrize(
+    ("key", "last_op", "expected_ids"),
+    [
+        (["k"], "lookup", [2]),
+        (["k"], "insert", [1, 2]),
+        (["k"], "INSERT", [1, 2]),
+        (["k", "txn_id"], "range", [1, 2]),
+    ],
+)
+def test_only_inserts_need_the_range_index_of_a_value_column(
+    cluster, client, table, tmp_path, key, last_op, expected_ids
+):
+    stored_rows = pa.table({"k": [1, 2], "txn_id": [5, 6]})
+    client.create_table(table, stored_rows.schema, key)
+    client.submit(table, stored_rows)
+    rows = pa.table({"op": ["delete", last_op], "k": [1, 2]})
+    pq.write_table(_add_range_index(rows, 5, 9, 1), tmp_path / "input")
+    is_refused = last_op != "lookup"
+    arguments = (table, tmp_path / "input", "--results", tmp_path / "results")
+    process = cluster.run("submit", *arguments, expected_exit_code=2 if is_refused else 0)
+    assert ("'txn_id' is a pandas RangeIndex" in process.stderr) == is_refused
+    assert client.execute(table, pa.table({"op": ["range"]}))["k"].to_pylist() == expected_ids
+
+
+@pytest.mark.parametrize(
+    "operations",
+    [
+        {},
+        {"op": ["lookup", "insert"]},
+        {"op": ["lookup", "INSERT"]},
+        {"op": [b"lookup", b"insert"]},
+        {"op": pa.array([b"Lookup", b"Insert"]).dictionary_encode()},
+    ],
+)
 def test_python_refuses_to_store_a_range_index_as_null(client, table, operations):
     rows = _add_range_index(pa.table({"k": [1, 2], **operations}), 5, 7, 1)
     client.create_table(table, pa.schema({"k": pa.int64(), "txn_id": pa.int64()}), ["k"])

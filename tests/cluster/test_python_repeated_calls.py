@@ -284,3 +284,13 @@ def test_failed_call_leaves_no_generator_to_the_garbage_collector(
         with contextlib.suppress(buftree.BuftreeError, OSError):
             run_job()
         assert is_cleaned_up.wait(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("method", ["execute_many", "execute_resumable"])
+def test_wrong_arguments_raise_before_the_first_iteration(
+    client: buftree.Client, method: str
+) -> None:
+    with pytest.raises(TypeError, match="batches"):
+        getattr(client, method)("table")
+    with pytest.raises(TypeError, match="unknown_option"):
+        getattr(client, method)("table", [], unknown_option=1)

@@ -207,6 +207,52 @@ def test_read_only_token_cannot_reach_the_session_of_a_writer(
     assert writer.open_session(table).submit(table, _ROWS).sequence == sequence
 
 
+def _start_resumable_job(client: buftree.Client, table: str) -> Iterator[tuple[int, pa.Table]]:
+    return client.execute_resumable(
+        table,
+        [_LOOKUP] * 5,
+        session=table,
+        is_stored=lambda _: False,
+        max_in_flight=1,
+        max_pending_results=1,
+    )
+
+
+@pytest.mark.parametrize("is_reader_first", [False, True])
+def test_resumable_job_of_a_read_only_token_runs_beside_that_of_a_writer(
+    writer: buftree.Client, reader: buftree.Client, table: str, is_reader_first: bool
+) -> None:
+    clients = (reader, writer) if is_reader_first else (writer, reader)
+    jobs = [_start_resumable_job(client, table) for client in clients]
+    assert len(list(zip(*jobs, strict=True))) == 5
+
+
+def test_resumable_job_stops_that_of_another_read_write_token(
+    secure_cluster: LocalCluster, writer: buftree.Client, table: str
+) -> None:
+    directory = secure_cluster.directory / "credentials"
+    run_buftree("credentials", "--dir", directory, "--token", table)
+    credentials = _get_client_directory(secure_cluster, table)
+    with (
+        buftree.connect(
+            secure_cluster.get_gateway_addresses()[:1], credentials=credentials
+        ) as other_writer,
+        contextlib.closing(_start_resumable_job(writer, table)) as earlier_job,
+    ):
+
+        def is_accepted() -> bool:
+            with contextlib.suppress(buftree.AccessDeniedError):
+                return bool(other_writer.list_tables())
+            return False
+
+        wait_until(is_accepted, lambda: "denied")
+        next(earlier_job)
+        assert len(list(_start_resumable_job(other_writer, table))) == 5
+        with pytest.raises(buftree.UnknownOutcomeError, match="a later call has taken over"):
+            list(earlier_job)
+    run_buftree("credentials", "--dir", directory, "--revoke-token", table)
+
+
 def test_read_only_token_cancels_only_its_own_session(
     secure_cluster: LocalCluster, writer: buftree.Client, reader: buftree.Client, table: str
 ) -> None:

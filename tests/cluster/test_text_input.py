@@ -319,6 +319,7 @@ _DATES = ["01.02.2024", "02.01.2024", "13.01.2024"]
         [["00000000"], _DATES],
         [_DATES, ["00000000"]],
         [["-1", "-2", "-10"], ["007"]],
+        [["1e+3", "2e+2", "3e+1"], ["007"]],
         [["FALSE"], _NUMBERS],
         [["FALSE", *_NUMBERS]],
     ],
@@ -332,6 +333,12 @@ def test_a_key_of_mostly_numbers_or_dates_is_refused_wherever_its_text_is(sorter
 def test_a_key_of_digits_with_a_code_in_another_file_is_text(sorter, files):
     ids = sorter.read(["\n".join(["id", *ids, ""]) for ids in files])["id"]
     assert ids == sorted(["007", *_NUMBERS])
+
+
+@pytest.mark.parametrize("word", ["nan", "NaN", "inf"])
+def test_a_key_of_codes_may_have_a_float_word_before_the_first_code(sorter, word):
+    ids = sorter.read([f"id\n80331\n{word}\n10115\n", "id\n01067\n"])["id"]
+    assert ids == ["01067", "10115", "80331", word]
 
 
 @pytest.mark.parametrize("later_ids", [["9"], ["9", "a", "b", "10"], ["01067", "10115", "80331"]])
