@@ -193,21 +193,25 @@ def _read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[
             yield from _split_by_bytes(pa.RecordBatch.from_arrays(columns, schema=schema))
 
 
-def _find_omitted_column(gateway: Gateway, table: str, schema: pa.Schema) -> str | None:
-    """Returns the column of `table` that `schema` has only as a pandas RangeIndex."""
+def _find_omitted_column(
+    gateway: Gateway, table: str, schema: pa.Schema
+) -> tuple[str | None, set[bytes]]:
+    """Returns the name of the pandas RangeIndex of `schema`, and the operations that need it."""
     if (name := find_range_index_name(schema)) is None:
-        return None
+        return None, set()
     table_info = parse_table_info(gateway.call_action("describe_table", {"table": table}))
-    return name if name in table_info.schema.names else None
+    op_names = {b"insert"} if name in table_info.schema.names else set()
+    if name in (*table_info.key, *(f"end_{key_name}" for key_name in table_info.key), "limit"):
+        op_names.add(b"range")
+    return name, op_names
 
 
-def _has_inserts(message: pa.RecordBatch) -> bool:
+def _list_op_names(message: pa.RecordBatch) -> set[bytes]:
+    """Returns them in lower case. The cluster accepts any case, and text or bytes."""
     if (op_index := message.schema.get_field_index("op")) < 0:
-        return bool(message.num_rows)
+        return {b"insert"} if message.num_rows else set()
     names = message.column(op_index).unique().to_pylist()
-    return any(
-        isinstance(name, str | bytes) and name.lower() in ("insert", b"insert") for name in names
-    )
+    return {(name if isinstance(name, bytes) else str(name).encode()).lower() for name in names}
 
 
 def upload_batch(
@@ -227,17 +231,19 @@ def upload_batch(
     with wrap_source_errors():
         reader = source.open_reader()
     schema = _get_message_schema(reader)
-    omitted_column = _find_omitted_column(gateway, command["table"], reader.schema)
+    omitted_column, invalid_op_names = _find_omitted_column(
+        gateway, command["table"], reader.schema
+    )
 
     def read_source(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
         with wrap_source_errors():
             for message in _read_messages(reader, schema):
                 # The metadata cannot supply the values: it outlasts a sort or filter of the rows.
-                if omitted_column is not None and _has_inserts(message):
+                if invalid_op_names and invalid_op_names & _list_op_names(message):
                     raise InvalidInputError(
                         f"column {omitted_column!r} is a pandas RangeIndex, whose values are not "
                         "in the batch; pass preserve_index=True to from_pandas, "
-                        "or preserve_index=False to store nulls"
+                        "or preserve_index=False to send nulls"
                     )
                 yield message
 

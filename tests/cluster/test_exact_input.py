@@ -200,8 +200,8 @@ def test_csv_output_keeps_the_instant_of_a_zoned_timestamp(tmp_path, year):
     assert datetime.fromisoformat(part.read_text().split(",")[-1].strip()) == instant
 
 
-def _add_range_index(rows, start, stop, step):
-    index = {"kind": "range", "name": "txn_id", "start": start, "stop": stop, "step": step}
+def _add_range_index(rows, start, stop, step, name="txn_id"):
+    index = {"kind": "range", "name": name, "start": start, "stop": stop, "step": step}
     return rows.replace_schema_metadata({"pandas": json.dumps({"index_columns": [index]})})
 
 
@@ -281,6 +281,14 @@ def test_python_refuses_to_store_a_range_index_as_null(client, table, operations
     client.drop_table(table)
     client.create_table(table, pa.schema({"k": pa.int64()}), ["k"])
     assert client.submit(table, rows).operation_count == 2
+
+
+@pytest.mark.parametrize("name", ["k", "end_k", "limit"])
+def test_python_refuses_a_range_whose_bound_or_limit_is_a_range_index(client, table, name):
+    client.create_table(table, pa.schema({"k": pa.int64()}), ["k"])
+    rows = _add_range_index(pa.table({"op": ["range"]}), 5, 6, 1, name)
+    with pytest.raises(buftree.InvalidInputError, match=f"'{name}' is a pandas RangeIndex"):
+        client.execute(table, rows)
 
 
 @pytest.mark.parametrize("codec", ["gzip", "zstd", "lz4", "bz2"])
