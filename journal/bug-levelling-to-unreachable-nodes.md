@@ -21,3 +21,5 @@
 - **Cost.** A node that catches up takes no share of the log writes; not measured.
 - **Not covered.** A node that is up before the first table exists is not probed. The gateways' probes then make `status` degraded.
 - **Tests.** The other cases of `ClosedPortTest`.
+- **Open.** A node that restarts with its replicas is not probed, so it is up behind a closed port, and an idle cluster is healthy. Probing those too would open a connection
+  from the coordinator to every node after each start of the cluster, which was not tried. `ClosedPortTest.RestartedNodeStaysJoiningWhileItsPortIsClosed` has the expected failure.

@@ -7,3 +7,15 @@
 - **Fix.** For a store that is known to be a copy, only the nodes count.
 - **Cost.** After the coordinators' directories are copied or moved to another disk, every node must have started, even if other processes kept running.
 - **Test.** `RestoredLogTest.RunningProcessesDoNotVerifyACopy`.
+
+## A paused coordinator served the copy
+
+- **Found by** an independent test of that fix.
+- **Symptom.** The same, if one coordinator was paused and cut off since before the copy, and the other two were restored.
+- **Cause.** A coordinator judges the store's origin once, at its start, and begins no verification once it has followed the log.
+- **Fix.** Before a quorum forms, the running member restarts and sees every directory. If they depend on a copy, its coordinator exits, and waits for the nodes at its next start.
+- **Not chosen.** Verifying again in the running process. It would have to end its term, and to tell a term in the copy from one that began afterwards.
+- **Cost.** That coordinator must be started again, which its systemd unit does.
+- **Lead.** With copies taken from running coordinators, a sequence number repeated in 1 of 3 runs although the third coordinator had been restarted. A coordinator can become
+  active before its supervisor has judged the store. That was not reproduced with consistent copies.
+- **Test.** `MemberSupervisorTest.RunningMemberMustRestartOnceBothOthersAreCopies`.

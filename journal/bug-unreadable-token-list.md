@@ -16,5 +16,5 @@
 - **Found by** an independent test of the operator's tools.
 - **Cause.** The 5 s began at the first failed read, and `monitor` reads the file only for a request.
 - **Fix.** They begin at the last successful read.
-- **Cost.** A request that reaches an idle `monitor` while the file is being copied gets 401.
-- **Test.** `test_idle_monitor_refuses_the_tokens_of_an_unreadable_list`.
+- **A regression of that fix**, found by its independent test: a request that reached an idle `monitor` while the file was being copied got 401. It now reads the file every second.
+- **Tests.** `test_idle_monitor_refuses_the_tokens_of_an_unreadable_list` and `test_idle_monitor_keeps_reading_its_token_list`.

@@ -359,6 +359,13 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
                                " belongs to a copy of this cluster, or both others are old");
       }
     }
+    // The coordinator has trusted the log, which may have gone on without it. Only a coordinator
+    // that has just started waits for the nodes.
+    if (is_log_verified_ && DependsOnCopiedFiles(states)) {
+      return refusal_ = Status::IOError(
+                 "the other coordinators' directories were restored while this one was running; "
+                 "start it again, so that it verifies the control log");
+    }
     if (const auto id = FindLogForSoleSurvivor(states, options_.id, directory_.IsSoleSurvivor())) {
       spdlog::warn("the other etcd members are damaged or lost; this one becomes the only voter");
       if (*id != options_.id) {

@@ -1,9 +1,11 @@
 #include "monitor/monitor_server.h"
 
 #include <chrono>
+#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include <httplib.h>
 #include <spdlog/spdlog.h>
@@ -32,10 +34,7 @@ class TokenGuard {
 
   bool AdmitRequest(const Request& request, Response& response) {
     const std::scoped_lock lock(mutex_);
-    if (Clock::now() >= reload_time_) {
-      tokens_.Reload();
-      reload_time_ = Clock::now() + TokenStore::kReloadInterval;
-    }
+    ReloadTokensIfDue();
     if (tokens_.Authenticate(request.get_header_value("Authorization")).ok()) return true;
     response.status = httplib::StatusCode::Unauthorized_401;
     response.set_header("WWW-Authenticate", "Basic realm=\"buftree\"");
@@ -44,9 +43,26 @@ class TokenGuard {
   }
 
  private:
+  void ReloadTokensIfDue() {
+    if (Clock::now() < reload_time_) return;
+    reload_time_ = Clock::now() + TokenStore::kReloadInterval;
+    tokens_.Reload();
+  }
+
+  // Keeps the list valid without requests, for one that arrives while the file is being copied.
+  void ReloadTokensUntilStopped(const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    std::condition_variable_any stopped;
+    while (!stop_token.stop_requested()) {
+      ReloadTokensIfDue();
+      stopped.wait_for(lock, stop_token, TokenStore::kReloadInterval, [] { return false; });
+    }
+  }
+
   std::mutex mutex_;
   TokenStore tokens_;
   Clock::time_point reload_time_;
+  std::jthread thread_{std::bind_front(&TokenGuard::ReloadTokensUntilStopped, this)};
 };
 
 // Without this, any web site could read the status through a DNS name that points at loopback.

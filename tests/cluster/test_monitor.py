@@ -1,5 +1,6 @@
 """`buftree status`, the Prometheus metrics, and the status page in a real browser."""
 
+import contextlib
 import copy
 import json
 import os
@@ -198,6 +199,26 @@ def test_idle_monitor_refuses_the_tokens_of_an_unreadable_list(secure_cluster, t
         time.sleep(6)
         with pytest.raises(HTTPError, match="401"):
             fetch_metrics(url, reader)
+
+
+def test_idle_monitor_keeps_reading_its_token_list(secure_cluster, tmp_path) -> None:
+    credentials = secure_cluster.directory / "credentials"
+    host_directory = shutil.copytree(credentials / "hosts/localhost", tmp_path / "host")
+    path = host_directory / "tokens.json"
+    descriptors = []
+
+    def open_fifo() -> bool:
+        # This fails until the monitor opens the FIFO for reading.
+        with contextlib.suppress(OSError):
+            descriptors.append(os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+        return bool(descriptors)
+
+    with run_monitor(secure_cluster.directory, "--host-credentials", host_directory):
+        path.unlink()
+        os.mkfifo(path)
+        wait_until(open_fifo, lambda: "the monitor reads the list only for a request")
+        path.unlink()
+        os.close(descriptors[0])
 
 
 def test_page_follows_load_a_failure_and_its_repair(

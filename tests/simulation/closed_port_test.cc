@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -72,6 +74,18 @@ TEST_F(ClosedPortTest, ReplacedNodeStaysJoiningUntilItsPortIsOpen) {
   cluster_->network().Heal();
   WaitForStatus([](const Json& status) { return CountNodes(status, "up") == 4; });
   ReadTable();
+}
+
+// Known issue; see journal/bug-levelling-to-unreachable-nodes.md.
+TEST_F(ClosedPortTest, RestartedNodeStaysJoiningWhileItsPortIsClosed) {
+  StartCluster();
+  SubmitUntilSaved(MakeInserts(0, kKeyCount));
+  RunFor(seconds(10));
+  cluster_->KillProcess(GetNode(3));
+  cluster_->network().CloseInboundPort(GetNode(3).address);
+  cluster_->StartProcess(GetNode(3));
+  RunFor(seconds(60));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountNodes(GetStatus(), "joining"), 1), "joining");
 }
 
 }  // namespace
