@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
-#include <functional>
 #include <iterator>
 #include <ranges>
-#include <string_view>
 #include <tuple>
 #include <utility>
 
@@ -20,7 +18,6 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMinHedgeTimeout = milliseconds(250);
 constexpr Duration kMaxHedgeTimeout = milliseconds(1000);
-// Counts from when the node last received bytes, while the segment is in transit.
 constexpr Duration kStoreTimeout = milliseconds(5000);
 constexpr Duration kRetryDelay = milliseconds(25);
 constexpr Duration kReserveRetryDelay = milliseconds(500);
@@ -49,8 +46,7 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
                : ClusterLink::kUnavailableTimeout;
   };
   const uint32_t copy_count = link_.state().cluster.replication_factor();
-  while (runtime.GetTime() < start_time + get_timeout() ||
-         runtime.GetTime() < GetTransferTime(*write) + get_timeout()) {
+  while (runtime.GetTime() - start_time < get_timeout()) {
     if (IsCutOff()) {
       co_return MakeRefusal(kCutOffFromNodesMessage, "cannot save the batch on ", copy_count,
                             " hosts, because too few answer it");
@@ -84,24 +80,6 @@ bool SegmentWriter::IsCutOff() const {
     if (holders.size() == state.cluster.replication_factor()) return false;
   }
   return has_unreachable_node;
-}
-
-Time SegmentWriter::GetTransferTime(const Write& write) const {
-  const ControlState& state = link_.state();
-  const Holders holders = GetSyncedHolders(write);
-  std::map<std::string_view, Time> times_by_host;
-  for (const auto& [node, load] : loads_) {
-    const bool is_holder =
-        std::ranges::contains(holders, node, &wire::StoreSegment::Response::node);
-    if (!is_holder && (!state.IsLasting(node) || write.failed_nodes.contains(node))) continue;
-    Time& time =
-        times_by_host.try_emplace(state.nodes.at(node).process().host(), Time::min()).first->second;
-    time = std::max(time, is_holder ? rpc_.runtime().GetTime() : load.transfer_time);
-  }
-  auto times = std::views::values(times_by_host) | std::ranges::to<std::vector>();
-  std::ranges::sort(times, std::greater());
-  const uint32_t copy_count = state.cluster.replication_factor();
-  return times.size() < copy_count ? Time::min() : times[copy_count - 1];
 }
 
 void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
@@ -233,22 +211,18 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
                             max_written_bytes_ - std::min(max_written_bytes_, max_deficit_bytes));
   max_written_bytes_ = std::max(max_written_bytes_, load.written_bytes);
   std::vector<Bytes> payloads = {write->contents};
-  std::vector<std::string> peers = {link_.state().nodes.at(copy->node).process().address()};
-  const auto response = co_await rpc_.CallAny(
-      std::move(peers), request, {kStoreTimeout, kStoreTimeout}, std::move(payloads),
-      [&load](Time time) { load.transfer_time = std::max(load.transfer_time, time); });
+  const auto response = co_await rpc_.Call(link_.state().nodes.at(copy->node).process().address(),
+                                           request, kStoreTimeout, std::move(payloads));
   load.pending_bytes -= byte_count;
 
   const Time now = rpc_.runtime().GetTime();
   if (response.ok() && response->body.node() == copy->node) {
     copy->result = response->body;
-    // Behind a slow link, the pending copies must end before the node gets more.
-    if (now - copy->start_time <= kStoreTimeout) load.progress_time = now;
+    load.progress_time = now;
     RecordLatency(load, copy->start_time);
   } else {
     copy->result = response.ok() ? Status::IOError("node ", copy->node, " has changed its address")
                                  : response.status();
-    write->failed_nodes.insert(copy->node);
     load.retry_time = now + kRetryDelay;
     if (response.status().IsIOError()) link_.prober().StartProbing(copy->node, copy->start_time);
     if (IsReserveUsed(response.status())) write->retry_times[copy->node] = now + kReserveRetryDelay;

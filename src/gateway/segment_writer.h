@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -42,7 +41,6 @@ class SegmentWriter {
     std::vector<std::shared_ptr<Copy>> copies;
     // When to ask again the nodes that had no disk space.
     std::map<NodeId, Time> retry_times;
-    std::set<NodeId> failed_nodes;
   };
 
   struct NodeLoad {
@@ -50,8 +48,6 @@ class SegmentWriter {
     uint64_t written_bytes = 0;
     // When the node last answered, or had nothing pending.
     Time progress_time{};
-    // When the node last received bytes while a copy was in transit, as far as probes have shown.
-    Time transfer_time = Time::min();
     // The node is not chosen before this time, because it has just refused.
     Time retry_time{};
     // Rises with each copy that took far longer than the mean, and falls with each other one.
@@ -62,9 +58,6 @@ class SegmentWriter {
 
   // Returns whether the nodes that this gateway cannot reach leave too few hosts for a segment.
   bool IsCutOff() const;
-  // Returns the latest time at which all hosts that `write` still needs were receiving segments,
-  // its own or those ahead of it. Retries do not count, so that a write that keeps failing ends.
-  Time GetTransferTime(const Write& write) const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);

@@ -17,8 +17,6 @@ constexpr int kAgeDivisor = 3;
 // A peer that lags is probed less often, and has longer to reply: this many times its lag.
 constexpr int kLagFactor = 4;
 constexpr Duration kMinProbeDelay = std::chrono::milliseconds(25);
-// The peer of a request in transit is probed this many times per timeout.
-constexpr int kTransferProbeCount = 5;
 // Bounds the timeout that a request may claim.
 constexpr Duration kMaxRequestTimeout = std::chrono::hours(1);
 
@@ -64,11 +62,10 @@ Rpc::Rpc(Runtime& runtime, Transport& transport)
 
 Task<Result<Rpc::RawMessage>> Rpc::CallAnyRaw(std::vector<std::string> peers,
                                               std::string_view method, RawMessage request,
-                                              CallTimeouts timeouts, TransferCallback on_transfer) {
+                                              CallTimeouts timeouts) {
   std::ranges::stable_partition(
       peers, [&](const auto& peer) { return !health_.IsSuspected(peer, method); });
   const auto group = std::make_shared<CallGroup>(runtime_, method, timeouts);
-  group->on_transfer = std::move(on_transfer);
   auto next_peer = peers.begin();
   std::optional<uint64_t> newest_id;
   for (Duration loop_lag{}; !group->result.ok();) {
@@ -112,7 +109,6 @@ uint64_t Rpc::StartAttempt(const std::string& peer, const RawMessage& request,
   Frame frame = BuildFrame(Envelope::KIND_REQUEST, std::move(envelope), request.payloads);
   Attempt& attempt = attempts_[call_id] = {peer, group, runtime_.GetTime()};
   if (!IsLarge(frame)) attempt.small_request = frame;
-  attempt.is_in_transit = !attempt.small_request && group->on_transfer;
   group->call_ids.push_back(call_id);
   call_ids_by_peer_[peer].insert(call_id);
   health_.RecordCall(peer, group->method);
@@ -133,26 +129,18 @@ Time Rpc::CheckAttempt(uint64_t call_id, bool has_substitute) {
       attempt.group->has_error_response && timeouts.hedge > Duration::zero()
           ? std::min(timeouts.hedge, timeouts.call)
           : timeouts.call;
-  const Time timeout_start_time = attempt.start_time + attempt.transfer_duration;
   const Time deadline = std::clamp(GetSilenceEnd(contact, lag, timeouts.call, probe_delay),
-                                   timeout_start_time + min_duration,
-                                   timeout_start_time + GetAttemptTimeout(timeouts));
+                                   attempt.start_time + min_duration,
+                                   attempt.start_time + GetAttemptTimeout(timeouts));
   if (now >= deadline) {
     CancelAttempt(call_id);
     FailAttempt(call_id, Status::IOError("call to ", attempt.peer, " timed out"));
     return Time::max();
   }
-  const Time quiet_time = std::max(attempt.start_time, contact.probe_time);
-  if (attempt.is_in_transit) {
-    const Duration transfer_interval = timeouts.call / kTransferProbeCount;
-    if (now < quiet_time + transfer_interval)
-      return std::min(deadline, quiet_time + transfer_interval);
-    SendProbe(attempt.peer);
-    return std::min(deadline, now + transfer_interval);
-  }
   // The reply to a probe would change nothing.
   if (!has_substitute && timeouts.stall <= timeouts.call) return deadline;
 
+  const Time quiet_time = std::max(attempt.start_time, contact.probe_time);
   const Duration max_interval = kMaxProbeIntervalFactor * probe_delay + kLagFactor * lag;
   // A second probe only replaces a lost one.
   const Duration interval =
@@ -218,8 +206,7 @@ void Rpc::SendProbe(const std::string& peer) {
   // A process that ignores this cluster's calls must appear silent.
   probe.set_cluster_id(cluster_id_);
   for (const uint64_t call_id : call_ids_by_peer_.at(peer)) {
-    const Attempt& attempt = attempts_.at(call_id);
-    if (attempt.small_request || attempt.is_in_transit) probe.add_call_ids(call_id);
+    if (attempts_.at(call_id).small_request) probe.add_call_ids(call_id);
   }
   ++counters_.probe_count;
   health_.RecordProbe(peer);
@@ -242,7 +229,7 @@ void Rpc::HandleFrame(const std::string& peer, Frame frame) {
       if (held_requests_.CancelRequest(envelope.call_id())) ++counters_.dropped_request_count;
       break;
     case Envelope::KIND_PROBE:
-      HandleProbe(peer, envelope, frame.bulk_silence);
+      HandleProbe(peer, envelope);
       break;
     case Envelope::KIND_PROBE_REPLY:
       // A HeartbeatSender has connections of its own, so it names its process.
@@ -253,8 +240,6 @@ void Rpc::HandleFrame(const std::string& peer, Frame frame) {
         if (attempt == attempts_.end()) continue;
         if (const auto& request = attempt->second.small_request) {
           transport_.Send(attempt->second.peer, *request);
-        } else {
-          RecordTransfer(attempt->second, envelope);
         }
       }
       break;
@@ -267,27 +252,10 @@ void Rpc::HandleFrame(const std::string& peer, Frame frame) {
   }
 }
 
-void Rpc::RecordTransfer(Attempt& attempt, const Envelope& reply) {
-  const Duration age = runtime_.GetTime() - attempt.start_time;
-  if (!attempt.is_in_transit || !reply.has_bulk_silence() ||
-      std::cmp_greater_equal(reply.bulk_silence(), (age - attempt.transfer_duration).count())) {
-    return;
-  }
-  attempt.transfer_duration = age - Duration(reply.bulk_silence());
-  attempt.group->on_transfer(attempt.start_time + attempt.transfer_duration);
-}
-
 void Rpc::HandleResponse(Envelope envelope, std::vector<Bytes> payloads) {
   const auto attempt = attempts_.find(envelope.call_id());
   if (attempt == attempts_.end()) return;
   health_.RecordAnswer(attempt->second.peer, attempt->second.group->method);
-  if (!attempt->second.small_request) {
-    // Large frames arrive in order, so a lost one does not wait for the bytes of later ones.
-    for (const uint64_t call_id : call_ids_by_peer_.at(attempt->second.peer)) {
-      if (call_id >= envelope.call_id()) break;
-      attempts_.at(call_id).is_in_transit = false;
-    }
-  }
   if (envelope.error_code() != 0) {
     attempt->second.group->has_error_response = true;
     FinishAttempt(envelope.call_id(), Status(static_cast<arrow::StatusCode>(envelope.error_code()),
@@ -298,13 +266,11 @@ void Rpc::HandleResponse(Envelope envelope, std::vector<Bytes> payloads) {
   }
 }
 
-void Rpc::HandleProbe(const std::string& peer, const Envelope& probe,
-                      std::optional<Duration> bulk_silence) {
+void Rpc::HandleProbe(const std::string& peer, const Envelope& probe) {
   Envelope reply;
   for (const uint64_t call_id : probe.call_ids()) {
     if (!held_requests_.HasRequest(call_id)) reply.add_call_ids(call_id);
   }
-  if (bulk_silence && !reply.call_ids().empty()) reply.set_bulk_silence(bulk_silence->count());
   transport_.Send(peer, BuildFrame(Envelope::KIND_PROBE_REPLY, std::move(reply)));
 }
 

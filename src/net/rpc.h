@@ -64,9 +64,6 @@ class Rpc {
   template <typename Request>
   using Handler = std::function<Task<Reply<Request>>(Message<Request>)>;
 
-  // Gets the time at which the peer last received bytes of a large request, or of an earlier one.
-  using TransferCallback = std::function<void(Time)>;
-
   Rpc(Runtime& runtime, Transport& transport);
 
   // From now on, calls from other clusters are ignored.
@@ -89,15 +86,13 @@ class Rpc {
   }
 
   // Tries `peers` in order, suspected ones last, and returns the first success or the last error.
-  // Cancels the attempts that are still pending then. With `on_transfer`, the timeout of an attempt
-  // restarts at each time that is passed to it.
+  // Cancels the attempts that are still pending then.
   template <typename Request>
   Task<Reply<Request>> CallAny(std::vector<std::string> peers, Request request,
-                               CallTimeouts timeouts, std::vector<Bytes> payloads = {},
-                               TransferCallback on_transfer = nullptr) {
+                               CallTimeouts timeouts, std::vector<Bytes> payloads = {}) {
     RawMessage raw{request.SerializeAsString(), std::move(payloads)};
-    BUFTREE_CO_ASSIGN(raw, co_await CallAnyRaw(std::move(peers), GetMethod<Request>(),
-                                               std::move(raw), timeouts, std::move(on_transfer)));
+    BUFTREE_CO_ASSIGN(
+        raw, co_await CallAnyRaw(std::move(peers), GetMethod<Request>(), std::move(raw), timeouts));
     co_return Parse<typename Request::Response>(std::move(raw));
   }
 
@@ -133,7 +128,6 @@ class Rpc {
     std::vector<uint64_t> call_ids;
     Result<RawMessage> result = Status::IOError("no peer is available");
     bool has_error_response = false;
-    TransferCallback on_transfer;
   };
 
   struct Attempt {
@@ -144,10 +138,6 @@ class Rpc {
     std::optional<Frame> small_request;
     // When the event loop has caught up with the frames that arrived during the peer's silence.
     std::optional<Time> recheck_time;
-    // Set while a large request of a call with `on_transfer` may still arrive.
-    bool is_in_transit = false;
-    // Extends the timeout.
-    Duration transfer_duration{};
   };
 
   template <typename Request>
@@ -177,8 +167,7 @@ class Rpc {
   }
 
   Task<Result<RawMessage>> CallAnyRaw(std::vector<std::string> peers, std::string_view method,
-                                      RawMessage request, CallTimeouts timeouts,
-                                      TransferCallback on_transfer);
+                                      RawMessage request, CallTimeouts timeouts);
   uint64_t StartAttempt(const std::string& peer, const RawMessage& request,
                         const std::shared_ptr<CallGroup>& group);
   // Probes the attempt's peer, or fails the attempt, if that is due. Returns the next such time.
@@ -193,10 +182,7 @@ class Rpc {
   bool IsFromOtherCluster(const wire::RpcEnvelope& envelope) const;
   void HandleFrame(const std::string& peer, Frame frame);
   void HandleResponse(wire::RpcEnvelope envelope, std::vector<Bytes> payloads);
-  void HandleProbe(const std::string& peer, const wire::RpcEnvelope& probe,
-                   std::optional<Duration> bulk_silence);
-  // `reply` lists the attempt's request as unknown.
-  void RecordTransfer(Attempt& attempt, const wire::RpcEnvelope& reply);
+  void HandleProbe(const std::string& peer, const wire::RpcEnvelope& probe);
   void HandleDisconnect(const std::string& peer);
   Task<> HandleRequest(std::string peer, wire::RpcEnvelope envelope, std::vector<Bytes> payloads);
 

@@ -85,9 +85,7 @@ class TcpTransport final : public Transport {
       entry->second[index] = std::make_shared<TcpConnection>(
           static_cast<Channel>(index), budgets_[index], counters_,
           TcpConnection::Handlers{
-              [this, name, &peer = entry->second](Frame frame) {
-                frame.bulk_silence =
-                    peer[std::to_underlying(Channel::kBulk)]->GetTimeSinceReceive();
+              [this, name](Frame frame) {
                 if (handlers_.on_frame) handlers_.on_frame(name, std::move(frame));
               },
               [this, name](const Status& reason) { DisconnectPeer(name, reason); }});

@@ -3,12 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/runtime.h"
 
 namespace buftree {
 
@@ -19,9 +17,6 @@ constexpr size_t kMaxFramePayloadCount = 65536;
 struct Frame {
   std::string header;
   std::vector<Bytes> payloads;
-  // In a received frame: for how long no byte of a large frame has arrived from its sender, if the
-  // transport knows that.
-  std::optional<Duration> bulk_silence;
 };
 
 inline size_t CountFrameBytes(const Frame& frame) {

@@ -69,17 +69,6 @@ class RpcTest : public testing::Test {
 
   void StartCall(std::vector<std::string> peers) { client_.scope.Spawn(RunCall(std::move(peers))); }
 
-  // The request takes `transfer_duration` to arrive.
-  Task<> RunLargeCall(std::chrono::seconds transfer_duration) {
-    network_.LimitBulkRate("0", 64 * kKiB);
-    std::vector<std::string> peers = {"0"};
-    std::vector<Bytes> payloads = {
-        MakeBytes(std::string(transfer_duration.count() * 64 * kKiB, 'x'))};
-    const auto response = co_await client_.rpc.CallAny(std::move(peers), Fetch(), {2s, 2s},
-                                                       std::move(payloads), [](Time) {});
-    answers_.emplace_back(response.ok() ? "0" : "error");
-  }
-
   using Answers = std::vector<std::string>;
 
   Simulator simulator_{1};
@@ -88,27 +77,6 @@ class RpcTest : public testing::Test {
   std::deque<Process> servers_;
   Answers answers_;
 };
-
-TEST_F(RpcTest, TimeoutStartsAfterTheTransfer) {
-  client_.scope.Spawn(RunLargeCall(10s));
-  simulator_.RunFor(11s);
-  EXPECT_EQ(answers_, Answers{"0"});
-  servers_[0].delay = 1h;
-  client_.scope.Spawn(RunLargeCall(10s));
-  simulator_.RunFor(12100ms);
-  EXPECT_EQ(answers_, (Answers{"0", "error"}));
-}
-
-TEST_F(RpcTest, LostRequestDoesNotWaitForLaterTransfers) {
-  network_.SetConditions({.loss_probability = 1, .disconnect_hint_probability = 0});
-  client_.scope.Spawn(RunLargeCall(1s));
-  simulator_.RunFor(10ms);
-  network_.SetConditions({});
-  client_.scope.Spawn(RunLargeCall(1s));
-  client_.scope.Spawn(RunLargeCall(20s));
-  simulator_.RunFor(4s);
-  EXPECT_EQ(answers_, (Answers{"0", "error"}));
-}
 
 TEST_F(RpcTest, BusyPeerIsAwaitedAndProbedOnceForAllCalls) {
   servers_[0].delay = 8s;

@@ -4,8 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "net/frame_format.h"
-
 namespace buftree {
 
 class SimulatedNetwork::Endpoint final : public Transport {
@@ -82,16 +80,6 @@ class SimulatedNetwork::Endpoint final : public Transport {
     if (GetRandom().GenerateBool(network_.conditions_.reorder_probability)) {
       delay += GetRandom().GenerateDuration({}, network_.conditions_.max_reorder_delay);
     }
-    if (const auto rate = network_.bulk_rates_.find(peer); rate != network_.bulk_rates_.end()) {
-      Time& end_time = bulk_end_times_[peer];
-      if (CountFrameBytes(frame) > kMaxSmallBodyBytes) {
-        end_time = std::max(end_time, now + delay) +
-                   Duration(std::chrono::seconds(CountFrameBytes(frame))) /
-                       static_cast<int64_t>(rate->second);
-        delay = end_time - now;
-      }
-      frame.bulk_silence = std::max(now + delay - end_time, Duration::zero());
-    }
     if (auto reply = receiver.responder_ ? receiver.responder_(frame) : std::nullopt) {
       ScheduleReply(receiver, GetNameSeenBy(receiver, peer), *std::move(reply), delay);
     }
@@ -132,8 +120,6 @@ class SimulatedNetwork::Endpoint final : public Transport {
   uint64_t received_bytes_ = 0;
   // For each connected peer, when the last frame sent to it arrives.
   std::map<std::string, Time> last_arrival_times_;
-  // The same for large frames, if their rate is limited.
-  std::map<std::string, Time> bulk_end_times_;
 };
 
 std::unique_ptr<Transport> SimulatedNetwork::CreateTransport(SimulatedRuntime& runtime,

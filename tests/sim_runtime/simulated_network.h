@@ -57,11 +57,6 @@ class SimulatedNetwork {
     closed_addresses_.clear();
   }
 
-  // Limits the rate of large frames on each connection to `address`. Small frames pass them.
-  void LimitBulkRate(const std::string& address, size_t bytes_per_second) {
-    bulk_rates_[address] = bytes_per_second;
-  }
-
  private:
   class Endpoint;
 
@@ -81,7 +76,6 @@ class SimulatedNetwork {
   std::unordered_map<std::string, Endpoint*> endpoints_;
   std::vector<OneWayPartition> partitions_;
   std::unordered_set<std::string> closed_addresses_;
-  std::unordered_map<std::string, size_t> bulk_rates_;
 };
 
 }  // namespace buftree

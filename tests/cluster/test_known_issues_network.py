@@ -1,4 +1,4 @@
-"""Uploads over slow links to the nodes."""
+"""Open bugs on slow networks."""
 
 import contextlib
 import random
@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
 from bounded_cluster import open_bounded_cluster
 
 _PROXY_BYTES_PER_SECOND = 100_000
@@ -51,11 +52,14 @@ def _insert_proxy(node_arguments: list[str]) -> Iterator[_SlowProxy]:
             proxy.shutdown()
 
 
+@pytest.mark.xfail(
+    reason="a batch is refused if one of its segments takes over 5 s to reach a node",
+    raises=AssertionError,
+)
 def test_batch_is_saved_over_slow_links(tmp_path: Path) -> None:
     generator = random.Random(1)
     rows = "".join(f"{generator.getrandbits(63)}\n" for _ in range(300_000))
-    # The transfer alone takes about 25 s.
-    with open_bounded_cluster(tmp_path, 300) as cluster, contextlib.ExitStack() as stack:
+    with open_bounded_cluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
         cluster.run_command("cluster", "start", "--nodes=2")
         cluster.create_table("records")
         command_lines = cluster.read_command_lines()
