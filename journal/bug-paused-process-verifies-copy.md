@@ -16,6 +16,9 @@
 - **Fix.** Before a quorum forms, the running member restarts and sees every directory. If they depend on a copy, its coordinator exits, and waits for the nodes at its next start.
 - **Not chosen.** Verifying again in the running process. It would have to end its term, and to tell a term in the copy from one that began afterwards.
 - **Cost.** That coordinator must be started again, which its systemd unit does.
+- **Open.** An independent test found that this fails if the paused coordinator was the active one, in 5 of 5 runs. From the code, the restored ones follow it before etcd has
+  a quorum, take the log as verified, and no longer report their copies. A standby would have to tell a term that began after its start from an older one.
+  `RestoredLogTest.ActiveCoordinatorDoesNotVerifyACopy` has the expected failure.
 - **Lead.** With copies taken from running coordinators, a sequence number repeated in 1 of 3 runs although the third coordinator had been restarted. A coordinator can become
   active before its supervisor has judged the store. That was not reproduced with consistent copies.
 - **Test.** `MemberSupervisorTest.RunningMemberMustRestartOnceBothOthersAreCopies`.

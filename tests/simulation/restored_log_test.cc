@@ -5,6 +5,8 @@
 #include <memory>
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -173,6 +175,23 @@ TEST_F(RestoredLogTest, RunningProcessesDoNotVerifyACopy) {
   StartAllProcesses();
   SubmitUntilSaved(MakeInserts(0, 10));
   ReadTable();
+}
+
+// Known issue; see journal/bug-paused-process-verifies-copy.md.
+TEST_F(RestoredLogTest, ActiveCoordinatorDoesNotVerifyACopy) {
+  KillNodes(0);
+  KillNodes(2);
+  Process& active = GetActiveCoordinator();
+  *is_store_copied_ = true;
+  for (const auto& process : cluster_->processes()) {
+    if (process->role != Role::kCoordinator || process.get() == &active) continue;
+    cluster_->KillProcess(*process);
+    cluster_->StartProcess(*process);
+  }
+  RunFor(seconds(5));
+  cluster_->KillProcess(active);
+  RunFor(seconds(20));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsRefusal(OpenSession())), "IsRefusal");
 }
 
 TEST_F(RestoredLogTest, EmptyDirectoryStandsInForALostOne) {
