@@ -13,7 +13,8 @@
 - **Found by** an independent test of that fix.
 - **Symptom.** The same, if one coordinator was paused and cut off since before the copy, and the other two were restored.
 - **Cause.** A coordinator judges the store's origin once, at its start, and begins no verification once it has followed the log.
-- **Fix.** Before a quorum forms, the running member restarts and sees every directory. If they depend on a copy, its coordinator exits, and waits for the nodes at its next start.
+- **Fix.** Before a quorum forms, the running member sees every directory. If they depend on a copy, its coordinator exits, and waits for the nodes at its next start.
+- **A failed attempt** checked only after etcd had stopped. Its test failed in a full CI run, in which the two copies had formed a quorum by then.
 - **Not chosen.** Verifying again in the running process. It would have to end its term, and to tell a term in the copy from one that began afterwards.
 - **Cost.** That coordinator must be started again, which its systemd unit does.
 - **Open.** An independent test found that this fails if the paused coordinator was the active one, in 5 of 5 runs. From the code, the restored ones follow it before etcd has
