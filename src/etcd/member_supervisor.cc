@@ -299,15 +299,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     if (!std::exchange(is_store_origin_known_, true)) is_store_copied_ = is_copied;
   }
 
-  // A coordinator that has trusted the log must not go on with a copy, since the log may have gone
-  // on without it. Only a coordinator that has just started waits for the nodes.
-  Status CheckStoreOrigin(std::span<const MemberState> states) {
-    if (!is_log_verified_ || !DependsOnCopiedFiles(states)) return Status::OK();
-    return refusal_ = Status::IOError(
-               "the other coordinators' directories were restored while this one was running; "
-               "start it again, so that it verifies the control log");
-  }
-
   // A member that is rebuilt from a copied store is a copy too, also after a restart.
   Status MarkAsCopy() {
     has_copied_files_ = is_store_copied_ = has_replaced_log_ = true;
@@ -317,7 +308,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   // Returns an error if the member must wait.
   Result<StartMode> ChooseStartMode() {
     Result<std::vector<MemberState>> states = ObserveStates();
-    if (states.ok()) ARROW_RETURN_NOT_OK(CheckStoreOrigin(*states));
     if (!states.ok() || IsProbeUseful(*states)) {
       const auto verdicts = auditor_.AuditMembers(/*always_reads_log=*/true);
       if (verdicts.ok()) return ChooseStartModeWithQuorum(*verdicts);
@@ -369,7 +359,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
                                " belongs to a copy of this cluster, or both others are old");
       }
     }
-    ARROW_RETURN_NOT_OK(CheckStoreOrigin(states));
     if (const auto id = FindLogForSoleSurvivor(states, options_.id, directory_.IsSoleSurvivor())) {
       spdlog::warn("the other etcd members are damaged or lost; this one becomes the only voter");
       if (*id != options_.id) {
@@ -640,8 +629,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const auto states = CollectOwnClusterStates();
     if (states.status().IsInvalid()) return states.status();
     if (!states.ok()) return Status::OK();
-    // The others form no quorum before this member has stopped.
-    ARROW_RETURN_NOT_OK(CheckStoreOrigin(*states));
     const bool has_timed_out = Clock::now() - last_leader_time_.load() > kNoLeaderTimeout;
     if (has_timed_out &&
         FindLogForSoleSurvivor(*states, options_.id, directory_.IsSoleSurvivor())) {

@@ -115,8 +115,6 @@ class EtcdCluster {
 
   const MemberSupervisor& GetSupervisor(uint32_t id) const { return *supervisors_[id]; }
 
-  void RecordLogVerification(uint32_t id) { supervisors_[id]->RecordLogVerification(); }
-
   std::optional<int> GetEtcdPid(uint32_t id) const { return supervisors_[id]->GetEtcdPid(); }
 
   void SignalEtcd(uint32_t id, int signal_number) const {

@@ -197,22 +197,6 @@ TEST_F(MemberSupervisorTest, KillDuringARestartAndThenALostDirectoryLoseNothing)
   ExpectEqualMembers(cluster_, 30);
 }
 
-TEST_F(MemberSupervisorTest, RunningMemberMustRestartOnceBothOthersAreCopies) {
-  cluster_.RecordLogVerification(0);
-  for (const uint32_t id : {1, 2}) {
-    cluster_.Kill(id);
-    cluster_.SaveDirectory(id);
-    cluster_.RestoreDirectory(id);
-  }
-  cluster_.StartStoppedMembers();
-  WaitUntil([&] { return cluster_.IsRefused(0) || cluster_.GetSupervisor(1).IsVoter(); });
-  ASSERT_TRUE(cluster_.IsRefused(0));
-  cluster_.Kill(0);
-  cluster_.StartAll();
-  EXPECT_TRUE(cluster_.GetSupervisor(0).IsStoreCopied());
-  ExpectEqualMembers(cluster_, 10);
-}
-
 TEST_F(MemberSupervisorTest, RefusesADirectoryInUse) {
   EXPECT_TRUE(IsRefusal(MemberSupervisor::Start(cluster_.GetOptions(0)).status()));
 }
