@@ -13,13 +13,13 @@ include(cmake/modules.cmake)
 enable_testing()
 
 # Each module depends only on modules before it.
-foreach(module base os security io record tree net log control round node coordinator etcd gateway flight
-               columnar input client output sort console cluster deploy monitor bench cli
-               rocksdb_flood)
+foreach(module base os security io block record tree net log control round node coordinator etcd gateway
+               flight columnar input client output sort console cluster deploy monitor bench cli)
   add_subdirectory(src/${module})
 endforeach()
 
 add_subdirectory(benchmarks/heap_profile)
+add_subdirectory(benchmarks/rocksdb_flood)
 add_subdirectory(benchmarks/tree_model)
 
 file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

@@ -14,7 +14,12 @@ if(BUFTREE_PRECOMPILE_HEADER)
   file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/precompiled.cc CONTENT "")
   add_library(precompiled_header OBJECT ${PROJECT_BINARY_DIR}/precompiled.cc)
   target_link_libraries(precompiled_header PRIVATE ${precompiled_libraries})
-  target_precompile_headers(precompiled_header PRIVATE ${CMAKE_CURRENT_LIST_DIR}/precompiled.h)
+  # The header that CMake generates must contain no path, or checkouts share no object in ccache.
+  set(header_list ${CMAKE_CURRENT_LIST_DIR}/precompiled.h)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${header_list})
+  file(STRINGS ${header_list} precompiled_headers REGEX "^#include ")
+  list(TRANSFORM precompiled_headers REPLACE "^#include " "")
+  target_precompile_headers(precompiled_header PRIVATE ${precompiled_headers})
 endif()
 
 function(use_precompiled_header target)
@@ -25,16 +30,16 @@ function(use_precompiled_header target)
 endfunction()
 
 # Defines the static library buftree_<name> from the .cc and .proto files of the current
-# directory, except main.cc. The remaining arguments are its link dependencies.
+# directory and its subdirectories, except main.cc. The remaining arguments are its link dependencies.
 function(add_buftree_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(buftree_${name} STATIC ${sources})
   target_include_directories(buftree_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(buftree_${name} PUBLIC ${ARGN})
   use_precompiled_header(buftree_${name})
 
-  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS *.proto)
   if(schemas)
     set(generated_directory ${PROJECT_BINARY_DIR}/generated)
     file(MAKE_DIRECTORY ${generated_directory})

@@ -76,4 +76,4 @@ gRPC then waits 60 s for a ping's acknowledgement. That was not measured here; t
 - `EIO` from a tree block counts as damage and is repaired. From a log segment it does not: the other
   holder serves the segment, and no new copy is made. Treating it as damage would delete both copies
   after a transient error on both holders. `EIO` during log recovery stops the node.
-- OpenSSL does not renew TLS 1.3 keys by itself. [The servers now do](bug-tls-key-record-limit.md).
+- OpenSSL does not renew TLS 1.3 keys by itself. [The servers now do](bugs/tls-key-record-limit.md).

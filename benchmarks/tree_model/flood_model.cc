@@ -11,7 +11,8 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// These follow `buftree bench flood`, src/coordinator/admission.cc and src/node/memory_plan.h.
+// These follow `buftree bench flood`, src/coordinator/admission/admission.cc and
+// src/node/memory_plan.h.
 constexpr uint64_t kMaxPendingBatchCount = 32;
 constexpr double kBacklogBytes = 8 * 4 * kMiB;
 constexpr double kSegmentCacheFraction = 8.0 / 55;

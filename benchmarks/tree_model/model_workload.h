@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "record/entry.h"
+#include "block/entry.h"
 #include "sim_runtime/random.h"
 #include "tree_model/model_options.h"
 

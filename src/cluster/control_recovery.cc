@@ -10,7 +10,7 @@
 
 #include "console/command.h"
 #include "console/progress_bar.h"
-#include "coordinator/log_recovery.h"
+#include "coordinator/sequencing/log_recovery.h"
 #include "io/asio_runtime.h"
 #include "net/tcp_transport.h"
 #include "security/credentials.h"

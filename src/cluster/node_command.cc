@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "block/workspace.h"
 #include "cluster/commands.h"
 #include "cluster/server_process.h"
 #include "cluster/tuning_options.h"
@@ -10,7 +11,6 @@
 #include "io/direct_file_system.h"
 #include "node/node.h"
 #include "os/machine.h"
-#include "record/workspace.h"
 
 namespace buftree {
 namespace {

@@ -21,10 +21,10 @@
 #include <parquet/exception.h>
 
 #include "base/bytes.h"
+#include "block/entry.h"
 #include "columnar/chunk_values.h"
 #include "columnar/dictionary.h"
 #include "columnar/integer_encoding.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

@@ -13,7 +13,7 @@
 #include <parquet/exception.h>
 
 #include "base/bytes.h"
-#include "record/entry.h"
+#include "block/entry.h"
 
 namespace buftree {
 namespace {

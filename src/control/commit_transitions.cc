@@ -125,14 +125,14 @@ Status CheckHolders(const ControlState& state, const Holders& holders, const Seg
     if (node == nullptr || node->incarnation() != holder.incarnation()) {
       return MakeRefusal("node ", holder.node(), " restarted while it held part of the batch");
     }
-    if (state.entry_version >= 3 && !state.IsLasting(holder.node())) {
+    if (state.entry_version >= 3 && !state.IsActiveAndNotDown(holder.node())) {
       return MakeRefusal("node ", holder.node(),
                          node->mode() == wire::NODE_MODE_ACTIVE ? " went down" : " was drained",
                          " while it held part of the batch");
     }
   }
   if (state.entry_version < 3) return Status::OK();
-  const NodeFilter is_lasting = [&](NodeId node) { return state.IsLasting(node); };
+  const NodeFilter is_lasting = [&](NodeId node) { return state.IsActiveAndNotDown(node); };
   for (const wire::SegmentRecord& segment : segments) {
     // The gateway may not have known yet that a node has moved to another host.
     if (std::cmp_less(CountHosts(state, segment.holders(), is_lasting), segment.holders_size())) {

@@ -100,7 +100,7 @@ bool ControlState::IsDown(NodeId node) const {
   return record == nullptr || record->state() == wire::NODE_STATE_DOWN;
 }
 
-bool ControlState::IsLasting(NodeId node) const {
+bool ControlState::IsActiveAndNotDown(NodeId node) const {
   return !IsDown(node) && nodes.at(node).mode() == wire::NODE_MODE_ACTIVE;
 }
 
@@ -180,7 +180,7 @@ bool ControlState::IsBatchLive(const wire::BatchRecord& batch) const {
 
 bool ControlState::LacksHolders(const wire::BatchRecord& batch,
                                 const wire::SegmentRecord& segment) const {
-  const auto is_lasting = [this](NodeId holder) { return IsLasting(holder); };
+  const auto is_lasting = [this](NodeId holder) { return IsActiveAndNotDown(holder); };
   return IsSegmentLive(batch, segment) &&
          buftree::CountMissingCopies(*this, segment, is_lasting) > 0;
 }

@@ -79,9 +79,9 @@ struct ControlState {
   bool IsUp(NodeId node) const;
   bool IsDown(NodeId node) const;
   // Returns whether `node` is neither down nor draining.
-  bool IsLasting(NodeId node) const;
+  bool IsActiveAndNotDown(NodeId node) const;
   // Returns whether `node` is up and not draining.
-  bool CanTakeData(NodeId node) const { return IsUp(node) && IsLasting(node); }
+  bool CanTakeData(NodeId node) const { return IsUp(node) && IsActiveAndNotDown(node); }
   // Returns whether `node` shares a host with one of `others`.
   bool SharesHost(NodeId node, std::span<const NodeId> others) const;
   // Returns `chosen`, extended to replication_factor nodes on different hosts if possible. Takes

@@ -32,7 +32,7 @@ bool HoldsBackfillStart(const wire::Shard& shard, BackfillStart lowest) {
 }  // namespace
 
 Directory::Directory(const std::vector<ShardPointer>& shards)
-    : cache_(std::make_shared<DutyRangeCache>()), version_(cache_->AddVersion()) {
+    : cache_(std::make_shared<RoleRangeCache>()), version_(cache_->AddVersion()) {
   for (const ShardPointer& shard : shards) shards_.InsertShard(size(), shard);
   unreachable_ranges_ = std::make_shared<RangeSet>(GetShardRanges(shards_.FindUnreachableShards()));
   backfill_start_ = shards_.FindBackfillStart();
@@ -46,14 +46,14 @@ Directory::Directory(const Directory& earlier)
       backfill_start_(earlier.backfill_start_),
       cache_(earlier.cache_),
       version_(cache_->AddVersion()) {
-  DutyRangeCache::Sets sets = cache_->GetSets(earlier.version_);
+  RoleRangeCache::Sets sets = cache_->GetSets(earlier.version_);
   const bool has_all_sets = sets.size() == cache_->used_keys().size();
   cache_->GetSets(version_) = std::move(sets);
   if (has_all_sets) return;
   // A round's version is asked for its sets only after it has been copied. Without this, every
   // version would build them again.
-  for (const auto [duty, first_node, node_count] : cache_->used_keys()) {
-    GetRanges(duty, {first_node, node_count});
+  for (const auto [replica_role, first_node, node_count] : cache_->used_keys()) {
+    GetRanges(replica_role, {first_node, node_count});
   }
 }
 
@@ -96,18 +96,19 @@ std::ranges::iota_view<size_t, size_t> Directory::FindShards(const KeyRange& ran
   return indexes;
 }
 
-std::shared_ptr<const RangeSet> Directory::GetSharedRanges(Duty duty, NodeSpan nodes) const {
-  const DutyRangeCache::Key key(duty, nodes.first, nodes.count);
+std::shared_ptr<const RangeSet> Directory::GetSharedRanges(ReplicaRole replica_role,
+                                                           NodeSpan nodes) const {
+  const RoleRangeCache::Key key(replica_role, nodes.first, nodes.count);
   std::shared_ptr<RangeSet>& ranges = cache_->GetSets(version_)[key];
   if (ranges == nullptr) {
-    ranges = std::make_shared<RangeSet>(FindRanges(duty, nodes));
+    ranges = std::make_shared<RangeSet>(FindRanges(replica_role, nodes));
     cache_->used_keys().insert(key);
   }
   return ranges;
 }
 
-RangeSet Directory::FindRanges(Duty duty, NodeSpan nodes) const {
-  return GetShardRanges(shards_.FindShards(duty, nodes));
+RangeSet Directory::FindRanges(ReplicaRole replica_role, NodeSpan nodes) const {
+  return GetShardRanges(shards_.FindShards(replica_role, nodes));
 }
 
 RangeSet Directory::GetShardRanges(const std::vector<size_t>& indexes) const {
@@ -157,10 +158,10 @@ void Directory::UpdateRangeSets(const KeyRange& range, const wire::Shard& before
     SetMembership(unreachable_ranges_, range, IsUnreachable(after));
   }
   for (auto& [key, ranges] : cache_->GetSets(version_)) {
-    const auto [duty, first_node, node_count] = key;
-    const bool has_duty = HasDuty(after, {first_node, node_count}, duty);
-    if (has_duty != HasDuty(before, {first_node, node_count}, duty)) {
-      SetMembership(ranges, range, has_duty);
+    const auto [replica_role, first_node, node_count] = key;
+    const bool has_replica_role = HasReplicaRole(after, {first_node, node_count}, replica_role);
+    if (has_replica_role != HasReplicaRole(before, {first_node, node_count}, replica_role)) {
+      SetMembership(ranges, range, has_replica_role);
     }
   }
 }

@@ -12,7 +12,7 @@
 
 #include "base/key_range.h"
 #include "base/work_counters.h"
-#include "control/duty_range_cache.h"
+#include "control/role_range_cache.h"
 #include "control/shard.h"
 #include "control/shard_sequence.h"
 
@@ -23,7 +23,7 @@ namespace buftree {
 class Directory {
  public:
   using ShardPointer = buftree::ShardPointer;
-  using Duty = buftree::Duty;
+  using ReplicaRole = buftree::ReplicaRole;
   using Delta = ShardSequence::Delta;
 
   Directory() : Directory(std::vector<ShardPointer>{std::make_shared<wire::Shard>()}) {}
@@ -45,21 +45,23 @@ class Directory {
   // Returns the indexes of the shards that overlap `range`, which is not empty.
   std::ranges::iota_view<size_t, size_t> FindShards(const KeyRange& range = {}) const;
 
-  // Returns the keys for which one of `nodes` has `duty`. Valid until the next edit of this
+  // Returns the keys for which one of `nodes` has `replica_role`. Valid until the next edit of this
   // version, and never across a suspension. The versions share a cache, so all must be copied,
   // edited and passed to GetRanges on one thread.
-  const RangeSet& GetRanges(Duty duty, NodeSpan nodes) const {
-    return *GetSharedRanges(duty, nodes);
+  const RangeSet& GetRanges(ReplicaRole replica_role, NodeSpan nodes) const {
+    return *GetSharedRanges(replica_role, nodes);
   }
   // The same set, which stays valid and unchanged as long as a copy of the pointer is kept.
-  std::shared_ptr<const RangeSet> GetSharedRanges(Duty duty, NodeSpan nodes) const;
+  std::shared_ptr<const RangeSet> GetSharedRanges(ReplicaRole replica_role, NodeSpan nodes) const;
 
   // Unlike GetRanges, these keep nothing per node, and so suit callers that ask about any node.
-  RangeSet FindRanges(Duty duty, NodeSpan nodes) const;
-  RangeSet FindReplicaRanges(NodeId node) const { return FindRanges(Duty::kReplica, {node}); }
+  RangeSet FindRanges(ReplicaRole replica_role, NodeSpan nodes) const;
+  RangeSet FindReplicaRanges(NodeId node) const {
+    return FindRanges(ReplicaRole::kReplica, {node});
+  }
   // Returns ascending indexes.
   std::vector<size_t> FindReplicaShards(NodeId node) const {
-    return shards_.FindShards(Duty::kReplica, {node});
+    return shards_.FindShards(ReplicaRole::kReplica, {node});
   }
   bool HasReplicas(NodeId node) const { return shards_.HasReplicas(node); }
   bool HasIncompleteReplicas(NodeId node) const { return shards_.HasIncompleteReplicas(node); }
@@ -91,7 +93,7 @@ class Directory {
   // Edits keep these current.
   std::shared_ptr<RangeSet> unreachable_ranges_;
   BackfillStart backfill_start_;
-  std::shared_ptr<DutyRangeCache> cache_;
+  std::shared_ptr<RoleRangeCache> cache_;
   uint64_t version_;
 };
 

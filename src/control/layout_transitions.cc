@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "block/entry.h"
 #include "control/horizon.h"
 #include "control/transitions.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

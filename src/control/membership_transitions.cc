@@ -120,8 +120,8 @@ void RememberDirectory(const ControlState& state, wire::NodeRecord& record, uint
                                        })
                     .begin(),
                 formers.end());
-  const RangeSet ranges =
-      state.directory->FindRanges(Directory::Duty::kCompleteReplica, {record.process().id()});
+  const RangeSet ranges = state.directory->FindRanges(Directory::ReplicaRole::kCompleteReplica,
+                                                      {record.process().id()});
   if (ranges.IsEmpty()) return;
   wire::FormerDirectory& former = *formers.Add();
   former.set_id(record.directory_id());
@@ -131,14 +131,14 @@ void RememberDirectory(const ControlState& state, wire::NodeRecord& record, uint
 }
 
 // REQUIRES: `record` is still that of a process of a version before 0.3.0.
-void RememberReleasedDirectory(const ControlState& state, wire::NodeRecord& record) {
-  wire::ReleasedDirectory& released = *record.mutable_released_directory();
+void RememberLegacyCheckpointRanges(const ControlState& state, wire::NodeRecord& record) {
+  wire::LegacyCheckpointRanges& released = *record.mutable_released_directory();
   *released.mutable_required_checkpoint() = record.required_checkpoint();
   released.set_last_incarnation(record.incarnation());
   // A layout change moves records without a backfill, so it raises no required checkpoint.
   if (state.cluster.last_layout_id() != 0) released.set_min_round(state.cluster.durable_round());
-  *released.mutable_complete_ranges() = ToWire(
-      state.directory->FindRanges(Directory::Duty::kCompleteReplica, {record.process().id()}));
+  *released.mutable_complete_ranges() = ToWire(state.directory->FindRanges(
+      Directory::ReplicaRole::kCompleteReplica, {record.process().id()}));
 }
 
 // Makes the node's record and replicas describe the directory that it has registered with.
@@ -170,7 +170,7 @@ void ReplaceDirectory(ControlState& state, wire::NodeRecord& record,
 }
 
 void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state,
-                     LostAnswers& lost_answers) {
+                     RangesToRequery& lost_answers) {
   wire::NodeRecord& record = state.nodes.at(node);
   const bool was_up = record.state() == wire::NODE_STATE_UP;
   record.set_state(new_state);
@@ -193,7 +193,7 @@ void EraseFencedOutcomes(ControlState& state, uint64_t incarnation) {
 Status CheckDrain(const ControlState& state, NodeId node) {
   std::set<std::string_view> hosts;
   for (const auto& [other, record] : state.nodes) {
-    if (other != node && state.IsLasting(other)) hosts.insert(record.process().host());
+    if (other != node && state.IsActiveAndNotDown(other)) hosts.insert(record.process().host());
   }
   if (hosts.size() >= state.cluster.replication_factor()) return Status::OK();
   return Status::Invalid("without node ", node, " the active nodes are on ", hosts.size(),
@@ -216,7 +216,7 @@ std::vector<NodeId> FindLastingHolders(const ControlState& state,
                                        const wire::SegmentRecord& segment) {
   std::vector<NodeId> holders;
   for (const NodeId holder : segment.holders()) {
-    if (state.IsLasting(holder) &&
+    if (state.IsActiveAndNotDown(holder) &&
         (state.entry_version < 3 || !state.SharesHost(holder, holders))) {
       holders.push_back(holder);
     }
@@ -232,7 +232,7 @@ uint64_t AllocateIncarnation(ControlState& state) {
 }  // namespace
 
 Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
-                    LostAnswers& lost_answers) {
+                    RangesToRequery& lost_answers) {
   const NodeId node = command.process().id();
   const wire::NodeRecord* previous = state.FindNode(node);
   if ((previous != nullptr ? previous->incarnation() : 0) != command.previous_incarnation()) {
@@ -248,7 +248,7 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   // Processes name their version since 0.3.0.
   if (state.entry_version >= 3 && previous != nullptr && record.process().version().empty() &&
       !command.process().version().empty()) {
-    RememberReleasedDirectory(state, record);
+    RememberLegacyCheckpointRanges(state, record);
   }
   *record.mutable_process() = command.process();
   record.set_incarnation(AllocateIncarnation(state));
@@ -267,7 +267,7 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
 }
 
 void SetNodeState(ControlState& state, const wire::SetNodeState& command,
-                  LostAnswers& lost_answers) {
+                  RangesToRequery& lost_answers) {
   const wire::NodeRecord* record = state.FindNode(command.node());
   // A node leaves the down state only by registering, which discards its queries.
   if (record != nullptr && record->incarnation() == command.incarnation() &&

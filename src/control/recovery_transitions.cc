@@ -19,7 +19,7 @@ constexpr uint64_t kMaxNumbersPerEntry = 100'000;
 constexpr uint64_t kMaxIncarnation = uint64_t{1} << (64 - kRequestCounterBits);
 
 void MarkProcessesDown(ControlState& state) {
-  LostAnswers lost_answers;
+  RangesToRequery lost_answers;
   for (const auto& [node, record] : state.nodes) {
     wire::SetNodeState command;
     command.set_node(node);

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "base/work_counters.h"
+#include "block/entry.h"
 #include "control/transitions.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

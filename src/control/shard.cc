@@ -71,19 +71,20 @@ std::vector<NodeId> GetCopySources(const wire::Shard& shard) {
   return nodes;
 }
 
-Duties GetDuties(const wire::Shard& shard, const wire::Replica& replica) {
-  Duties duties = GetDutyBit(Duty::kReplica);
-  if (IsComplete(replica)) duties |= GetDutyBit(Duty::kCompleteReplica);
-  if (!replica.is_retiring()) duties |= GetDutyBit(Duty::kLastingReplica);
+ReplicaRoles GetReplicaRoles(const wire::Shard& shard, const wire::Replica& replica) {
+  ReplicaRoles replica_roles = GetRoleBit(ReplicaRole::kReplica);
+  if (IsComplete(replica)) replica_roles |= GetRoleBit(ReplicaRole::kCompleteReplica);
+  if (!replica.is_retiring()) replica_roles |= GetRoleBit(ReplicaRole::kLastingReplica);
   if (shard.has_query_node() && shard.query_node() == replica.node()) {
-    duties |= GetDutyBit(Duty::kQueryNode);
+    replica_roles |= GetRoleBit(ReplicaRole::kQueryNode);
   }
-  return duties;
+  return replica_roles;
 }
 
-bool HasDuty(const wire::Shard& shard, NodeSpan nodes, Duty duty) {
+bool HasReplicaRole(const wire::Shard& shard, NodeSpan nodes, ReplicaRole replica_role) {
   return std::ranges::any_of(shard.replicas(), [&](const wire::Replica& replica) {
-    return nodes.Contains(replica.node()) && (GetDuties(shard, replica) & GetDutyBit(duty)) != 0;
+    return nodes.Contains(replica.node()) &&
+           (GetReplicaRoles(shard, replica) & GetRoleBit(replica_role)) != 0;
   });
 }
 

@@ -58,22 +58,24 @@ struct NodeSpan {
 using ShardPointer = std::shared_ptr<const wire::Shard>;
 
 // What a node may do for the keys of a shard.
-enum class Duty : uint8_t {
+enum class ReplicaRole : uint8_t {
   kReplica,          // Receives the updates.
   kCompleteReplica,  // Holds every version.
   kLastingReplica,   // Is not retiring.
   kQueryNode,
 };
 
-// A set of duties, as the sum of their GetDutyBit values.
-using Duties = uint8_t;
+// A set of roles, as the sum of their GetRoleBit values.
+using ReplicaRoles = uint8_t;
 
-constexpr Duties GetDutyBit(Duty duty) { return 1U << static_cast<uint8_t>(duty); }
+constexpr ReplicaRoles GetRoleBit(ReplicaRole replica_role) {
+  return 1U << static_cast<uint8_t>(replica_role);
+}
 
 // REQUIRES: `replica` belongs to `shard`.
-Duties GetDuties(const wire::Shard& shard, const wire::Replica& replica);
-// Returns whether one of `nodes` has `duty`.
-bool HasDuty(const wire::Shard& shard, NodeSpan nodes, Duty duty);
+ReplicaRoles GetReplicaRoles(const wire::Shard& shard, const wire::Replica& replica);
+// Returns whether one of `nodes` has `replica_role`.
+bool HasReplicaRole(const wire::Shard& shard, NodeSpan nodes, ReplicaRole replica_role);
 
 // Returns whether `shard` belongs to a table, but no node can answer its queries.
 inline bool IsUnreachable(const wire::Shard& shard) {

@@ -50,8 +50,8 @@ class ShardSequence::Cursor {
 void ShardSequence::Chunk::InsertShard(size_t offset, ShardPointer shard) {
   for (ReplicaReference& replica : replicas) replica.offset += replica.offset >= offset ? 1 : 0;
   for (const wire::Replica& replica : shard->replicas()) {
-    replicas.insert(FindFirstReplica(replica.node()),
-                    {replica.node(), static_cast<uint8_t>(offset), GetDuties(*shard, replica)});
+    replicas.insert(FindFirstReplica(replica.node()), {replica.node(), static_cast<uint8_t>(offset),
+                                                       GetReplicaRoles(*shard, replica)});
   }
   backfill_start.Include(GetBackfillStart(*shard));
   unreachable_count += IsUnreachable(*shard) ? 1 : 0;
@@ -68,7 +68,7 @@ ShardPointer ShardSequence::Chunk::ExtractShard(size_t offset) {
   if (GetBackfillStart(*shard) == BackfillStart()) return shard;
   backfill_start = {};
   for (const ReplicaReference& replica : replicas) {
-    if ((replica.duties & GetDutyBit(Duty::kCompleteReplica)) != 0) continue;
+    if ((replica.replica_roles & GetRoleBit(ReplicaRole::kCompleteReplica)) != 0) continue;
     CountWork(Work::kScannedShards);
     backfill_start.Include(GetBackfillStart(*shards[replica.offset]));
   }
@@ -97,12 +97,12 @@ size_t ShardSequence::CountShardsUpTo(std::string_view key) const {
          (std::ranges::partition_point(shards, starts_by_key) - shards.begin());
 }
 
-std::vector<size_t> ShardSequence::FindShards(Duty duty, NodeSpan nodes) const {
+std::vector<size_t> ShardSequence::FindShards(ReplicaRole replica_role, NodeSpan nodes) const {
   std::vector<size_t> indexes;
   for (const auto [chunk, first_index] : std::views::zip(chunks_, first_indexes_)) {
     for (auto replica = chunk->FindFirstReplica(nodes.first);
          replica != chunk->replicas.end() && nodes.Contains(replica->node); ++replica) {
-      if ((replica->duties & GetDutyBit(duty)) != 0) {
+      if ((replica->replica_roles & GetRoleBit(replica_role)) != 0) {
         indexes.push_back(first_index + replica->offset);
       }
     }
@@ -125,11 +125,13 @@ std::vector<size_t> ShardSequence::FindUnreachableShards() const {
   return indexes;
 }
 
-bool ShardSequence::HasReplicaWithout(Duties duties, NodeId node) const {
+bool ShardSequence::HasReplicaWithout(ReplicaRoles replica_roles, NodeId node) const {
   return std::ranges::any_of(chunks_, [&](const auto& chunk) {
     return std::ranges::any_of(
         std::ranges::equal_range(chunk->replicas, node, {}, &ReplicaReference::node),
-        [duties](const ReplicaReference& replica) { return (replica.duties & duties) == 0; });
+        [replica_roles](const ReplicaReference& replica) {
+          return (replica.replica_roles & replica_roles) == 0;
+        });
   });
 }
 

@@ -34,11 +34,11 @@ class ShardSequence {
   size_t CountShardsUpTo(std::string_view key) const;
 
   // These return ascending indexes.
-  std::vector<size_t> FindShards(Duty duty, NodeSpan nodes) const;
+  std::vector<size_t> FindShards(ReplicaRole replica_role, NodeSpan nodes) const;
   std::vector<size_t> FindUnreachableShards() const;
   bool HasReplicas(NodeId node) const { return HasReplicaWithout(0, node); }
   bool HasIncompleteReplicas(NodeId node) const {
-    return HasReplicaWithout(GetDutyBit(Duty::kCompleteReplica), node);
+    return HasReplicaWithout(GetRoleBit(ReplicaRole::kCompleteReplica), node);
   }
   BackfillStart FindBackfillStart() const;
 
@@ -60,7 +60,7 @@ class ShardSequence {
     NodeId node = 0;
     // Of the shard in its chunk.
     uint8_t offset = 0;
-    Duties duties = 0;
+    ReplicaRoles replica_roles = 0;
   };
 
   // Never empty.
@@ -80,8 +80,8 @@ class ShardSequence {
 
   class Cursor;
 
-  // Returns whether `node` has a replica with none of `duties`.
-  bool HasReplicaWithout(Duties duties, NodeId node) const;
+  // Returns whether `node` has a replica with none of `roles`.
+  bool HasReplicaWithout(ReplicaRoles replica_roles, NodeId node) const;
   // Returns the chunk's index and the offset in it. REQUIRES: there is a chunk.
   std::pair<size_t, size_t> LocateShard(size_t index) const;
   Chunk& GetMutableChunk(size_t chunk_index);

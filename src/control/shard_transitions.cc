@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "block/entry.h"
 #include "control/transitions.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "block/entry.h"
 #include "control/control_state.h"
 #include "control/unfilled_ranges.h"
 #include "control/unreachable_keys.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

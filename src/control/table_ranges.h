@@ -4,8 +4,8 @@
 #include <limits>
 
 #include "base/key_range.h"
+#include "block/entry.h"
 #include "control/layout.h"
-#include "record/entry.h"
 
 namespace buftree {
 

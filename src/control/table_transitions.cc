@@ -5,10 +5,10 @@
 #include <ranges>
 
 #include "base/runtime.h"
+#include "block/entry.h"
 #include "control/revision_fence.h"
 #include "control/sequence_history.h"
 #include "control/transitions.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

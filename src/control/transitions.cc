@@ -118,7 +118,7 @@ wire::Outcome ExecuteRequestOnce(ControlState& state, const wire::ClientRequest&
 }
 
 wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
-                           LostAnswers& lost_answers) {
+                           RangesToRequery& lost_answers) {
   using Command = wire::Command;
   if (!state.ContainsPosition(command.seen_position())) {
     if (PrecedesRecovery(state, command.seen_position())) return MakeOutcome(MakeObsoleteError());
@@ -188,7 +188,7 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
   return {};
 }
 
-void RepeatLostAnswers(ControlState& state, LostAnswers& lost_answers) {
+void RequeryRanges(ControlState& state, RangesToRequery& lost_answers) {
   if (!lost_answers) return;
   // Each layout's batches would have their own copy of a large set.
   const bool repeats_all =
@@ -215,14 +215,14 @@ Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_v
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(parsed.commands_size());
   CountWork(Work::kAppliedCommands, parsed.commands_size());
-  LostAnswers lost_answers;
+  RangesToRequery lost_answers;
   for (const wire::Command& command : parsed.commands()) {
     // From version 2 on, consecutive changes of nodes share one scan of the open batches.
     const bool changes_node = command.has_register_node() || command.has_set_node_state();
-    if (!changes_node || state.entry_version == 1) RepeatLostAnswers(state, lost_answers);
+    if (!changes_node || state.entry_version == 1) RequeryRanges(state, lost_answers);
     outcomes.push_back(ApplyCommand(state, command, lost_answers));
   }
-  RepeatLostAnswers(state, lost_answers);
+  RequeryRanges(state, lost_answers);
   EnforceInvariants(state, previous_horizon);
   return outcomes;
 }

@@ -29,12 +29,12 @@ Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_v
 // membership_transitions.cc
 
 // The argument of a call to RepeatQueries that is due because nodes have changed their state.
-using LostAnswers = std::optional<RangeSet>;
+using RangesToRequery = std::optional<RangeSet>;
 
 Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
-                    LostAnswers& lost_answers);
+                    RangesToRequery& lost_answers);
 void SetNodeState(ControlState& state, const wire::SetNodeState& command,
-                  LostAnswers& lost_answers);
+                  RangesToRequery& lost_answers);
 Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command);
 void ReplaceHolder(ControlState& state, NodeId node);
 void RegisterGateway(ControlState& state, const wire::RegisterGateway& command);

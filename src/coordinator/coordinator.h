@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "base/runtime.h"
-#include "coordinator/control_store.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/sequencing/control_store.h"
 #include "net/transport.h"
 
 namespace buftree {

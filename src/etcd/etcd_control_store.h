@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "coordinator/control_store.h"
+#include "coordinator/sequencing/control_store.h"
 #include "security/credentials.h"
 
 namespace buftree {

@@ -28,17 +28,18 @@ size_t CountEqualSamples(Samples samples, const MemberSample& sample) {
   });
 }
 
-AuditVerdict JudgeSample(Samples samples, const MemberSample& sample) {
+AuditDecision JudgeSample(Samples samples, const MemberSample& sample) {
   const auto get_rank = [&](const MemberSample& member) {
     return std::tuple(member.is_readable, member.head_index,
                       member.is_readable ? CountEqualSamples(samples, member) : 0);
   };
   for (const std::optional<MemberSample>& other : samples) {
-    if (other && get_rank(*other) > get_rank(sample)) return AuditVerdict::kDamaged;
+    if (other && get_rank(*other) > get_rank(sample)) return AuditDecision::kDamaged;
   }
-  if (!sample.is_readable) return AuditVerdict::kUnreadable;
-  return CountEqualSamples(samples, sample) > 1 || samples.size() == 1 ? AuditVerdict::kVerified
-                                                                       : AuditVerdict::kUnconfirmed;
+  if (!sample.is_readable) return AuditDecision::kUnreadable;
+  return CountEqualSamples(samples, sample) > 1 || samples.size() == 1
+             ? AuditDecision::kVerified
+             : AuditDecision::kUnconfirmed;
 }
 
 bool HaveEqualFingerprints(Samples samples) {
@@ -50,23 +51,23 @@ bool HaveEqualFingerprints(Samples samples) {
 
 }  // namespace
 
-std::vector<AuditVerdict> JudgeSamples(Samples samples) {
-  std::vector<AuditVerdict> verdicts;
+std::vector<AuditDecision> ClassifySamples(Samples samples) {
+  std::vector<AuditDecision> verdicts;
   for (const std::optional<MemberSample>& sample : samples) {
-    verdicts.push_back(sample ? JudgeSample(samples, *sample) : AuditVerdict::kNoAnswer);
+    verdicts.push_back(sample ? JudgeSample(samples, *sample) : AuditDecision::kNoAnswer);
   }
   return verdicts;
 }
 
-bool AreAllVerified(std::span<const AuditVerdict> verdicts) {
+bool AreAllVerified(std::span<const AuditDecision> verdicts) {
   return std::ranges::all_of(
-      verdicts, [](AuditVerdict verdict) { return verdict == AuditVerdict::kVerified; });
+      verdicts, [](AuditDecision decision) { return decision == AuditDecision::kVerified; });
 }
 
-bool IsDamageShared(std::span<const AuditVerdict> verdicts, size_t id) {
-  return verdicts[id] == AuditVerdict::kUnreadable &&
-         std::ranges::count(verdicts, AuditVerdict::kUnreadable) > 1 &&
-         std::ranges::contains(verdicts, AuditVerdict::kNoAnswer);
+bool IsDamageShared(std::span<const AuditDecision> verdicts, size_t id) {
+  return verdicts[id] == AuditDecision::kUnreadable &&
+         std::ranges::count(verdicts, AuditDecision::kUnreadable) > 1 &&
+         std::ranges::contains(verdicts, AuditDecision::kNoAnswer);
 }
 
 MemberAuditor::MemberAuditor(const MemberOptions& options, const std::stop_token& stop_token)
@@ -80,16 +81,16 @@ MemberAuditor::MemberAuditor(const MemberOptions& options, const std::stop_token
   }
 }
 
-Result<std::vector<AuditVerdict>> MemberAuditor::AuditMembers(bool always_reads_log) {
-  ARROW_ASSIGN_OR_RAISE(std::vector<AuditVerdict> verdicts, AuditOnce(always_reads_log));
+Result<std::vector<AuditDecision>> MemberAuditor::AuditMembers(bool always_reads_log) {
+  ARROW_ASSIGN_OR_RAISE(std::vector<AuditDecision> verdicts, AuditOnce(always_reads_log));
   for (int count = 1;
-       count < kConfirmationCount && std::ranges::contains(verdicts, AuditVerdict::kDamaged);
+       count < kConfirmationCount && std::ranges::contains(verdicts, AuditDecision::kDamaged);
        ++count) {
-    const std::vector<AuditVerdict> previous_verdicts = verdicts;
+    const std::vector<AuditDecision> previous_verdicts = verdicts;
     ARROW_ASSIGN_OR_RAISE(verdicts, AuditOnce(always_reads_log));
     for (size_t id = 0; id < verdicts.size(); ++id) {
-      if (verdicts[id] == AuditVerdict::kDamaged && previous_verdicts[id] != verdicts[id]) {
-        verdicts[id] = AuditVerdict::kNoAnswer;
+      if (verdicts[id] == AuditDecision::kDamaged && previous_verdicts[id] != verdicts[id]) {
+        verdicts[id] = AuditDecision::kNoAnswer;
       }
     }
   }
@@ -109,14 +110,14 @@ Status MemberAuditor::RecordCommonIndex() {
       .status();
 }
 
-Result<std::vector<AuditVerdict>> MemberAuditor::AuditOnce(bool always_reads_log) {
+Result<std::vector<AuditDecision>> MemberAuditor::AuditOnce(bool always_reads_log) {
   ARROW_ASSIGN_OR_RAISE(const std::string probe_key, CommitProbe());
   std::vector<std::optional<MemberSample>> samples(members_.size());
   for (size_t id = 0; id < samples.size(); ++id) {
     const Result<DatabaseFingerprint> fingerprint = ReadFingerprint(id, probe_key);
     if (fingerprint.ok()) samples[id] = MemberSample{.fingerprint = *fingerprint};
   }
-  if (!always_reads_log && HaveEqualFingerprints(samples)) return JudgeSamples(samples);
+  if (!always_reads_log && HaveEqualFingerprints(samples)) return ClassifySamples(samples);
   for (size_t id = 0; id < samples.size(); ++id) {
     std::optional<MemberSample>& sample = samples[id];
     if (!sample) continue;
@@ -125,7 +126,7 @@ Result<std::vector<AuditVerdict>> MemberAuditor::AuditOnce(bool always_reads_log
     sample->head_index = head_index.ValueOr(0);
     if (!head_index.ok() && !IsCorruption(head_index.status())) sample.reset();
   }
-  return JudgeSamples(samples);
+  return ClassifySamples(samples);
 }
 
 // Each probe has a new key, whose creation identifies one Raft entry even if the request is

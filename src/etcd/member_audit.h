@@ -34,7 +34,7 @@ struct MemberSample {
   uint64_t head_index = 0;
 };
 
-enum class AuditVerdict : uint8_t {
+enum class AuditDecision : uint8_t {
   kNoAnswer,
   // Another member ranks higher.
   kDamaged,
@@ -46,34 +46,34 @@ enum class AuditVerdict : uint8_t {
   kVerified,
 };
 
-inline bool IsValidSource(AuditVerdict verdict) {
-  return verdict == AuditVerdict::kUnconfirmed || verdict == AuditVerdict::kVerified;
+inline bool IsValidSource(AuditDecision decision) {
+  return decision == AuditDecision::kUnconfirmed || decision == AuditDecision::kVerified;
 }
 
 // Ranks the members by whether their log is readable, then by its length, and only then by how many
 // have the same database, so that copies of a damaged member never outvote an intact one.
-std::vector<AuditVerdict> JudgeSamples(std::span<const std::optional<MemberSample>> samples);
+std::vector<AuditDecision> ClassifySamples(std::span<const std::optional<MemberSample>> samples);
 
-bool AreAllVerified(std::span<const AuditVerdict> verdicts);
+bool AreAllVerified(std::span<const AuditDecision> verdicts);
 
 // Returns whether member `id` and another have a damaged control log, while a member that did not
 // answer may have an intact one.
-bool IsDamageShared(std::span<const AuditVerdict> verdicts, size_t id);
+bool IsDamageShared(std::span<const AuditDecision> verdicts, size_t id);
 
 // Not thread-safe.
 class MemberAuditor {
  public:
   MemberAuditor(const MemberOptions& options, const std::stop_token& stop_token);
 
-  // Returns a verdict for each member, in id order, or an error if the probe does not commit.
+  // Returns a decision for each member, in id order, or an error if the probe does not commit.
   // Unless `always_reads_log`, the control log is read only if the fingerprints differ.
-  Result<std::vector<AuditVerdict>> AuditMembers(bool always_reads_log);
+  Result<std::vector<AuditDecision>> AuditMembers(bool always_reads_log);
 
   // Writes kCommonIndexKey, unless a member fails another audit.
   Status RecordCommonIndex();
 
  private:
-  Result<std::vector<AuditVerdict>> AuditOnce(bool always_reads_log);
+  Result<std::vector<AuditDecision>> AuditOnce(bool always_reads_log);
   Result<std::string> CommitProbe();
   Result<DatabaseFingerprint> ReadFingerprint(size_t id, const std::string& probe_key);
   Result<uint64_t> ReadWholeLog(size_t id, int64_t revision) const;

@@ -406,7 +406,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   }
 
   // REQUIRES: the audit that gave `verdicts` began after this member stopped.
-  Result<StartMode> ChooseStartModeWithQuorum(const std::vector<AuditVerdict>& verdicts) {
+  Result<StartMode> ChooseStartModeWithQuorum(const std::vector<AuditDecision>& verdicts) {
     ARROW_ASSIGN_OR_RAISE(const std::set<uint32_t> voter_ids, rejoin_client_->ListVoters());
     // Any voter may become the leader, and replace this member's database with its own.
     for (const uint32_t id : voter_ids) {
@@ -571,15 +571,15 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   // Returns an error if etcd must stop.
   Status AuditOwnMember() {
     const auto verdicts = auditor_.AuditMembers(/*always_reads_log=*/!is_verified_);
-    if (verdicts.ok() && (*verdicts)[options_.id] == AuditVerdict::kNoAnswer) {
+    if (verdicts.ok() && (*verdicts)[options_.id] == AuditDecision::kNoAnswer) {
       if (!stall_start_time_) stall_start_time_ = Clock::now();
       if (Clock::now() - *stall_start_time_ < kStallTimeout) return Status::OK();
       return CountFailure("it answers no request although the cluster commits");
     }
     stall_start_time_.reset();
     if (!verdicts.ok()) return Status::OK();
-    const AuditVerdict verdict = (*verdicts)[options_.id];
-    if (verdict == AuditVerdict::kDamaged || IsDamageShared(*verdicts, options_.id)) {
+    const AuditDecision decision = (*verdicts)[options_.id];
+    if (decision == AuditDecision::kDamaged || IsDamageShared(*verdicts, options_.id)) {
       failure_count_ = kMaxFailureCount;
       ++damage_count_;
       ARROW_RETURN_NOT_OK(directory_.MarkAsDamaged());
@@ -589,10 +589,10 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
         auditor_.RecordCommonIndex().ok()) {
       next_common_index_time_ = Clock::now() + kCommonIndexInterval;
     }
-    if (verdict == AuditVerdict::kUnreadable) {
+    if (decision == AuditDecision::kUnreadable) {
       is_verified_ = false;
       ReportDelay(MakeCorruption("the control log is damaged in every member that answers"));
-    } else if (verdict == AuditVerdict::kVerified && !is_verified_) {
+    } else if (decision == AuditDecision::kVerified && !is_verified_) {
       failure_count_ = std::min<int>(failure_count_, kMaxFailureCount - 1);
       ReportDelay(directory_.RemovePreviousFiles());
       UpdateInodeRecord();

@@ -5,7 +5,7 @@
 #include <arrow/type.h>
 
 #include "base/bytes.h"
-#include "record/entry.h"
+#include "block/entry.h"
 #include "record/schema.h"
 
 namespace buftree {

@@ -231,19 +231,19 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
   const size_t capacity_bytes = link_.options().process.memory_bytes / kMergeMemoryDivisor;
   const size_t memory_bytes =
       std::min(kMergeBytesPerStripe * interval.striping->stripe_count(), capacity_bytes / 2);
-  const auto has_room = [&] {
+  const auto has_capacity = [&] {
     size_t byte_count = memory_bytes;
     for (const Merge& merge : merges_) byte_count += merge.merger.memory_bytes();
     return byte_count <= capacity_bytes;
   };
-  if (!has_room()) RemoveMerges(kContendedMergeLifetime);
+  if (!has_capacity()) RemoveMerges(kContendedMergeLifetime);
   // Between two reads, a merge gives way to an owner that would still have less memory.
   const size_t own_bytes = CountMergeBytes(pin.owner()) + memory_bytes;
-  for (auto merge = merges_.begin(); merge != merges_.end() && !has_room();) {
+  for (auto merge = merges_.begin(); merge != merges_.end() && !has_capacity();) {
     const bool is_evicted = merge->idle_since && CountMergeBytes(merge->owner) > own_bytes;
     merge = is_evicted ? merges_.erase(merge) : std::next(merge);
   }
-  if (!has_room()) return MakeRefusal("the gateway is merging too many striped ranges");
+  if (!has_capacity()) return MakeRefusal("the gateway is merging too many striped ranges");
   return merges_.insert(merges_.end(), {pin.id(), pin.owner(), interval.striping->id(),
                                         StripeMerger(rpc_, state_, interval, memory_bytes)});
 }

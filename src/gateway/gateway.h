@@ -15,9 +15,9 @@
 #include "base/runtime.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "block/entry.h"
 #include "control/process.h"
 #include "net/transport.h"
-#include "record/entry.h"
 #include "record/segment.h"
 
 namespace buftree {

@@ -53,13 +53,13 @@ ResultRouter::ResultRouter(Rpc& rpc, ClusterLink& link)
   scope_.Spawn(EndStreamsWithoutNodes(rpc.runtime()));
 }
 
-bool ResultRouter::IsCutOff() const {
+bool ResultRouter::IsPartitioned() const {
   return std::max(last_delivery_time_, link_.prober().last_success_time()) < cut_off_time_ &&
          link_.prober().CountDisconnectedNodes() > 0;
 }
 
 Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owner) {
-  if (IsCutOff()) co_return MakeCutOffError();
+  if (IsPartitioned()) co_return MakeCutOffError();
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
   streams_[stream_id] = std::make_shared<Stream>(table_id, owner);
   ++stream_counts_[owner];
@@ -188,20 +188,20 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
   for (const Bytes& payload : rows.payloads) packed_bytes += GetPackedBytes(payload, is_compressed);
   // A node repeats its refused rows once an empty probe is accepted, whatever their size.
   const bool is_oversized = rows.payloads.empty() || packed_bytes > GetStreamShare(*stream);
-  const auto has_room = [&] {
+  const auto has_capacity = [&] {
     if (stream->is_closed) return true;
     if (is_oversized && *GetOversizedBytes(*stream) >= GetOwnerShare()) return false;
     return stream->queued_bytes <= GetStreamCapacity(*stream) ||
            (rows.is_urgent && urgent_bytes <= GetStreamCapacity(*stream) / 4);
   };
-  if (!has_room()) {
+  if (!has_capacity()) {
     // The reply waits for every stream of the call, so an empty probe of a paused one must not
     // wait.
     size_t& waiting_bytes = waiting_bytes_[stream->owner];
     const bool may_wait = byte_count > 0 && waiting_bytes < GetOwnerShare();
     const Duration timeout = may_wait ? kQueueTimeout : Duration::zero();
     waiting_bytes += byte_count;
-    const bool is_admitted = co_await changed_.WaitUntil(has_room, timeout);
+    const bool is_admitted = co_await changed_.WaitUntil(has_capacity, timeout);
     waiting_bytes -= byte_count;
     if (!is_admitted) co_return wire::DeliverResults::OUTCOME_FULL;
   }
@@ -237,7 +237,7 @@ Task<> ResultRouter::EndStreamsWithoutNodes(Runtime& runtime) {
     co_await Sleep(runtime, kNodeCheckInterval);
     const Time now = runtime.GetTime();
     // While streams are refused, only a probe can show that a node has returned.
-    if (!IsCutOff() && std::ranges::none_of(std::views::values(streams_), is_waiting)) {
+    if (!IsPartitioned() && std::ranges::none_of(std::views::values(streams_), is_waiting)) {
       idle_time = now;
       continue;
     }

@@ -52,7 +52,7 @@ class ResultRouter {
   };
 
   // Returns whether EndStreamsWithoutNodes has ended the streams, and no link has worked since.
-  bool IsCutOff() const;
+  bool IsPartitioned() const;
   Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
   // The owners that have streams divide the capacity equally, and so do the streams of one owner.
   size_t GetOwnerShare() const;

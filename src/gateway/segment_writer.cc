@@ -47,7 +47,7 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
   };
   const uint32_t copy_count = link_.state().cluster.replication_factor();
   while (runtime.GetTime() - start_time < get_timeout()) {
-    if (IsCutOff()) {
+    if (IsPartitioned()) {
       co_return MakeRefusal(kCutOffFromNodesMessage, "cannot save the batch on ", copy_count,
                             " hosts, because too few answer it");
     }
@@ -55,7 +55,7 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
       const bool has_failed = copy->result && !copy->result->ok();
       if (has_failed) last_error = copy->result->status();
       // The commit would be refused.
-      return has_failed || (copy->result && !link_.state().IsLasting(copy->node));
+      return has_failed || (copy->result && !link_.state().IsActiveAndNotDown(copy->node));
     });
     StartCopies(write);
     co_await write->changed.Wait(kRetryDelay);
@@ -65,13 +65,13 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
   co_return MakeRefusal("cannot save the batch on ", copy_count, " hosts: ", last_error.message());
 }
 
-bool SegmentWriter::IsCutOff() const {
+bool SegmentWriter::IsPartitioned() const {
   if (link_.prober().CountDisconnectedNodes() == 0) return false;
   const ControlState& state = link_.state();
   std::vector<NodeId> holders;
   bool has_unreachable_node = false;
   for (const NodeId node : std::views::keys(state.nodes)) {
-    if (!state.IsLasting(node) || state.SharesHost(node, holders)) continue;
+    if (!state.IsActiveAndNotDown(node) || state.SharesHost(node, holders)) continue;
     if (link_.prober().IsUnreachable(node)) {
       has_unreachable_node = true;
       continue;
@@ -138,7 +138,7 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
                               now < load.avoidance_end_time,
                           offset >= preferred_count, is_misaligned(node), load.pending_bytes,
                           load.written_bytes);
-    if ((best_node && cost >= best_cost) || !state.IsLasting(node) || !CanTakeCopy(load) ||
+    if ((best_node && cost >= best_cost) || !state.IsActiveAndNotDown(node) || !CanTakeCopy(load) ||
         (write.retry_times.contains(node) && now < write.retry_times.at(node)) ||
         state.SharesHost(node, holders) || std::ranges::contains(write.copies, node, &Copy::node)) {
       continue;
@@ -168,7 +168,7 @@ SegmentWriter::Holders SegmentWriter::GetSyncedHolders(const Write& write) const
   Holders holders;
   std::vector<NodeId> nodes;
   for (const auto& copy : write.copies) {
-    if (copy->result && copy->result->ok() && link_.state().IsLasting(copy->node) &&
+    if (copy->result && copy->result->ok() && link_.state().IsActiveAndNotDown(copy->node) &&
         !link_.state().SharesHost(copy->node, nodes) &&
         nodes.size() < link_.state().cluster.replication_factor()) {
       nodes.push_back(copy->node);

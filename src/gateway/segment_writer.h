@@ -57,7 +57,7 @@ class SegmentWriter {
   };
 
   // Returns whether the nodes that this gateway cannot reach leave too few hosts for a segment.
-  bool IsCutOff() const;
+  bool IsPartitioned() const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);

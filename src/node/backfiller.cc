@@ -48,7 +48,8 @@ std::optional<Backfiller::Job> Backfiller::FindJob() const {
     return std::nullopt;
   }
   const Directory& directory = *state_.directory;
-  const RangeSet& replica_ranges = directory.GetRanges(Directory::Duty::kReplica, {local_.id()});
+  const RangeSet& replica_ranges =
+      directory.GetRanges(Directory::ReplicaRole::kReplica, {local_.id()});
   if (replica_ranges == local_.GetCompleteRanges()) return std::nullopt;
   const bool may_move = repair_sources_.empty() && move_sources_.size() < kMaxMoveCount;
   std::optional<Job> move;

@@ -82,7 +82,7 @@ Task<> DamageRepairer::RepairRanges() {
       }
     }
     for (const KeyRange& range : local_.tree().GetDamagedRanges().Subtract(kept_ranges)) {
-      local_.tree().SetRangeAside(range);
+      local_.tree().QuarantineRange(range);
     }
     wire::Command command;
     wire::ReportDamage* damage = command.mutable_report_damage();

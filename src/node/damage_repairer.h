@@ -7,7 +7,7 @@
 #include "node/copy_verifier.h"
 #include "node/local_replica.h"
 #include "node/round_applier.h"
-#include "tree/stall_timer.h"
+#include "tree/scheduling/stall_timer.h"
 
 namespace buftree {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "log/log_file.h"
-#include "tree/manifest.h"
+#include "tree/storage/manifest.h"
 
 namespace buftree {
 namespace {

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <ranges>
 
+#include "block/entry.h"
 #include "control/layout.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

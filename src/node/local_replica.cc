@@ -28,7 +28,7 @@ uint64_t ComputeReservedBytes(const DiskSpace& space, size_t memory_bytes) {
 
 // Returns whether `checkpoint` is one of those that `released` describes.
 bool IsDescribedBy(const wire::NodeCheckpoint& checkpoint,
-                   const wire::ReleasedDirectory& released) {
+                   const wire::LegacyCheckpointRanges& released) {
   const wire::CheckpointVersion& version = checkpoint.version();
   const wire::CheckpointVersion& required = released.required_checkpoint();
   return std::pair(version.incarnation(), version.counter()) >=
@@ -148,12 +148,12 @@ uint64_t LocalReplica::GetAnsweredRound() const {
 }
 
 const RangeSet& LocalReplica::GetCompleteRanges() const {
-  return state().directory->GetRanges(Directory::Duty::kCompleteReplica, {id_});
+  return state().directory->GetRanges(Directory::ReplicaRole::kCompleteReplica, {id_});
 }
 
 RangeSet LocalReplica::GetIncompleteRanges() const {
   return state()
-      .directory->GetRanges(Directory::Duty::kReplica, {id_})
+      .directory->GetRanges(Directory::ReplicaRole::kReplica, {id_})
       .Subtract(GetCompleteRanges());
 }
 
@@ -175,7 +175,7 @@ uint64_t LocalReplica::EstimateUnrepairedBytes() const {
   const Directory& directory = *state().directory;
   const auto is_down = [&](const wire::Replica& replica) { return state().IsDown(replica.node()); };
   uint64_t byte_count = 0;
-  for (const KeyRange& range : directory.GetRanges(Directory::Duty::kQueryNode, {id_})) {
+  for (const KeyRange& range : directory.GetRanges(Directory::ReplicaRole::kQueryNode, {id_})) {
     for (const size_t index : directory.FindShards(range)) {
       const wire::Shard& shard = directory.GetShard(index);
       if (std::ranges::none_of(shard.replicas(), is_down)) continue;
@@ -211,7 +211,8 @@ uint64_t LocalReplica::GetSpareBytesForCopies() const {
   uint64_t reserved_bytes = ComputeReservedBytes(space, memory_bytes_);
   if (tree_->HasSetAsideVersions()) {
     uint64_t replaced_bytes = 0;
-    for (const KeyRange& range : state().directory->GetRanges(Directory::Duty::kReplica, {id_})) {
+    for (const KeyRange& range :
+         state().directory->GetRanges(Directory::ReplicaRole::kReplica, {id_})) {
       replaced_bytes += tree_->EstimateSetAsideBytes(range);
     }
     reserved_bytes -= std::min(reserved_bytes / 2, replaced_bytes);
@@ -248,7 +249,7 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   if (record.was_reset()) {
     ++reset_count_;
     for (const KeyRange& range : state().directory->FindReplicaRanges(id_)) {
-      tree_->SetRangeAside(range);
+      tree_->QuarantineRange(range);
     }
     tree_->DropRange({});
     *applied_.mutable_salvageable_ranges() = ToWire(FindSalvageableRangesAtReset());
@@ -286,10 +287,11 @@ void LocalReplica::UpdateSalvageableRanges(const Round& round) {
     return;
   }
   unfilled_ranges_ = unfilled_ranges;
-  RangeSet ranges = FromWire(applied_.salvageable_ranges())
-                        .Intersect(round.directory->GetRanges(Directory::Duty::kReplica, {id_}));
+  RangeSet ranges =
+      FromWire(applied_.salvageable_ranges())
+          .Intersect(round.directory->GetRanges(Directory::ReplicaRole::kReplica, {id_}));
   // A former data directory replays rounds that count on the backfills of its replacement.
-  ranges.Add(round.directory->GetRanges(Directory::Duty::kCompleteReplica, {id_})
+  ranges.Add(round.directory->GetRanges(Directory::ReplicaRole::kCompleteReplica, {id_})
                  .Intersect(GetCompleteRanges()));
   *applied_.mutable_salvageable_ranges() = ToWire(ranges.Subtract(unfilled_ranges));
   UpdateUnsettledStripings(state(), applied_);

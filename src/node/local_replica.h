@@ -20,7 +20,7 @@ namespace buftree {
 using Salvages = google::protobuf::RepeatedPtrField<wire::Salvage>;
 
 // A node's tree, and its coverage: which rounds it holds in memory and on disk, and under which
-// registration. The node's duties share it.
+// registration. The node's roles share it.
 class LocalReplica {
  public:
   // Recovers the tree and its checkpoint. If they are corrupt, starts as if the disk were empty.

@@ -228,9 +228,9 @@ class NodeProcess final : public Node {
     return ranges;
   }
 
-  uint64_t EstimateBytes(Directory::Duty duty) const {
+  uint64_t EstimateBytes(Directory::ReplicaRole replica_role) const {
     uint64_t byte_count = 0;
-    for (const KeyRange& range : state_.directory->GetRanges(duty, {options_.id})) {
+    for (const KeyRange& range : state_.directory->GetRanges(replica_role, {options_.id})) {
       byte_count += local_->tree().EstimateBytes(range);
     }
     return byte_count;
@@ -244,8 +244,8 @@ class NodeProcess final : public Node {
   void MeasureUsage() {
     usage_.set_control_index(state_.cluster.index());
     usage_.set_applied_round(local_->applied().round());
-    usage_.set_stored_bytes(EstimateBytes(Directory::Duty::kLastingReplica));
-    usage_.set_queried_bytes(EstimateBytes(Directory::Duty::kQueryNode));
+    usage_.set_stored_bytes(EstimateBytes(Directory::ReplicaRole::kLastingReplica));
+    usage_.set_queried_bytes(EstimateBytes(Directory::ReplicaRole::kQueryNode));
     const BufferTree& tree = local_->tree();
     const uint64_t total_bytes = tree.EstimateBytes({});
     usage_.set_buffered_bytes(total_bytes - std::min(total_bytes, tree.GetStatistics().leaf_bytes));
@@ -271,8 +271,8 @@ class NodeProcess final : public Node {
       MeasureUsage();
       MeasureDiskSpeed();
       AddCounters(report);
-      AddTableUsages(local_->tree(), state_.directory->GetRanges(Duty::kQueryNode, {options_.id}),
-                     report);
+      AddTableUsages(local_->tree(),
+                     state_.directory->GetRanges(ReplicaRole::kQueryNode, {options_.id}), report);
     }
     // The coordinator stops counting a batch once it is durable, so the free space must include it.
     const uint64_t durable_round = local_->GetDurableRound();

@@ -90,7 +90,7 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
   std::shared_ptr<Cursor> cursor;
   if (const auto existing = cursors_.find(key); existing != cursors_.end()) {
     cursor = existing->second;
-  } else if (!MakeRoomForCursor(ChooseChunkBytes(request), IsRepair(request))) {
+  } else if (!ReserveCursorMemory(ChooseChunkBytes(request), IsRepair(request))) {
     co_return MakeRefusal("node ", local_.id(), " has too many open scans");
   } else {
     ScanRequest scan{range, request.end_stamp(), request.includes_history()};
@@ -151,7 +151,7 @@ size_t RangeServer::ChooseChunkBytes(const wire::ReadRange& request) const {
   return std::clamp<size_t>(request.credit_bytes(), max_bytes / kMaxChunkDivisor, max_bytes);
 }
 
-bool RangeServer::MakeRoomForCursor(size_t chunk_bytes, bool is_repair) {
+bool RangeServer::ReserveCursorMemory(size_t chunk_bytes, bool is_repair) {
   const MemoryPlan& memory = local_.memory();
   const size_t max_bytes =
       is_repair ? kRepairCursorCount * memory.credit_bytes

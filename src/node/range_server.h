@@ -55,7 +55,7 @@ class RangeServer {
   bool IsRepair(const wire::ReadRange& request) const;
   size_t ChooseChunkBytes(const wire::ReadRange& request) const;
   // The cursors of repairs have memory of their own.
-  bool MakeRoomForCursor(size_t chunk_bytes, bool is_repair);
+  bool ReserveCursorMemory(size_t chunk_bytes, bool is_repair);
   std::shared_ptr<Cursor> StartCursor(const wire::ReadRange& request,
                                       std::unique_ptr<Reader> reader);
   Task<> ReadChunk(std::shared_ptr<Cursor> cursor);

@@ -58,7 +58,7 @@ void ResultOutbox::AddProgress(wire::ProcessReport& report) const {
     queries->set_stream_id(stamps.stream_id);
     queries->set_first_stamp(stamps.first_stamp);
     queries->set_last_stamp(stamps.last_stamp);
-    queries->set_floor_round(stamps.min_round - 1);
+    queries->set_watermark_round(stamps.min_round - 1);
   }
   const bool has_exceptions = !report.stream_floors().empty() || !report.blocked_queries().empty();
   const Time now = rpc_.runtime().GetTime();
@@ -75,30 +75,30 @@ void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
   for (const auto& [id, stream] : streams_) {
     if (stream.queue.empty()) continue;
     const Chunk& oldest = *stream.queue.front();
-    if (oldest.floor_round >= report.answered_round()) continue;
+    if (oldest.watermark_round >= report.answered_round()) continue;
     if (oldest.creation_time > late_time) {
-      report.set_answered_round(oldest.floor_round);
+      report.set_answered_round(oldest.watermark_round);
     } else {
       wire::StreamFloor* floor = report.add_stream_floors();
       floor->set_stream_id(id.stream_id);
-      floor->set_round(oldest.floor_round);
+      floor->set_round(oldest.watermark_round);
     }
   }
 }
 
 Task<> ResultOutbox::CollectResults() {
   while (true) {
-    const auto has_room = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
-    row_timer_.SetWaiting(!has_room());
-    if (!has_room()) {
+    const auto has_capacity = [this] { return memory_bytes_ < local_.memory().outbox_bytes; };
+    row_timer_.SetWaiting(!has_capacity());
+    if (!has_capacity()) {
       const Time start_time = rpc_.runtime().GetTime();
       if (!co_await SpoolChunk())
-        co_await local_.changed().WaitUntil(has_room, kSlowStreamTimeout / 4);
+        co_await local_.changed().WaitUntil(has_capacity, kSlowStreamTimeout / 4);
       if (last_stream_id_ != 0)
         throttle_.RecordWait(last_stream_id_, rpc_.runtime().GetTime() - start_time);
       continue;
     }
-    const uint64_t floor_round = local_.GetAnsweredRound();
+    const uint64_t watermark_round = local_.GetAnsweredRound();
     std::optional<ResultChunk> results = local_.tree().TakeResults();
     if (!results) {
       co_await local_.changed().Wait();
@@ -106,12 +106,13 @@ Task<> ResultOutbox::CollectResults() {
     }
     if (results->holds_queries) {
       query_timer_.SetWaiting(true);
-      co_await throttle_.KeepQueries(results->stream_id, floor_round, std::move(results->packed));
+      co_await throttle_.KeepQueries(results->stream_id, watermark_round,
+                                     std::move(results->packed));
       query_timer_.SetWaiting(false);
       continue;
     }
     const uint64_t stream_id = results->stream_id;
-    AddRows({stream_id}, floor_round, ConvertToTableKeys(std::move(results->packed)));
+    AddRows({stream_id}, watermark_round, ConvertToTableKeys(std::move(results->packed)));
     if (const auto round = throttle_.GetFloorRound(stream_id)) LowerFloors(stream_id, *round);
   }
 }
@@ -119,17 +120,17 @@ Task<> ResultOutbox::CollectResults() {
 Task<> ResultOutbox::CollectUrgentResults() {
   while (true) {
     // The sweep's rows stop at outbox_bytes, plus one chunk.
-    const bool has_room = memory_bytes_ < local_.memory().outbox_bytes * 3 / 2;
-    const uint64_t floor_round = local_.GetAnsweredRound();
+    const bool has_capacity = memory_bytes_ < local_.memory().outbox_bytes * 3 / 2;
+    const uint64_t watermark_round = local_.GetAnsweredRound();
     std::optional<UrgentResults> results =
-        has_room ? local_.tree().TakeUrgentResults() : std::nullopt;
+        has_capacity ? local_.tree().TakeUrgentResults() : std::nullopt;
     if (!results) {
       co_await local_.changed().Wait();
       continue;
     }
     const QueueId id{results->rows.stream_id, true};
     if (!results->rows.packed.empty()) {
-      AddRows(id, floor_round, ConvertToTableKeys(std::move(results->rows.packed)));
+      AddRows(id, watermark_round, ConvertToTableKeys(std::move(results->rows.packed)));
     }
     if (!results->answered_id) continue;
     if (const auto stream = streams_.find(id); stream != streams_.end()) {
@@ -146,17 +147,17 @@ void ResultOutbox::RecordAnsweredItem(uint64_t item_id) {
   local_.changed().NotifyAll();
 }
 
-void ResultOutbox::AddRows(QueueId id, uint64_t floor_round, std::string rows) {
+void ResultOutbox::AddRows(QueueId id, uint64_t watermark_round, std::string rows) {
   last_stream_id_ = id.stream_id;
   throttle_.RecordRows(id.stream_id, rows.size());
   const Time now = rpc_.runtime().GetTime();
   const auto [stream, is_new] = streams_.try_emplace(id, Stream{.progress_time = now});
   auto& queue = stream->second.queue;
-  // The first chunk's floor is reported for the whole queue, and `floor_round` decreases when a
+  // The first chunk's floor is reported for the whole queue, and `watermark_round` decreases when a
   // pass takes queries that damage had blocked.
   for (const std::shared_ptr<Chunk>& chunk : queue | std::views::reverse) {
-    if (chunk->floor_round <= floor_round) break;
-    chunk->floor_round = floor_round;
+    if (chunk->watermark_round <= watermark_round) break;
+    chunk->watermark_round = watermark_round;
   }
   const size_t sealed_bytes = ScaleDataBytes(kSealedChunkBytes);
   memory_bytes_ += rows.size();
@@ -164,19 +165,19 @@ void ResultOutbox::AddRows(QueueId id, uint64_t floor_round, std::string rows) {
     queue.back()->open_rows += rows;
   } else {
     if (!queue.empty()) SealChunk(*queue.back());
-    queue.push_back(std::make_shared<Chunk>(floor_round, now, std::move(rows)));
+    queue.push_back(std::make_shared<Chunk>(watermark_round, now, std::move(rows)));
   }
   if (queue.back()->open_rows.size() >= sealed_bytes) SealChunk(*queue.back());
   if (IsFilling()) relay_.FlushRows();
   if (is_new) scope_.Spawn(DeliverStream(id));
 }
 
-void ResultOutbox::LowerFloors(uint64_t stream_id, uint64_t floor_round) {
+void ResultOutbox::LowerFloors(uint64_t stream_id, uint64_t watermark_round) {
   const auto stream = streams_.find({stream_id});
   if (stream == streams_.end()) return;
   for (const std::shared_ptr<Chunk>& chunk : stream->second.queue | std::views::reverse) {
-    if (chunk->floor_round <= floor_round && chunk->creation_time == Time::min()) break;
-    chunk->floor_round = std::min(chunk->floor_round, floor_round);
+    if (chunk->watermark_round <= watermark_round && chunk->creation_time == Time::min()) break;
+    chunk->watermark_round = std::min(chunk->watermark_round, watermark_round);
     chunk->creation_time = Time::min();
   }
 }

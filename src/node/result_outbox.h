@@ -18,7 +18,7 @@
 #include "node/result_relay.h"
 #include "node/result_spool.h"
 #include "node/stream_throttle.h"
-#include "tree/stall_timer.h"
+#include "tree/scheduling/stall_timer.h"
 
 namespace buftree {
 
@@ -43,7 +43,7 @@ class ResultOutbox {
  private:
   struct Chunk {
     // The rows answer queries of later rounds than this.
-    uint64_t floor_round = 0;
+    uint64_t watermark_round = 0;
     Time creation_time{};
     // Small results are collected here until the chunk is sealed, which encodes them as `packed`.
     std::string open_rows;
@@ -79,9 +79,9 @@ class ResultOutbox {
   Task<> CollectResults();
   Task<> CollectUrgentResults();
   void RecordAnsweredItem(uint64_t item_id);
-  void AddRows(QueueId id, uint64_t floor_round, std::string rows);
-  // Makes the stream's undelivered rows late ones with at most `floor_round`.
-  void LowerFloors(uint64_t stream_id, uint64_t floor_round);
+  void AddRows(QueueId id, uint64_t watermark_round, std::string rows);
+  // Makes the stream's undelivered rows late ones with at most `watermark_round`.
+  void LowerFloors(uint64_t stream_id, uint64_t watermark_round);
   void SealChunk(Chunk& chunk);
   // Returns whether it has freed memory.
   Task<bool> SpoolChunk();

@@ -156,7 +156,7 @@ Task<> RoundApplier::AdoptDirectory(const Round& round) {
     co_return;
   }
   const auto get_ranges = [this](const Directory& directory) -> const RangeSet& {
-    return directory.GetRanges(Directory::Duty::kReplica, {local_.id()});
+    return directory.GetRanges(Directory::ReplicaRole::kReplica, {local_.id()});
   };
   RangeSet dropped_ranges = (directory_ != nullptr ? get_ranges(*directory_) : RangeSet(KeyRange{}))
                                 .Subtract(get_ranges(*round.directory));
@@ -184,8 +184,8 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
       ranges.Intersect(replica_ranges).Intersect(FromWire(local_.applied().salvageable_ranges()));
   // The rest are partial copies of backfills that start again or are given up.
   if (directory_ != nullptr) {
-    ranges =
-        ranges.Intersect(directory_->GetRanges(Directory::Duty::kCompleteReplica, {local_.id()}));
+    ranges = ranges.Intersect(
+        directory_->GetRanges(Directory::ReplicaRole::kCompleteReplica, {local_.id()}));
   }
   for (const KeyRange& range : ranges) {
     if (local_.tree().EstimateBytes(range) > 0) stored_ranges.Add(range);
@@ -196,7 +196,7 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
   // Only versions on disk can be set aside.
   co_await local_.WriteCheckpoint();
   if (IsCancelled()) co_return;
-  for (const KeyRange& range : ranges) local_.tree().SetRangeAside(range);
+  for (const KeyRange& range : ranges) local_.tree().QuarantineRange(range);
 }
 
 bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
@@ -366,8 +366,8 @@ Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& pr
   return fetcher.FetchParts(std::move(request), item_count, std::move(addresses), timeouts);
 }
 
-Task<> RoundApplier::WaitForTree(bool (BufferTree::*has_room)() const, const char* bottleneck) {
-  const auto is_ready = [&] { return (local_.tree().*has_room)() || IsCancelled(); };
+Task<> RoundApplier::WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck) {
+  const auto is_ready = [&] { return (local_.tree().*has_capacity)() || IsCancelled(); };
   tree_wait_timer_.BeginInterval(rpc_.runtime().GetTime());
   while (!co_await local_.changed().WaitUntil(is_ready, kTreeWarningInterval)) {
     spdlog::warn("round {} is waiting for {}; {} bytes of the disk are spare", started_round_,

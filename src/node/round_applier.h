@@ -78,7 +78,7 @@ class RoundApplier {
   Task<Result<std::vector<SlicePart>>> FetchParts(const Progress& progress, SliceFetcher& fetcher,
                                                   size_t item_count);
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;
-  Task<> WaitForTree(bool (BufferTree::*has_room)() const, const char* bottleneck);
+  Task<> WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck);
   const RangeSet& GetAnswerableRanges(Progress& progress, const wire::RoundItem& item) const;
   Task<> AddQueries(Progress& progress, SlicePart part);
 

@@ -118,9 +118,11 @@ void StreamThrottle::AddSpooledBytes(uint64_t stream_id, int64_t byte_count) {
   UpdateFilter();
 }
 
-Task<> StreamThrottle::KeepQueries(uint64_t stream_id, uint64_t floor_round, std::string packed) {
+Task<> StreamThrottle::KeepQueries(uint64_t stream_id, uint64_t watermark_round,
+                                   std::string packed) {
   Stream& stream = GetStream(stream_id);
-  stream.floor_round = std::min(stream.floor_round.value_or(floor_round), floor_round);
+  stream.watermark_round =
+      std::min(stream.watermark_round.value_or(watermark_round), watermark_round);
   // The last portion of a stream stays in memory until it is worth a request, as far as that fits.
   if (!stream.portions.empty() && !stream.portions.back().handle &&
       stream.portions.back().packed.size() + packed.size() <= local_.memory().credit_bytes) {
@@ -153,15 +155,15 @@ bool StreamThrottle::ExceedsQuota(uint64_t stream_id) const {
 
 std::optional<uint64_t> StreamThrottle::GetFloorRound(uint64_t stream_id) const {
   const auto stream = streams_.find(stream_id);
-  return stream == streams_.end() ? std::nullopt : stream->second.floor_round;
+  return stream == streams_.end() ? std::nullopt : stream->second.watermark_round;
 }
 
 void StreamThrottle::AddStreamFloors(wire::ProcessReport& report) const {
   for (const auto& [stream_id, stream] : streams_) {
-    if (!stream.floor_round) continue;
+    if (!stream.watermark_round) continue;
     wire::StreamFloor& floor = *report.add_stream_floors();
     floor.set_stream_id(stream_id);
-    floor.set_round(*stream.floor_round);
+    floor.set_round(*stream.watermark_round);
   }
 }
 
@@ -192,7 +194,8 @@ void StreamThrottle::BeginPeriod() {
   }
   std::erase_if(streams_, [](const auto& entry) {
     const Stream& stream = entry.second;
-    return stream.previous_credit_bytes == 0 && stream.spooled_bytes == 0 && !stream.floor_round;
+    return stream.previous_credit_bytes == 0 && stream.spooled_bytes == 0 &&
+           !stream.watermark_round;
   });
 }
 
@@ -200,16 +203,16 @@ void StreamThrottle::UpdateStream(uint64_t stream_id, Stream& stream) {
   if (stream.exceeds_quota && stream.spooled_bytes <= ComputeSpoolQuota() / 2) {
     stream.exceeds_quota = false;
   }
-  if (!stream.floor_round || stream.transfer_count != 0) return;
+  if (!stream.watermark_round || stream.transfer_count != 0) return;
   // An answered round becomes unanswered again when a pass takes queries that damage had blocked,
-  // so `resumed_round` is kept for as long as `floor_round`.
+  // so `resumed_round` is kept for as long as `watermark_round`.
   if (stream.resumed_round && !IsAnswered(*stream.resumed_round)) return;
   if (state_.IsFenced(stream_id)) DiscardPortions(stream);
   if (stream.portions.empty()) {
     // Resumed queries that wait for damaged keys do not have their own round.
     if (!std::ranges::contains(local_.tree().ListBlockedQueries(), stream_id,
                                &BlockedStamps::stream_id)) {
-      stream.floor_round.reset();
+      stream.watermark_round.reset();
       stream.resumed_round.reset();
     }
   } else if (!stream.IsSuspended()) {
@@ -226,7 +229,7 @@ void StreamThrottle::DiscardPortions(Stream& stream) {
 }
 
 void StreamThrottle::UpdateFilter() {
-  QueryFilter filter;
+  QuerySuspensionPolicy filter;
   for (const wire::CancelledQueries& queries : state_.cluster.cancelled_queries()) {
     filter.cancelled_stamps.emplace(queries.first_stamp(), queries.end_stamp());
   }
@@ -239,7 +242,7 @@ void StreamThrottle::UpdateFilter() {
   }
   if (filter == filter_) return;
   filter_ = std::move(filter);
-  local_.tree().SetQueryFilter(filter_);
+  local_.tree().SetQuerySuspensionPolicy(filter_);
 }
 
 Task<Result<std::string>> StreamThrottle::TakePortion(Stream& stream) {

@@ -34,8 +34,8 @@ class StreamThrottle {
   // Records the bytes of the stream's undelivered rows that are in the spool.
   void AddSpooledBytes(uint64_t stream_id, int64_t byte_count);
 
-  // Keeps queries that the tree has suspended. They are from later rounds than `floor_round`.
-  Task<> KeepQueries(uint64_t stream_id, uint64_t floor_round, std::string packed);
+  // Keeps queries that the tree has suspended. They are from later rounds than `watermark_round`.
+  Task<> KeepQueries(uint64_t stream_id, uint64_t watermark_round, std::string packed);
 
   bool ExceedsQuota(uint64_t stream_id) const;
 
@@ -65,7 +65,7 @@ class StreamThrottle {
     uint64_t spooled_bytes = 0;
     bool exceeds_quota = false;
 
-    std::optional<uint64_t> floor_round;
+    std::optional<uint64_t> watermark_round;
     std::deque<Portion> portions;
     // The tasks that are writing or reading a portion.
     int transfer_count = 0;
@@ -106,7 +106,7 @@ class StreamThrottle {
   // Of the portions that are not in the spool.
   size_t memory_bytes_ = 0;
   uint64_t suspension_count_ = 0;
-  QueryFilter filter_;
+  QuerySuspensionPolicy filter_;
   // Notified for the first stream, and when one exceeds its share.
   Notifier changed_;
   TaskScope scope_;

@@ -1,2 +1,2 @@
-add_buftree_module(record buftree_base ArrowCompute::arrow_compute_shared
-                   nlohmann_json::nlohmann_json PkgConfig::xxhash PkgConfig::zstd)
+add_buftree_module(record buftree_block ArrowCompute::arrow_compute_shared
+                   nlohmann_json::nlohmann_json)

@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
-#include "record/entry.h"
+#include "block/entry.h"
 #include "record/schema.h"
 
 struct XXH3_state_s;

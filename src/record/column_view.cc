@@ -7,7 +7,7 @@
 #include <arrow/buffer.h>
 #include <arrow/util/bitmap_builders.h>
 
-#include "record/entry.h"
+#include "block/entry.h"
 #include "record/schema.h"
 
 namespace buftree {

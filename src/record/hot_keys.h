@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "record/entry.h"
+#include "block/entry.h"
 
 namespace buftree {
 

@@ -12,7 +12,7 @@
 #include <arrow/buffer.h>
 
 #include "base/check.h"
-#include "record/entry.h"
+#include "block/entry.h"
 #include "record/schema.h"
 
 namespace buftree {

@@ -7,7 +7,7 @@
 #include <arrow/type_fwd.h>
 
 #include "base/status.h"
-#include "record/entry.h"
+#include "block/entry.h"
 #include "record/schema.h"
 
 namespace buftree {

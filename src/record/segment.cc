@@ -7,8 +7,8 @@
 
 #include "base/check.h"
 #include "base/work_counters.h"
-#include "record/block.h"
-#include "record/entry_sort.h"
+#include "block/block.h"
+#include "block/entry_sort.h"
 
 namespace buftree {
 namespace {

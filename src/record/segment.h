@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/key_range.h"
 #include "base/status.h"
-#include "record/entry.h"
+#include "block/entry.h"
 #include "record/hot_keys.h"
 
 namespace buftree {

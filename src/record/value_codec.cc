@@ -13,9 +13,9 @@
 #include <arrow/array.h>
 #include <arrow/buffer.h>
 
-#include "record/entry.h"
+#include "block/entry.h"
+#include "block/string_length.h"
 #include "record/schema.h"
-#include "record/string_length.h"
 
 namespace buftree {
 namespace {

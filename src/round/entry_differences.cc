@@ -9,8 +9,8 @@
 #include <cstring>
 #include <utility>
 
-#include "record/byte_stream.h"
-#include "record/entry.h"
+#include "block/byte_stream.h"
+#include "block/entry.h"
 
 namespace buftree {
 namespace {

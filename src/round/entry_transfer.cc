@@ -9,8 +9,8 @@
 #include <lz4.h>
 
 #include "base/work_counters.h"
+#include "block/entry.h"
 #include "net/transport.h"
-#include "record/entry.h"
 #include "round/entry_differences.h"
 
 namespace buftree {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "record/entry.h"
+#include "block/entry.h"
 #include "round/entry_transfer.h"
 
 namespace buftree {

@@ -42,7 +42,8 @@ const RangeSet& SliceRanges::GetAssignedRanges(bool are_queries) const {
   std::shared_ptr<const RangeSet>& ranges = assigned_ranges_[are_queries ? 1 : 0];
   if (ranges == nullptr) {
     ranges = round_.directory->GetSharedRanges(
-        are_queries ? Directory::Duty::kQueryNode : Directory::Duty::kReplica, nodes_);
+        are_queries ? Directory::ReplicaRole::kQueryNode : Directory::ReplicaRole::kReplica,
+        nodes_);
   }
   return *ranges;
 }

@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "block/entry.h"
 #include "control/directory.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

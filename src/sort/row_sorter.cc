@@ -11,8 +11,8 @@
 #include <arrow/array.h>
 #include <arrow/type_traits.h>
 
+#include "block/radix_sorter.h"
 #include "record/column_view.h"
-#include "record/radix_sorter.h"
 #include "record/row_gather.h"
 #include "sort/sort_key.h"
 

@@ -5,19 +5,19 @@
 #include <ranges>
 #include <utility>
 
-#include "tree/checkpointer.h"
-#include "tree/dispatcher.h"
-#include "tree/generation_limiter.h"
-#include "tree/manifest.h"
-#include "tree/memory_divider.h"
-#include "tree/merger.h"
-#include "tree/query_buffer.h"
-#include "tree/scanner.h"
-#include "tree/scrubber.h"
-#include "tree/sweeper.h"
+#include "tree/passes/merger.h"
+#include "tree/passes/scanner.h"
+#include "tree/passes/scrubber.h"
+#include "tree/passes/sweeper.h"
+#include "tree/passes/urgent_passes.h"
+#include "tree/queries/query_buffer.h"
+#include "tree/scheduling/dispatcher.h"
+#include "tree/scheduling/generation_limiter.h"
+#include "tree/scheduling/memory_divider.h"
+#include "tree/storage/checkpointer.h"
+#include "tree/storage/manifest.h"
+#include "tree/storage/version_store.h"
 #include "tree/tree_context.h"
-#include "tree/urgent_passes.h"
-#include "tree/version_store.h"
 
 namespace buftree {
 namespace tree {
@@ -97,10 +97,10 @@ class BufferTreeImpl final : public BufferTree {
     CancelReaders(range);
   }
 
-  void SetRangeAside(const KeyRange& range) override {
+  void QuarantineRange(const KeyRange& range) override {
     if (range.IsEmpty()) return;
     merger_.CancelMerges(range);
-    store_.SetRangeAside(range);
+    store_.QuarantineRange(range);
     checkpointer_.RequireFlushBeforeCommit();
     // A running flush keeps its versions of `range`.
     checkpointer_.RecordDrop({range.lower, range.lower});
@@ -146,7 +146,7 @@ class BufferTreeImpl final : public BufferTree {
 
   std::optional<UrgentResults> TakeUrgentResults() override { return urgent_passes_.TakeResults(); }
 
-  void SetQueryFilter(QueryFilter filter) override {
+  void SetQuerySuspensionPolicy(QuerySuspensionPolicy filter) override {
     urgent_passes_.SetFilter(filter);
     sweeper_.SetFilter(std::move(filter));
   }

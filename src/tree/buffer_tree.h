@@ -14,10 +14,10 @@
 #include "base/runtime.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "block/entry.h"
 #include "io/file_system.h"
-#include "record/entry.h"
 #include "tree/horizon.h"
-#include "tree/query_filter.h"
+#include "tree/queries/query_suspension_policy.h"
 
 namespace buftree {
 
@@ -186,7 +186,7 @@ class BufferTree {
 
   // As DropRange, but the versions on disk keep their pages, also across recovery and later drops,
   // until they are released. Nothing reads them. Versions in memory stay in the tree.
-  virtual void SetRangeAside(const KeyRange& range) = 0;
+  virtual void QuarantineRange(const KeyRange& range) = 0;
   virtual void ReleaseSetAsideVersions(const KeyRange& range) = 0;
   // Adds them to the tree again, and has them verified. They may revive records whose tombstones
   // have been purged. REQUIRES: `range` is within the `incomplete_ranges` of SetCompleteStamp.
@@ -245,7 +245,7 @@ class BufferTree {
 
   // Replaces the filter, which applies to each query when the sweep reaches it, and to running
   // ranges within a chunk of results. The urgent requests that it matches are left to the sweep.
-  virtual void SetQueryFilter(QueryFilter filter) = 0;
+  virtual void SetQuerySuspensionPolicy(QuerySuspensionPolicy filter) = 0;
 
   // Adds suspended queries again, as part of `round` and restricted to `ranges`. They return the
   // rows that they have not returned before. REQUIRES: CanAddQueries().

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/key_range.h"
-#include "record/entry.h"
+#include "block/entry.h"
 
 namespace buftree {
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "record/entry.h"
+#include "block/entry.h"
 
 namespace buftree::tree {
 

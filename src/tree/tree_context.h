@@ -9,8 +9,8 @@
 #include "base/runtime.h"
 #include "base/task.h"
 #include "tree/buffer_tree.h"
-#include "tree/data_file.h"
-#include "tree/extent_cache.h"
+#include "tree/storage/data_file.h"
+#include "tree/storage/extent_cache.h"
 #include "tree/tree_limits.h"
 
 namespace buftree::tree {

@@ -47,17 +47,18 @@ void CheckIndexes(const Directory& directory, NodeSpan nodes) {
   ASSERT_EQ(index, directory.size());
   EXPECT_EQ(directory.GetBackfillStart(), backfill_start);
   EXPECT_EQ(directory.GetUnreachableRanges(), ScanRanges(directory, IsUnreachable));
-  for (const Duty duty :
-       {Duty::kReplica, Duty::kCompleteReplica, Duty::kLastingReplica, Duty::kQueryNode}) {
-    const RangeSet expected = ScanRanges(
-        directory, [&](const wire::Shard& shard) { return HasDuty(shard, nodes, duty); });
-    EXPECT_EQ(directory.GetRanges(duty, nodes), expected);
-    EXPECT_EQ(directory.FindRanges(duty, nodes), expected);
+  for (const ReplicaRole replica_role : {ReplicaRole::kReplica, ReplicaRole::kCompleteReplica,
+                                         ReplicaRole::kLastingReplica, ReplicaRole::kQueryNode}) {
+    const RangeSet expected = ScanRanges(directory, [&](const wire::Shard& shard) {
+      return HasReplicaRole(shard, nodes, replica_role);
+    });
+    EXPECT_EQ(directory.GetRanges(replica_role, nodes), expected);
+    EXPECT_EQ(directory.FindRanges(replica_role, nodes), expected);
   }
   const RangeSet replica_ranges = directory.FindReplicaRanges(nodes.first);
   EXPECT_EQ(directory.HasReplicas(nodes.first), !replica_ranges.IsEmpty());
   EXPECT_EQ(directory.HasIncompleteReplicas(nodes.first),
-            replica_ranges != directory.FindRanges(Duty::kCompleteReplica, {nodes.first}));
+            replica_ranges != directory.FindRanges(ReplicaRole::kCompleteReplica, {nodes.first}));
 }
 
 class DirectoryTest : public testing::Test {
@@ -150,7 +151,8 @@ TEST_F(DirectoryTest, IndexesMatchScansAndEditsLeaveEarlierVersionsAlone) {
 TEST_F(DirectoryTest, SharedRangesOutliveEditsAndEviction) {
   Directory directory;
   AssignShard(directory, 0, 1);
-  const std::shared_ptr<const RangeSet> ranges = directory.GetSharedRanges(Duty::kReplica, {1});
+  const std::shared_ptr<const RangeSet> ranges =
+      directory.GetSharedRanges(ReplicaRole::kReplica, {1});
   AssignShard(directory, 5, 1);
   for (int index = 0; index < 100; ++index) CheckIndexes(Directory(directory), {1});
   EXPECT_EQ(*ranges, RangeSet(MakeRange(0, 1)));

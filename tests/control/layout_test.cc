@@ -7,8 +7,8 @@
 
 #include <gtest/gtest.h>
 
+#include "block/entry.h"
 #include "control/directory.h"
-#include "record/entry.h"
 #include "round/sorted_entries.h"
 #include "round/stored_entries.h"
 #include "sim_runtime/random.h"

@@ -18,8 +18,8 @@
 #include <google/protobuf/util/delimited_message_util.h>
 
 #include "base/check.h"
+#include "block/entry.h"
 #include "control/transitions.h"
-#include "record/entry.h"
 
 namespace buftree {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/admission.h"
+#include "coordinator/admission/admission.h"
 
 #include <chrono>
 

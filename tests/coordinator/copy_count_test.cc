@@ -5,9 +5,9 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
-#include "coordinator/move_planner.h"
+#include "coordinator/balancing/move_planner.h"
 #include "coordinator/placement_fixture.h"
-#include "coordinator/status_document.h"
+#include "coordinator/status/status_document.h"
 
 namespace buftree {
 namespace {

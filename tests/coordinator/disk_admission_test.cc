@@ -1,4 +1,4 @@
-#include "coordinator/disk_admission.h"
+#include "coordinator/admission/disk_admission.h"
 
 #include <chrono>
 #include <optional>
@@ -9,7 +9,7 @@
 namespace buftree {
 namespace {
 
-using Verdict = DiskAdmission::Verdict;
+using Decision = DiskAdmission::Decision;
 
 // Four nodes with two copies, so each node's insert limit equals its spare bytes.
 class DiskAdmissionTest : public PlacementFixture {
@@ -63,27 +63,27 @@ TEST_F(DiskAdmissionTest, NodeThatIsDownAddsNoSpace) {
 TEST_F(DiskAdmissionTest, SharesOfOneNodeAddUpUntilTheyAreFlushed) {
   ReportDisks(4);
   DiskAdmission admission(state_, monitor_);
-  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes}}), Verdict::kTooLarge);
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes}}), Decision::kTooLarge);
   const DiskAdmission::Shares half = {{0, kSpareBytes / 2}};
-  ASSERT_EQ(admission.CheckShares(half), Verdict::kFits);
+  ASSERT_EQ(admission.CheckShares(half), Decision::kFits);
   admission.AddShares(half);
   state_.cluster.set_committed_bytes(kSpareBytes / 2);
   admission.ForgetFlushedShares();
-  EXPECT_EQ(admission.CheckShares(half), Verdict::kMustWait);
-  EXPECT_EQ(admission.CheckShares({{1, kSpareBytes / 2}}), Verdict::kFits);
+  EXPECT_EQ(admission.CheckShares(half), Decision::kMustWait);
+  EXPECT_EQ(admission.CheckShares({{1, kSpareBytes / 2}}), Decision::kFits);
 
   state_.cluster.set_durable_bytes(kSpareBytes / 2);
   ReportDisks(4);
   admission.ForgetFlushedShares();
-  EXPECT_EQ(admission.CheckShares(half), Verdict::kFits);
+  EXPECT_EQ(admission.CheckShares(half), Decision::kFits);
 }
 
 TEST_F(DiskAdmissionTest, SharesOnOneFileSystemAddUp) {
   const DiskAdmission::Shares shares = {{0, kSpareBytes / 2}, {2, kSpareBytes / 2}};
   ReportDisks(4);
-  EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Verdict::kFits);
+  EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Decision::kFits);
   ReportDisks(2);
-  EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Verdict::kTooLarge);
+  EXPECT_EQ(DiskAdmission(state_, monitor_).CheckShares(shares), Decision::kTooLarge);
 }
 
 TEST_F(DiskAdmissionTest, SharesAreCheckedIfTheNextEntryRaisesTheInsertLimit) {
@@ -93,13 +93,13 @@ TEST_F(DiskAdmissionTest, SharesAreCheckedIfTheNextEntryRaisesTheInsertLimit) {
   DiskAdmission admission(state_, monitor_);
   ReportDisks(2);
   // The limit stays below the batch, so the transition refuses it.
-  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes}}, Time()), Verdict::kFits);
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes}}, Time()), Decision::kFits);
 
   ReportDisks(4);
   admission.ForgetFlushedShares();
-  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes}}, Time()), Verdict::kTooLarge);
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes}}, Time()), Decision::kTooLarge);
   EXPECT_EQ(admission.CheckBatch(request, {{0, kBatchBytes / 2}, {1, kBatchBytes / 2}}, Time()),
-            Verdict::kFits);
+            Decision::kFits);
 }
 
 TEST_F(DiskAdmissionTest, TakeoverForgetsNoLimitAndNoUnflushedBatch) {
@@ -108,16 +108,16 @@ TEST_F(DiskAdmissionTest, TakeoverForgetsNoLimitAndNoUnflushedBatch) {
   DiskAdmission admission(state_, monitor_);
   admission.StartTerm();
   EXPECT_EQ(ComputeInsertLimit(state_, monitor_), kSpareBytes);
-  EXPECT_EQ(admission.CheckShares({{0, 1}}), Verdict::kMustWait);
+  EXPECT_EQ(admission.CheckShares({{0, 1}}), Decision::kMustWait);
 
   ReportDisks(4);
   admission.ForgetFlushedShares();
-  EXPECT_EQ(admission.CheckShares({{0, 1}}), Verdict::kFits);
-  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Verdict::kMustWait);
+  EXPECT_EQ(admission.CheckShares({{0, 1}}), Decision::kFits);
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Decision::kMustWait);
   state_.cluster.set_durable_bytes(kSpareBytes / 2);
   ReportDisks(4);
   admission.ForgetFlushedShares();
-  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Verdict::kFits);
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Decision::kFits);
 }
 
 // Each is too small to fill a disk when it arrives, so none is estimated by its keys.
@@ -130,10 +130,10 @@ TEST_F(DiskAdmissionTest, BatchesThatArriveTogetherAddUp) {
       MakeRequest(kSpareBytes / 5, /*has_inserts=*/true);
   const DiskAdmission::Shares shares = admission.EstimateShares(proposal);
   for (int count = 0; count < 4; ++count) {
-    ASSERT_EQ(admission.CheckBatch(request, shares, Time()), Verdict::kFits);
+    ASSERT_EQ(admission.CheckBatch(request, shares, Time()), Decision::kFits);
     admission.AddBatch(request.commit_batch(), shares);
   }
-  EXPECT_EQ(admission.CheckBatch(request, shares, Time()), Verdict::kMustWait);
+  EXPECT_EQ(admission.CheckBatch(request, shares, Time()), Decision::kMustWait);
 }
 
 TEST_F(DiskAdmissionTest, DeletesWaitForSpaceUntilTheirTimeout) {
@@ -141,11 +141,11 @@ TEST_F(DiskAdmissionTest, DeletesWaitForSpaceUntilTheirTimeout) {
   ReportDisks(4);
   DiskAdmission admission(state_, monitor_);
   const wire::ClientRequest request = MakeRequest(kSpareBytes, /*has_inserts=*/false);
-  EXPECT_EQ(admission.CheckBatch(request, {{0, kSpareBytes}}, seconds(1)), Verdict::kFits);
+  EXPECT_EQ(admission.CheckBatch(request, {{0, kSpareBytes}}, seconds(1)), Decision::kFits);
   const DiskAdmission::Shares shares = {{0, kSpareBytes + 1}};
-  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(1)), Verdict::kMustWait);
-  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(60)), Verdict::kMustWait);
-  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(61)), Verdict::kTooLarge);
+  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(1)), Decision::kMustWait);
+  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(60)), Decision::kMustWait);
+  EXPECT_EQ(admission.CheckBatch(request, shares, seconds(61)), Decision::kTooLarge);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "coordinator/failure_detector.h"
+#include "coordinator/health/failure_detector.h"
 
 #include <chrono>
 #include <map>

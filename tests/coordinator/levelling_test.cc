@@ -7,7 +7,7 @@
 
 #include <gmock/gmock.h>
 
-#include "coordinator/level_planner.h"
+#include "coordinator/balancing/level_planner.h"
 #include "coordinator/placement_fixture.h"
 
 namespace buftree {
@@ -167,7 +167,7 @@ TEST_F(LevellingTest, ReportFromBeforeAMoveDoesNotRepeatIt) {
   SetBytes(2, 1, 1.2);
   EXPECT_THAT(PlanMoves(), SizeIs(1));
   state_.cluster.set_index(state_.cluster.index() + 1);
-  ++loads_.at(2).duty_hash;
+  ++loads_.at(2).replica_role_hash;
   EXPECT_THAT(PlanMoves(), IsEmpty());
 }
 

@@ -6,7 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "coordinator/background_queue.h"
-#include "coordinator/status_builder.h"
+#include "coordinator/status/status_builder.h"
 #include "sim_runtime/simulator.h"
 
 namespace buftree {

@@ -6,10 +6,10 @@
 
 #include <gtest/gtest.h>
 
+#include "block/entry.h"
 #include "control/transitions.h"
-#include "coordinator/node_loads.h"
-#include "coordinator/process_monitor.h"
-#include "record/entry.h"
+#include "coordinator/balancing/node_loads.h"
+#include "coordinator/health/process_monitor.h"
 
 namespace buftree {
 

@@ -12,8 +12,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "coordinator/balancing/table_placer.h"
 #include "coordinator/placement_fixture.h"
-#include "coordinator/table_placer.h"
 
 namespace buftree {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/process_monitor.h"
+#include "coordinator/health/process_monitor.h"
 
 #include <array>
 #include <chrono>

@@ -1,4 +1,4 @@
-#include "coordinator/repair_pacer.h"
+#include "coordinator/admission/repair_pacer.h"
 
 #include <chrono>
 

@@ -1,6 +1,6 @@
 #include <vector>
 
-#include "coordinator/move_planner.h"
+#include "coordinator/balancing/move_planner.h"
 #include "coordinator/placement_fixture.h"
 
 namespace buftree {

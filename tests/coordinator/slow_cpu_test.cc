@@ -1,4 +1,4 @@
-#include "coordinator/slow_cpu_detector.h"
+#include "coordinator/health/slow_cpu_detector.h"
 
 #include <array>
 #include <vector>

@@ -6,7 +6,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "coordinator/slow_disk_detector.h"
+#include "coordinator/health/slow_disk_detector.h"
 #include "node/disk_speed_meter.h"
 
 namespace buftree {

@@ -6,7 +6,7 @@
 namespace buftree {
 namespace {
 
-using enum AuditVerdict;
+using enum AuditDecision;
 using testing::ElementsAre;
 
 constexpr MemberSample kIntact{.fingerprint = {.hash = 1}, .head_index = 9};
@@ -14,8 +14,8 @@ constexpr MemberSample kDifferent{.fingerprint = {.hash = 2}, .head_index = 9};
 constexpr MemberSample kBehind{.fingerprint = {.hash = 3}, .head_index = 8};
 constexpr MemberSample kCorrupt{.fingerprint = {.hash = 4}, .is_readable = false};
 
-std::vector<AuditVerdict> Judge(const std::vector<std::optional<MemberSample>>& samples) {
-  return JudgeSamples(samples);
+std::vector<AuditDecision> Judge(const std::vector<std::optional<MemberSample>>& samples) {
+  return ClassifySamples(samples);
 }
 
 TEST(MemberAuditTest, VerificationNeedsAnEqualMemberIfThereAreOthers) {

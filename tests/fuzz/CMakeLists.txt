@@ -1,6 +1,6 @@
 # These objects take precedence over those of the same files in the modules' libraries.
-set(checksummed_sources net/frame_format.cc record/block.cc record/segment.cc log/log_file.cc
-                        tree/manifest.cc)
+set(checksummed_sources net/frame_format.cc block/block.cc record/segment.cc log/log_file.cc
+                        tree/storage/manifest.cc)
 list(TRANSFORM checksummed_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 add_library(fuzz_targets OBJECT fuzz_targets.cc ipc_target.cc ${checksummed_sources})
 target_include_directories(fuzz_targets BEFORE PRIVATE constant_hash)

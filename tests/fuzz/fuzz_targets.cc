@@ -9,14 +9,14 @@
 #include <xxhash.h>
 
 #include "base/check.h"
+#include "block/block.h"
 #include "log/log_file.h"
 #include "net/frame_format.h"
-#include "record/block.h"
 #include "record/payment_entries.h"
 #include "record/segment.h"
 #include "sim_runtime/random.h"
 #include "sim_runtime/simulated_file_system.h"
-#include "tree/manifest.h"
+#include "tree/storage/manifest.h"
 
 namespace buftree {
 namespace {

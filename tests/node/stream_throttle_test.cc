@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "node/replica_fixture.h"
-#include "tree/stored_query.h"
+#include "tree/queries/stored_query.h"
 
 namespace buftree {
 namespace {
@@ -75,7 +75,7 @@ TEST_F(StreamThrottleTest, ResumedRangeThatMeetsDamageHoldsItsRoundUntilItsLastR
 
   // Another replica answers for the damaged keys. The rows beyond them have not been taken.
   for (const KeyRange& range : RangeSet(local_->tree().GetDamagedRanges())) {
-    local_->tree().SetRangeAside(range);
+    local_->tree().QuarantineRange(range);
   }
   simulator_.RunFor(seconds(5));
   ASSERT_TRUE(local_->tree().ListBlockedQueries().empty());

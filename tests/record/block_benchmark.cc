@@ -11,7 +11,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/check.h"
-#include "record/block.h"
+#include "block/block.h"
 #include "record/block_samples.h"
 #include "record/cpu_timer.h"
 

@@ -9,10 +9,10 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/batch_builder.h"
+#include "block/entry_sort.h"
 #include "input/operation_reader.h"
 #include "input/schema_inference.h"
 #include "record/batch_encoder.h"
-#include "record/entry_sort.h"
 
 namespace buftree {
 namespace {

@@ -1,4 +1,4 @@
-#include "record/block.h"
+#include "block/block.h"
 
 #include <xxhash.h>
 
@@ -12,9 +12,9 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "block/entry_sort.h"
 #include "record/arrow_helpers.h"
 #include "record/batch_encoder.h"
-#include "record/entry_sort.h"
 #include "record/payment_entries.h"
 #include "sim_runtime/random.h"
 

@@ -12,8 +12,8 @@
 #include "base/check.h"
 #include "record/block_samples.h"
 #include "record/cpu_timer.h"
-#include "tree/query_join.h"
-#include "tree/version_writer.h"
+#include "tree/passes/query_join.h"
+#include "tree/passes/version_writer.h"
 
 namespace buftree::tree {
 namespace {

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "record/entry.h"
+#include "block/entry.h"
 #include "sim_runtime/random.h"
 
 // Entries of a table with text, which use every part of the block format. The files in fixtures/

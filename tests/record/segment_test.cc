@@ -5,8 +5,8 @@
 #include <fstream>
 #include <iterator>
 
+#include "block/entry_sort.h"
 #include "record/arrow_helpers.h"
-#include "record/entry_sort.h"
 #include "record/payment_entries.h"
 
 namespace buftree {

@@ -1,4 +1,4 @@
-#include "record/workspace.h"
+#include "block/workspace.h"
 
 #include <atomic>
 #include <thread>

@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "record/entry.h"
+#include "block/entry.h"
 #include "round/entry_differences.h"
 #include "sim_runtime/random.h"
 

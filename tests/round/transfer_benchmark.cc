@@ -9,9 +9,9 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "block/entry.h"
 #include "record/block_samples.h"
 #include "record/cpu_timer.h"
-#include "record/entry.h"
 #include "round/entry_differences.h"
 
 namespace buftree {

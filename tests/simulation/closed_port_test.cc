@@ -76,7 +76,7 @@ TEST_F(ClosedPortTest, ReplacedNodeStaysJoiningUntilItsPortIsOpen) {
   ReadTable();
 }
 
-// Known issue; see journal/bug-levelling-to-unreachable-nodes.md.
+// Known issue; see journal/bugs/levelling-to-unreachable-nodes.md.
 TEST_F(ClosedPortTest, RestartedNodeStaysJoiningWhileItsPortIsClosed) {
   StartCluster();
   SubmitUntilSaved(MakeInserts(0, kKeyCount));

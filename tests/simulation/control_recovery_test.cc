@@ -9,7 +9,7 @@
 #include <ranges>
 
 #include "control/recovery_transitions.h"
-#include "coordinator/log_recovery.h"
+#include "coordinator/sequencing/log_recovery.h"
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {

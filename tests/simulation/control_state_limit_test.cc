@@ -50,7 +50,7 @@ class ControlStateLimitTest : public ClusterFixture {
     }
   }
 
-  // Known issue; see journal/bug-node-without-checkpoints-stops-commits.md.
+  // Known issue; see journal/bugs/node-without-checkpoints-stops-commits.md.
   void ExpectCommitsToWaitUntilNodeStops(Process& node) {
     RunFor(std::chrono::minutes(3));
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_count_, kBatchCount), "saved_count_");

@@ -11,7 +11,7 @@ Status CopyChecker::CheckNewBatch(const ControlState& state, uint64_t sequence) 
     std::set<std::string> hosts;
     for (const NodeId holder : segment.holders()) {
       // Another command of the entry may have changed the node, before or after the commit.
-      if (lasting_nodes_.contains(holder) || state.IsLasting(holder)) {
+      if (lasting_nodes_.contains(holder) || state.IsActiveAndNotDown(holder)) {
         hosts.insert(state.nodes.at(holder).process().host());
       }
     }
@@ -33,7 +33,7 @@ Status CopyChecker::CheckEntry(const ControlState& state) {
   }
   lasting_nodes_.clear();
   for (const auto& [node, record] : state.nodes) {
-    if (state.IsLasting(node)) lasting_nodes_.insert(node);
+    if (state.IsActiveAndNotDown(node)) lasting_nodes_.insert(node);
     if (record.mode() == wire::NODE_MODE_ACTIVE) {
       emptied_nodes_.erase(node);
     } else if (!state.directory->HasReplicas(node)) {

@@ -1,6 +1,6 @@
 // A gateway that reaches the coordinators, but not the nodes, and its result streams.
 
-#include "coordinator/move_planner.h"
+#include "coordinator/balancing/move_planner.h"
 #include "gateway/node_prober.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/control_proposer.h"

@@ -87,7 +87,7 @@ TEST_F(FullDiskResultsTest, RowsOfAPausedReaderCannotBeSpooled) {
   ExpectJoiningUntilSpaceReturns();
 }
 
-// Known issue: no replica with space can take over. See journal/bug-full-disk-stalls-results.md.
+// Known issue: no replica with space can take over. See journal/bugs/full-disk-stalls-results.md.
 TEST_F(FullDiskResultsTest, QueriesAreAnsweredWhileBothReplicasAreFull) {
   ASSERT_TRUE(Submit(InsertLongKeys()));
   FillDisk(0);

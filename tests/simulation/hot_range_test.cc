@@ -4,8 +4,8 @@
 #include <chrono>
 #include <ranges>
 
-#include "coordinator/move_planner.h"
-#include "record/entry.h"
+#include "block/entry.h"
+#include "coordinator/balancing/move_planner.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/control_proposer.h"
 

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "block/entry.h"
 #include "control/transitions.h"
-#include "coordinator/process_monitor.h"
-#include "record/entry.h"
+#include "coordinator/health/process_monitor.h"
 
 namespace buftree {
 namespace {
@@ -54,7 +54,7 @@ class DelayedRegistrationTest : public testing::Test {
   }
 
   ControlState state_;
-  LostAnswers lost_answers_;
+  RangesToRequery lost_answers_;
   wire::RegisterNode registration_;
 };
 

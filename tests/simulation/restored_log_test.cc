@@ -177,7 +177,7 @@ TEST_F(RestoredLogTest, RunningProcessesDoNotVerifyACopy) {
   ReadTable();
 }
 
-// Known issue; see journal/bug-paused-process-verifies-copy.md.
+// Known issue; see journal/bugs/paused-process-verifies-copy.md.
 TEST_F(RestoredLogTest, ActiveCoordinatorDoesNotVerifyACopy) {
   KillNodes(0);
   KillNodes(2);

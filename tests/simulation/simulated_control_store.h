@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/control_store.h"
+#include "coordinator/sequencing/control_store.h"
 #include "sim_runtime/simulator.h"
 
 namespace buftree {

@@ -79,7 +79,7 @@ TEST_F(SpoolTest, PausedReadersDelayNoOtherStream) {
 }
 
 // Known issue: the sweep advances all ranges together, at the rate of the paused streams' spool
-// writes. See journal/bug-many-paused-readers.md.
+// writes. See journal/bugs/many-paused-readers.md.
 TEST_F(SpoolTest, PausedReadersDelayNoReaderOfTheSameKeys) {
   SimulatedClient active_client(*cluster_, history_, "active");
   const auto measure_range_duration = [&] {

@@ -28,8 +28,10 @@ Status CompareViews(const ControlState& actual, const ControlState& expected, bo
   bool is_current =
       directory.GetUnreachableRanges() == expected.directory->GetUnreachableRanges() &&
       directory.GetBackfillStart() == expected.directory->GetBackfillStart();
-  for (const Duty duty : {Duty::kReplica, Duty::kCompleteReplica, Duty::kQueryNode}) {
-    is_current &= directory.GetRanges(duty, {0}) == expected.directory->FindRanges(duty, {0});
+  for (const ReplicaRole replica_role :
+       {ReplicaRole::kReplica, ReplicaRole::kCompleteReplica, ReplicaRole::kQueryNode}) {
+    is_current &=
+        directory.GetRanges(replica_role, {0}) == expected.directory->FindRanges(replica_role, {0});
   }
   if (!is_current) return Status::Invalid("a view's directory has an outdated index");
   for (const auto& [sequence, batch] : expected.batches) {

@@ -7,7 +7,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tree/manifest.h"
+#include "tree/storage/manifest.h"
 #include "tree/tree_harness.h"
 
 namespace buftree {

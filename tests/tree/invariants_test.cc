@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "tree/run_writer.h"
+#include "tree/storage/run_writer.h"
+#include "tree/storage/version_store.h"
 #include "tree/tree_harness.h"
-#include "tree/version_store.h"
 
 namespace buftree::tree {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tree/manifest.h"
+#include "tree/storage/manifest.h"
 #include "tree/tree_harness.h"
 #include "tree/tree_limits.h"
 

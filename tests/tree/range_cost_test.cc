@@ -5,8 +5,8 @@
 #include <gtest/gtest.h>
 
 #include "record/cpu_timer.h"
-#include "tree/query_join.h"
-#include "tree/run_writer.h"
+#include "tree/passes/query_join.h"
+#include "tree/storage/run_writer.h"
 #include "tree/tree_harness.h"
 
 namespace buftree::tree {

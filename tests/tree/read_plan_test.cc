@@ -7,12 +7,12 @@
 
 #include <gtest/gtest.h>
 
-#include "tree/merging_cursor.h"
-#include "tree/query_arrivals.h"
-#include "tree/query_join.h"
-#include "tree/run_writer.h"
+#include "tree/passes/merging_cursor.h"
+#include "tree/passes/query_join.h"
+#include "tree/queries/query_arrivals.h"
+#include "tree/storage/run_writer.h"
+#include "tree/storage/tree_nodes.h"
 #include "tree/tree_harness.h"
-#include "tree/tree_nodes.h"
 
 namespace buftree::tree {
 namespace {

@@ -1,4 +1,4 @@
-#include "tree/run_cursor.h"
+#include "tree/storage/run_cursor.h"
 
 #include <malloc.h>
 
@@ -7,7 +7,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tree/run_writer.h"
+#include "tree/storage/run_writer.h"
 #include "tree/tree_harness.h"
 
 namespace buftree::tree {

@@ -1,10 +1,10 @@
-#include "tree/run_writer.h"
+#include "tree/storage/run_writer.h"
 
 #include <string>
 
 #include <gtest/gtest.h>
 
-#include "tree/manifest.h"
+#include "tree/storage/manifest.h"
 #include "tree/tree_harness.h"
 
 namespace buftree::tree {

@@ -1,11 +1,11 @@
-#include "tree/scheduler.h"
+#include "tree/scheduling/scheduler.h"
 
 #include <chrono>
 
 #include <gtest/gtest.h>
 
-#include "tree/sweep_meter.h"
-#include "tree/update_credit.h"
+#include "tree/scheduling/sweep_meter.h"
+#include "tree/scheduling/update_credit.h"
 
 namespace buftree::tree {
 namespace {

@@ -134,7 +134,7 @@ TEST_F(ScrubTest, CrashBeforeTheFirstCommitDoesNotHideATruncation) {
 }
 
 TEST_F(ScrubTest, RestoredVersionsAreVerified) {
-  harness_.tree().SetRangeAside({});
+  harness_.tree().QuarantineRange({});
   harness_.Checkpoint("set aside");
   const auto file = *harness_.file_system.OpenFile("tree-data");
   ASSERT_EQ(file->PunchHole(0, RoundUpToIoAlignment(*file->GetSize() / 2)), Status::OK());

@@ -34,7 +34,7 @@ class TreeSetAsideTest : public testing::Test {
 };
 
 TEST_F(TreeSetAsideTest, VersionsSurviveDropsMergesAndSnapshotsOfTheManifest) {
-  harness_.tree().SetRangeAside(range_);
+  harness_.tree().QuarantineRange(range_);
   harness_.tree().DropRange(range_);
   for (int cycle = 0; cycle < 8; ++cycle) {
     harness_.WriteRecords(kRecordCount / 2, kRecordCount, kValueBytes);
@@ -49,7 +49,7 @@ TEST_F(TreeSetAsideTest, VersionsSurviveDropsMergesAndSnapshotsOfTheManifest) {
 }
 
 TEST_F(TreeSetAsideTest, ReleaseFreesThePagesOfItsRange) {
-  harness_.tree().SetRangeAside({});
+  harness_.tree().QuarantineRange({});
   Restart("set aside");
   const uint64_t disk_bytes = harness_.tree().GetStatistics().disk_bytes;
   EXPECT_GT(disk_bytes, kRecordCount * kValueBytes);
@@ -62,7 +62,7 @@ TEST_F(TreeSetAsideTest, ReleaseFreesThePagesOfItsRange) {
 }
 
 TEST_F(TreeSetAsideTest, ReadersAndMergesAgreeOnVersionsWithoutStamps) {
-  harness_.tree().SetRangeAside({});
+  harness_.tree().QuarantineRange({});
   harness_.WriteRecords(0, kRecordCount, kValueBytes);
   harness_.Checkpoint("rewritten");
   harness_.Settle();

@@ -8,8 +8,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "tree/manifest.h"
-#include "tree/run_writer.h"
+#include "tree/storage/manifest.h"
+#include "tree/storage/run_writer.h"
 #include "tree/tree_harness.h"
 
 namespace buftree {
@@ -147,7 +147,7 @@ TEST_F(UnnumberedExtentTest, OneForeignExtentMakesAllOthersDamagedUntilTheCurren
 
 // Known issue: this input cannot be told from that of
 // ZeroedAndTruncatedPagesDamageOnlyTheirGranules, so the outdated values are served. See
-// journal/bug-outdated-released-block.md.
+// journal/bugs/outdated-released-block.md.
 TEST_F(UnnumberedExtentTest, OneMissingExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
   WriteData(0, old_contents_);
   WriteData(contents_.size() / kExtentBytes / 2 * kExtentBytes, std::string(kExtentBytes, '\0'));

@@ -59,7 +59,7 @@ TEST_F(TreeUrgentTest, SuspendedStreamIsLeftToTheSweep) {
   BufferTree& tree = harness_.tree();
   ASSERT_TRUE(tree.AddUrgentQueries({1, 1, /*stream_id=*/7, std::chrono::minutes(10)}, packed));
   harness_.simulator.RunFor(std::chrono::seconds(5));
-  tree.SetQueryFilter({.suspended_streams = {7}});
+  tree.SetQuerySuspensionPolicy({.suspended_streams = {7}});
   harness_.simulator.RunFor(std::chrono::seconds(5));
   const std::optional<ResultChunk> chunk = tree.TakeResults();
   ASSERT_TRUE(chunk.has_value());

@@ -1,0 +1,1 @@
+add_buftree_module(block buftree_base PkgConfig::xxhash PkgConfig::zstd)

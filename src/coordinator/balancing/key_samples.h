@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/key_range.h"
+#include "control/calls.pb.h"
+#include "control/commands.pb.h"
+#include "coordinator/balancing/replica_chooser.h"
+
+namespace buftree {
+
+struct KeySample {
+  std::string key;
+  // The work that it stands for on one node, in packed bytes of updates.
+  double weight = 0;
+  bool is_query = false;
+  // Increases with the time of arrival.
+  double position = 0;
+};
+
+// Returns the samples of a batch that is proposed, with table keys.
+std::vector<KeySample> GetKeySamples(const wire::Propose& request);
+
+double SumWeights(std::span<const KeySample> samples);
+
+inline size_t GetMemoryBytes(const KeySample& sample) { return sizeof sample + sample.key.size(); }
+
+// Returns samples of `weight` each that represent `samples`, in the same order.
+// REQUIRES: no sample is heavier than `weight`.
+std::vector<KeySample> ResampleEvenly(std::span<const KeySample> samples, double weight);
+
+// Returns the number of stripes for an interval with `load_share` of all traffic.
+uint32_t ChooseStripeCount(double load_share, size_t node_count);
+
+// Returns the hashed_bits with which chunks are small enough to spread `sorted_samples` evenly.
+uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples);
+
+// Returns the command that stripes `range`, or unstripes it if `stripe_count` is 0. Returns nothing
+// if too few hosts can take data.
+std::optional<wire::Command> MakeLayoutChange(const KeyRange& range, uint32_t stripe_count,
+                                              uint32_t hashed_bits, double weight,
+                                              ReplicaChooser& chooser);
+
+}  // namespace buftree

@@ -1,0 +1,132 @@
+#include "coordinator/balancing/level_estimator.h"
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+#include <vector>
+
+#include "base/data_scale.h"
+
+namespace buftree {
+namespace {
+
+// Averages span packed updates of this many times the stored bytes, which is several merges of
+// every leaf.
+constexpr double kAveragedTurnover = 2;
+// A node's bytes differ from their long-run mean by up to this fraction of its buffered bytes, and
+// by no more than kMaxMergeNoise of the total.
+constexpr double kMergeNoisePerBufferedByte = 0.25;
+constexpr double kMaxMergeNoise = 0.125;
+// A tree cannot measure the updates that it has yet to sort. They take at most this fraction of the
+// node's memory.
+constexpr uint64_t kUnsortedMemoryDivisor = 32;
+
+struct Measurement {
+  NodeId node = 0;
+  // Stored and queried, extrapolated to the foremost node's round.
+  std::array<double, 2> byte_counts{};
+  // The most by which the stored bytes can be too low, and too high.
+  double missing_bytes = 0;
+  double surplus_bytes = 0;
+};
+
+// `share` is the fraction of all updates that a node stores.
+Measurement MakeMeasurement(const ControlState& state, NodeId node, const NodeLoad& load,
+                            uint64_t planned_bytes, double share) {
+  const auto applied_bytes = static_cast<double>(state.GetPlannedBytes(load.usage.applied_round()));
+  const double lag_bytes = static_cast<double>(planned_bytes) - applied_bytes;
+  const double unflushed_bytes =
+      applied_bytes - static_cast<double>(state.GetPlannedBytes(load.durable_round));
+  const uint64_t max_unsorted_bytes =
+      ScaleDataBytes(state.nodes.at(node).process().memory_bytes()) / kUnsortedMemoryDivisor;
+  // The rounds that the node lacks are assumed to add as much per byte as all earlier ones did.
+  const double factor = applied_bytes > 0 ? 1 + lag_bytes / applied_bytes : 1;
+  // The tree may hold any part of the next round.
+  const double next_round_bytes =
+      static_cast<double>(state.GetPlannedBytes(load.usage.applied_round() + 1)) - applied_bytes;
+  return {node,
+          {factor * static_cast<double>(load.usage.stored_bytes()),
+           factor * static_cast<double>(load.usage.queried_bytes())},
+          share * lag_bytes +
+              std::clamp(share * unflushed_bytes, 0.0, static_cast<double>(max_unsorted_bytes)),
+          factor * share * next_round_bytes};
+}
+
+double EstimateMergeNoise(const wire::NodeUsage& usage) {
+  return std::min(kMaxMergeNoise,
+                  kMergeNoisePerBufferedByte * static_cast<double>(usage.buffered_bytes()) /
+                      static_cast<double>(std::max<uint64_t>(usage.stored_bytes(), 1)));
+}
+
+}  // namespace
+
+NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeLoads& loads,
+                                          uint32_t round_window) {
+  std::vector<NodeId> nodes;
+  uint64_t foremost_round = 0;
+  for (const auto& [node, load] : loads) {
+    if (!state.IsActiveAndNotDown(node) || load.usage.control_index() == 0) continue;
+    nodes.push_back(node);
+    foremost_round = std::max(foremost_round, load.usage.applied_round());
+  }
+  std::erase_if(histories_,
+                [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
+  if (nodes.empty()) return {};
+
+  const auto node_count = static_cast<double>(nodes.size());
+  const double copy_count = state.cluster.replication_factor();
+  const uint64_t planned_bytes = state.GetPlannedBytes(foremost_round);
+  std::vector<Measurement> measurements;
+  std::array<double, 2> means = {1, 1};
+  for (const NodeId node : nodes) {
+    const Measurement& measurement = measurements.emplace_back(
+        MakeMeasurement(state, node, loads.at(node), planned_bytes, copy_count / node_count));
+    for (const size_t index : {0, 1}) means[index] += measurement.byte_counts[index] / node_count;
+  }
+  const uint64_t new_bytes = planned_bytes - std::min(planned_bytes, planned_bytes_);
+  planned_bytes_ = planned_bytes;
+  const double turnover = std::min(
+      kAveragedTurnover, static_cast<double>(new_bytes) * copy_count / node_count / means[0]);
+
+  NodeLevels levels;
+  for (const Measurement& measurement : measurements) {
+    const NodeLoad& load = loads.at(measurement.node);
+    const auto [entry, is_new] = histories_.try_emplace(measurement.node);
+    History& history = entry->second;
+    if (std::exchange(history.replica_role_hash, load.replica_role_hash) !=
+            load.replica_role_hash ||
+        is_new) {
+      history.change_index = state.cluster.index();
+    }
+    NodeLevel& level = levels[measurement.node];
+    level.is_current = load.usage.control_index() >= history.change_index;
+    level.is_lagging = load.usage.applied_round() + round_window < foremost_round;
+    // What a move adds or removes cannot be told from noise, so the averages start again.
+    const bool is_changing = !level.is_current || load.incoming_count > 0;
+    const bool is_shifted = std::exchange(history.was_changing, is_changing) || is_changing;
+    history.turnover = is_shifted ? 0 : std::min(kAveragedTurnover, history.turnover + turnover);
+
+    for (const size_t index : {0, 1}) {
+      const double byte_count = measurement.byte_counts[index];
+      Ratio& ratio = history.ratios[index];
+      ratio.latest = byte_count / means[index];
+      if (is_shifted) {
+        ratio.average = ratio.latest;
+      } else if (turnover > 0) {
+        ratio.average += (ratio.latest - ratio.average) * turnover / history.turnover;
+      }
+      const double noise = EstimateMergeNoise(load.usage);
+      ratio.average =
+          std::clamp(ratio.average, (1 - noise) * ratio.latest, (1 + noise) * ratio.latest);
+      const double error = noise * byte_count * (1 - history.turnover / kAveragedTurnover);
+      const double average = ratio.average * means[index];
+      const double divisor = index == 0 ? 1 : copy_count;
+      (index == 0 ? level.stored : level.queried) = {
+          average - error - measurement.surplus_bytes / divisor,
+          average + error + measurement.missing_bytes / divisor};
+    }
+  }
+  return levels;
+}
+
+}  // namespace buftree

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+
+#include "control/control_state.h"
+#include "coordinator/balancing/node_loads.h"
+
+namespace buftree {
+
+// The bytes that a node holds in the long run lie within these bounds.
+struct ByteBounds {
+  double lower = 0;
+  double upper = 0;
+};
+
+struct NodeLevel {
+  ByteBounds stored;
+  ByteBounds queried;
+  // False if the node measured its bytes before its shards last changed.
+  bool is_current = false;
+  // Whether it trails the foremost node by more than `round_window` rounds.
+  bool is_lagging = false;
+};
+
+// Has an element for every node that is lasting and has reported.
+using NodeLevels = std::map<NodeId, NodeLevel>;
+
+// Estimates how many bytes each node stores and sweeps, from reports that are not comparable as
+// they stand: they are of different rounds, and include obsolete versions, whose number rises and
+// falls with each node's merges. See journal/levelling.md. It does no I/O.
+class LevelEstimator {
+ public:
+  // Call a few times per second.
+  NodeLevels EstimateLevels(const ControlState& state, const NodeLoads& loads,
+                            uint32_t round_window);
+
+ private:
+  // A node's bytes over the mean of all nodes.
+  struct Ratio {
+    double latest = 0;
+    double average = 0;
+  };
+
+  struct History {
+    uint64_t replica_role_hash = 0;
+    // The control log index at which `replica_role_hash` was first seen.
+    uint64_t change_index = 0;
+    bool was_changing = true;
+    // The updates that the averages span, as a multiple of the stored bytes.
+    double turnover = 0;
+    // Of the stored and of the queried bytes.
+    std::array<Ratio, 2> ratios;
+  };
+
+  std::map<NodeId, History> histories_;
+  uint64_t planned_bytes_ = 0;
+};
+
+}  // namespace buftree

@@ -1,0 +1,256 @@
+#include "coordinator/balancing/traffic_balancer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "block/entry.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kNonSevereInterval = milliseconds(2000);
+// Every move costs every process several commands. The other overloads are reported again.
+constexpr int kMaxMovesPerInterval = 16;
+// A few batches for one range pass in seconds, but a striping lasts a whole cooling period and is
+// copied twice. So a range must have given its node, and a node must have in excess, these
+// fractions of cooling_bytes_per_node. The overload is reported again when its excess has doubled.
+constexpr double kHotRangeDivisor = 40;
+constexpr double kMovedExcessDivisor = 64;
+constexpr Duration kCoolingInterval = milliseconds(1000);
+// After this long, the horizon is probably held by an abandoned export or result, which expires
+// only after 10 minutes or an hour.
+constexpr Duration kHorizonStallTimeout = std::chrono::seconds(30);
+// Commits wait for a measurement.
+constexpr CallTimeouts kMeasureTimeouts = {milliseconds(100), milliseconds(300)};
+// A range is striped once the excess that it has caused is this fraction of the bytes to copy.
+constexpr double kCopyBytesPerExcessByte = 16;
+// Results wait for the copy, so no node's part of it exceeds this many rounds' bytes. Unstriping
+// is never urgent, and takes smaller steps.
+constexpr uint64_t kMaxCopyRounds = 256;
+constexpr uint64_t kUnstripingRounds = 16;
+// Scattering copies while the old owners still take the traffic, which only works up to this
+// multiple of a node's share.
+constexpr double kMaxScatteredLoad = 6;
+// A burst ends, so its old owners can take more.
+constexpr double kMaxScatteredBurstLoad = 24;
+constexpr double kTableBytesPerBurstByte = 4;
+// Beyond this many stripes, the striping with the least traffic is removed although it is warm.
+constexpr size_t kMaxStripesPerNode = 24;
+constexpr size_t kMinStripeLimit = 512;
+constexpr size_t kMaxPendingChanges = 1024;
+// A layout change cannot be refused once it has begun, and keeps the old records until it has
+// settled. So it copies at most this fraction of what inserts may still add.
+constexpr uint64_t kCopySpaceDivisor = 4;
+
+uint64_t GetMaxCopyBytes(const ControlState& state, uint64_t byte_limit) {
+  if (!state.HasDiskSpace(0)) return 0;
+  const uint64_t space_bytes = state.cluster.insert_limit_bytes() - state.cluster.committed_bytes();
+  return std::min(byte_limit, space_bytes / kCopySpaceDivisor);
+}
+
+}  // namespace
+
+ReplicaChooser TrafficBalancer::MakeChooser() const {
+  return {state_, ComputeNodeLoads(state_, processes_)};
+}
+
+Task<> TrafficBalancer::HandleOverloads() {
+  int move_credit = 0;
+  for (Time non_severe_time = runtime_.GetTime();;) {
+    co_await sequencer_.WaitForSevereOverload(non_severe_time - runtime_.GetTime());
+    const bool includes_non_severe = runtime_.GetTime() >= non_severe_time;
+    if (includes_non_severe) {
+      non_severe_time = runtime_.GetTime() + kNonSevereInterval;
+      move_credit = kMaxMovesPerInterval;
+    }
+    auto overloads = traffic_.TakeOverloads(includes_non_severe);
+    std::ranges::stable_sort(overloads, std::greater(), &TrafficMonitor::Overload::excess);
+    sequencer_.SetCommitsPaused(false);
+    if (!sequencer_.is_active()) continue;
+    const NodeLoads loads = ComputeNodeLoads(state_, processes_);
+    traffic_.SetCapacities(loads);
+    if (overloads.empty() || options_.hot_range_policy == HotRangePolicy::kNone) continue;
+    if (balancer_.is_restoring_copies()) continue;
+
+    // A repair shifts the traffic by itself, and needs the disks.
+    const bool may_move = std::ranges::all_of(loads, [&](const auto& entry) {
+      return state_.CanTakeData(entry.first) || entry.second.shard_indexes.empty();
+    });
+    const auto cooling_bytes = static_cast<double>(options_.cooling_bytes_per_node);
+    TrafficPlanner planner(state_, traffic_);
+    RangeSet hot_ranges;
+    std::vector<Task<>> spreads;
+    std::vector<Task<>> moves;
+    for (const TrafficMonitor::Overload& overload : overloads) {
+      std::optional<HotRange> hot_range;
+      if (overload.is_severe) hot_range = planner.FindHotRange(overload);
+      if (hot_range) {
+        if (hot_range->node_weight < cooling_bytes / kHotRangeDivisor) continue;
+        const KeyRange range = hot_range->range;
+        if (hot_ranges.Overlaps(range.lower, range.upper)) continue;
+        hot_ranges.Add(range);
+        spreads.push_back(SpreadRange(*std::move(hot_range), overload));
+      } else if (may_move && move_credit > 0 &&
+                 overload.excess >= cooling_bytes / kMovedExcessDivisor) {
+        --move_credit;
+        std::optional<Move> move = planner.PlanTrafficMove(overload.node, loads);
+        if (!move) continue;
+        move->byte_count = GetMaxMoveBytes(loads.at(overload.node), options_);
+        moves.push_back(balancer_.StartMove(*std::move(move)));
+      }
+    }
+    if (!spreads.empty()) {
+      sequencer_.SetCommitsPaused(true);
+      co_await AwaitAll(runtime_, std::move(spreads));
+      sequencer_.SetCommitsPaused(false);
+    }
+    for (Task<>& move : moves) scope_.Spawn(std::move(move));
+  }
+}
+
+bool TrafficBalancer::CanChangeLayout() const {
+  // Results and exports wait for the copies, which must still find holders after the loss of a
+  // host.
+  return MakeChooser().host_count() > state_.cluster.replication_factor() &&
+         state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
+}
+
+bool TrafficBalancer::PrefersStriping(const HotRange& hot_range, double excess) const {
+  if (options_.hot_range_policy != HotRangePolicy::kMixed) {
+    return AllowsStriping(options_.hot_range_policy);
+  }
+  const double load = hot_range.load_share * static_cast<double>(state_.nodes.size());
+  if (hot_range.striping || hot_range.is_moving) return true;
+  if (hot_range.load_share < 0.6) return load > kMaxScatteredLoad;
+  // Most of the traffic in one shard is a table that has outgrown its placement, unless the table
+  // is far larger than that traffic. Then it is a burst.
+  const wire::TableRecord* table = state_.FindTable(GetTableId(hot_range.range.lower));
+  return load > kMaxScatteredBurstLoad && table != nullptr &&
+         static_cast<double>(table->committed_bytes()) > kTableBytesPerBurstByte * excess;
+}
+
+Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload) {
+  const auto max_bytes =
+      static_cast<double>(GetMaxCopyBytes(state_, kMaxCopyRounds * options_.round_bytes_per_node));
+  const double byte_limit = std::min(kCopyBytesPerExcessByte * overload.excess, max_bytes);
+  bool stripes = PrefersStriping(hot_range, overload.excess) && CanChangeLayout();
+  if (stripes) {
+    const auto limited =
+        co_await LimitRange(hot_range.stored_range, static_cast<uint64_t>(byte_limit));
+    if (!limited) co_return;
+    stripes = *limited == hot_range.stored_range;
+    // The overload is reported again when its excess has doubled.
+    if (!stripes && byte_limit < max_bytes) co_return;
+  }
+
+  ReplicaChooser chooser = MakeChooser();
+  if (chooser.node_count() <= state_.cluster.replication_factor()) co_return;
+  std::vector<wire::Command> commands;
+  if (stripes) {
+    const uint32_t stripe_count = ChooseStripeCount(hot_range.load_share, chooser.node_count());
+    const uint32_t hashed_bits = ChooseHashedBits(hot_range.samples);
+    if (hot_range.striping && stripe_count < hot_range.striping->stripe_count() * 3 / 2 &&
+        hashed_bits < hot_range.striping->hashed_bits() + 3) {
+      co_return;
+    }
+    if (auto command = MakeLayoutChange(hot_range.range, stripe_count, hashed_bits, 1, chooser)) {
+      commands.push_back(*std::move(command));
+      spdlog::info("striping a range with {:.1f}% of the traffic over {} stripes, by {} key bits",
+                   100 * hot_range.load_share, stripe_count, hashed_bits);
+    }
+  } else if (!hot_range.striping && IsStable(state_.directory->GetShard(
+                                        state_.directory->FindShard(hot_range.range.lower)))) {
+    commands = PlanScattering(hot_range, chooser);
+    spdlog::info("scattering a range with {:.1f}% of the traffic over {} shards",
+                 100 * hot_range.load_share, commands.size());
+  }
+  if (commands.empty()) co_return;
+  const std::vector<NodeId> source_nodes = GetLastingNodes(
+      state_.directory->GetShard(state_.directory->FindShard(hot_range.stored_range.lower)));
+  co_await sequencer_.ProposeAll(std::move(commands));
+  for (const NodeId node : source_nodes) {
+    traffic_.AdjustLevel(node, std::min(1 - traffic_.GetLevel(node), 0.0));
+  }
+}
+
+Task<std::optional<KeyRange>> TrafficBalancer::LimitRange(KeyRange stored_range,
+                                                          uint64_t byte_count) {
+  const Directory& directory = *state_.directory;
+  const std::vector<NodeId> nodes =
+      GetCompleteNodes(directory.GetShard(directory.FindShard(stored_range.lower)));
+  const RangeSet ranges = co_await balancer_.SelectRanges(nodes, {std::move(stored_range)},
+                                                          byte_count, true, kMeasureTimeouts);
+  if (ranges.IsEmpty()) co_return std::nullopt;
+  co_return *ranges.begin();
+}
+
+std::optional<wire::Striping> TrafficBalancer::ChooseColdStriping(bool is_horizon_stalled) const {
+  // Other copies are not awaited: a hot range that keeps moving always has one.
+  const auto is_merging = [&](const wire::LayoutChange& change) {
+    return change.striping().stripe_count() <= 1 && !state_.IsReady(change);
+  };
+  if (std::ranges::any_of(state_.layout_changes, is_merging)) return std::nullopt;
+  // The other half is left for hot ranges.
+  const bool includes_unsettled =
+      is_horizon_stalled && state_.layout_changes.size() < kMaxPendingChanges / 2;
+  const std::shared_ptr<const Layout> layout = state_.GetLayout();
+  size_t stripe_count = 0;
+  const wire::Striping* coldest = nullptr;
+  const auto get_traffic_rank = [&](const wire::Striping& striping) {
+    return std::pair(!traffic_.cold_striping_ids().contains(striping.id()),
+                     traffic_.GetStripingWeight(striping.id()) / striping.stripe_count());
+  };
+  for (const wire::Striping& striping : layout->stripings()) {
+    stripe_count += striping.stripe_count();
+    const wire::LayoutChange* change = state_.FindLayoutChange(striping.id());
+    const bool is_eligible = change == nullptr || (includes_unsettled && state_.IsReady(*change) &&
+                                                   striping.stripe_count() > 1);
+    if (is_eligible &&
+        (coldest == nullptr || get_traffic_rank(striping) < get_traffic_rank(*coldest))) {
+      coldest = &striping;
+    }
+  }
+  const bool exceeds_stripe_limit =
+      stripe_count > std::max(kMinStripeLimit, kMaxStripesPerNode * state_.nodes.size());
+  if (coldest == nullptr || (get_traffic_rank(*coldest).first && !exceeds_stripe_limit))
+    return std::nullopt;
+  return *coldest;
+}
+
+Task<> TrafficBalancer::UnstripeRanges() {
+  uint64_t horizon = 0;
+  for (Time horizon_time = runtime_.GetTime();;) {
+    co_await Sleep(runtime_, kCoolingInterval);
+    if (std::exchange(horizon, state_.cluster.horizon()) != state_.cluster.horizon()) {
+      horizon_time = runtime_.GetTime();
+    }
+    if (!sequencer_.is_active() || balancer_.is_restoring_copies() || !CanChangeLayout()) continue;
+    const auto striping =
+        ChooseColdStriping(runtime_.GetTime() - horizon_time >= kHorizonStallTimeout);
+    if (!striping) continue;
+    // Each stripe is a uniform sample of the interval.
+    const auto stored_range = co_await LimitRange(
+        GetStoredRange(*striping, 0, FromWire(striping->range())),
+        GetMaxCopyBytes(state_, kUnstripingRounds * options_.round_bytes_per_node) /
+                striping->stripe_count() +
+            1);
+    if (!stored_range) continue;
+    ReplicaChooser chooser = MakeChooser();
+    // The unstriped keys are free only once the change that striped them has settled. Until then
+    // the records go to a single stripe, which is unstriped later.
+    const bool is_settled = state_.FindLayoutChange(striping->id()) == nullptr;
+    auto command = MakeLayoutChange(GetTableKeys(*stored_range), is_settled ? 0 : 1,
+                                    is_settled ? 0 : striping->hashed_bits(), 1, chooser);
+    if (!command) continue;
+    spdlog::info("unstriping part of striping {}", striping->id());
+    co_await sequencer_.ProposeAll({*std::move(command)});
+  }
+}
+
+}  // namespace buftree

@@ -1,0 +1,184 @@
+#include "coordinator/balancing/traffic_monitor.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <utility>
+
+namespace buftree {
+namespace {
+
+// Traffic up to this multiple of the fair share is no excess, and from this multiple on is severe.
+constexpr double kToleratedLevel = 1.1;
+constexpr double kSevereLevel = 1.4;
+// In units of round_bytes_per_node: the excess at which a node is overloaded, the traffic per
+// second that any node can take, and the traffic per node over which levels are averaged.
+constexpr double kThresholdRounds = 4;
+constexpr double kMinRoundsPerSecond = 0.25;
+constexpr double kDecayRounds = 32;
+// A striping is cold with less than this fraction of one node's traffic.
+constexpr double kColdLoad = 0.25;
+
+constexpr size_t kMinSampleBytes = 256 * kKiB;
+constexpr size_t kSampleBytesPerNode = 4 * kKiB;
+constexpr size_t kMaxSeenIds = 8192;
+
+}  // namespace
+
+std::vector<NodeId> GetLoadedNodes(const wire::Shard& shard, const KeySample& sample) {
+  std::vector<NodeId> nodes = GetLastingNodes(shard);
+  if (sample.is_query) nodes.resize(std::min<size_t>(nodes.size(), 1));
+  return nodes;
+}
+
+void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
+  const uint64_t id = request.command().client_request().id();
+  if (!seen_ids_.insert(id).second) return;
+  seen_order_.push_back(id);
+  if (seen_order_.size() > kMaxSeenIds) {
+    seen_ids_.erase(seen_order_.front());
+    seen_order_.pop_front();
+  }
+
+  if (nodes_.size() < state_.nodes.size()) {
+    for (const auto& [node, record] : state_.nodes) nodes_[node];
+    total_capacity_ = static_cast<double>(nodes_.size());
+  }
+  std::vector<KeySample> samples = GetKeySamples(request);
+  const size_t max_bytes = kMinSampleBytes + kSampleBytesPerNode * state_.nodes.size();
+  size_t byte_count = 0;
+  for (const KeySample& sample : samples) byte_count += GetMemoryBytes(sample);
+  // A large batch is retained as a whole, more sparsely.
+  const size_t stride = 2 * byte_count / max_bytes + 1;
+
+  const std::shared_ptr<const Layout> layout = state_.GetLayout();
+  const Directory& directory = *state_.directory;
+  std::map<NodeId, double> weights;
+  double position = position_;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    KeySample& sample = samples[index];
+    sample.position = position;
+    const wire::Shard& shard =
+        directory.GetShard(directory.FindShard(layout->GetStoredKey(sample.key)));
+    for (const NodeId node : GetLoadedNodes(shard, sample)) {
+      weights[node] += sample.weight;
+      position += sample.weight;
+    }
+    if (const wire::Striping* striping = layout->FindStriping(sample.key)) {
+      striping_weights_[striping->id()] += position - sample.position;
+    }
+    if (index % stride != 0) continue;
+    sample.weight *= static_cast<double>(stride);
+    sample_bytes_ += GetMemoryBytes(samples_.emplace_back(std::move(sample)));
+  }
+  for (; sample_bytes_ > max_bytes; samples_.pop_front())
+    sample_bytes_ -= GetMemoryBytes(samples_.front());
+
+  for (const auto& [node, weight] : weights) AddWeight(node, weight, position, now);
+  position_ = position;
+  for (const auto& [node, weight] : weights) {
+    has_severe_overload_ |= IsOverloaded(nodes_.at(node)) && IsSevere(node);
+  }
+  if (position_ - period_position_ >=
+      static_cast<double>(options_.cooling_bytes_per_node) * total_capacity_) {
+    EndCoolingPeriod();
+  }
+}
+
+void TrafficMonitor::AddWeight(NodeId id, double weight, double end_position, Time now) {
+  Node& node = nodes_[id];
+  const double tolerated_share = kToleratedLevel * GetFairShare(id);
+  const double idle_drain = kMinRoundsPerSecond *
+                            static_cast<double>(options_.round_bytes_per_node) *
+                            std::chrono::duration<double>(now - node.time).count();
+  node.excess -= std::max(tolerated_share * (position_ - node.position), idle_drain);
+  if (node.excess <= 0) {
+    node.excess = 0;
+    node.threshold_factor = 1;
+    node.onset_position = position_;
+  }
+  node.excess += weight - tolerated_share * (end_position - position_);
+  node.recent_weight =
+      node.recent_weight * std::exp((node.position - end_position) / GetDecayLength()) +
+      weight * std::exp((position_ - end_position) / 2 / GetDecayLength());
+  node.position = end_position;
+  node.time = now;
+}
+
+void TrafficMonitor::SetCapacities(const NodeLoads& loads) {
+  total_capacity_ = 0;
+  for (const auto& [node, load] : loads) {
+    nodes_[node].capacity = load.capacity;
+    if (state_.IsActiveAndNotDown(node)) total_capacity_ += load.capacity;
+  }
+  total_capacity_ = std::max(total_capacity_, 1.0);
+}
+
+double TrafficMonitor::GetDecayLength() const {
+  return kDecayRounds * static_cast<double>(options_.round_bytes_per_node) * total_capacity_;
+}
+
+double TrafficMonitor::GetFairShare(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return (entry == nodes_.end() ? 1 : entry->second.capacity) / total_capacity_;
+}
+
+double TrafficMonitor::GetLevel(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end() || position_ == 0) return 0;
+  const double length = GetDecayLength();
+  return entry->second.recent_weight * std::exp((entry->second.position - position_) / length) /
+         (length * -std::expm1(-position_ / length) * GetFairShare(node));
+}
+
+void TrafficMonitor::AdjustLevel(NodeId id, double change) {
+  const double level = std::max(GetLevel(id) + change, 0.0);
+  const double length = GetDecayLength();
+  Node& node = nodes_[id];
+  node.recent_weight = level * length * -std::expm1(-position_ / length) * GetFairShare(id);
+  node.position = position_;
+  node.excess = 0;
+}
+
+bool TrafficMonitor::IsOverloaded(const Node& node) const {
+  return node.excess > node.threshold_factor * kThresholdRounds *
+                           static_cast<double>(options_.round_bytes_per_node);
+}
+
+bool TrafficMonitor::IsSevere(NodeId id) const {
+  const Node& node = nodes_.at(id);
+  return node.excess >
+         (kSevereLevel - kToleratedLevel) * GetFairShare(id) * (position_ - node.onset_position);
+}
+
+std::vector<TrafficMonitor::Overload> TrafficMonitor::TakeOverloads(bool includes_non_severe) {
+  has_severe_overload_ = false;
+  std::vector<Overload> overloads;
+  for (auto& [id, node] : nodes_) {
+    if (!IsOverloaded(node) || (!includes_non_severe && !IsSevere(id))) continue;
+    overloads.push_back({id, node.excess, node.onset_position, IsSevere(id)});
+    while (IsOverloaded(node)) node.threshold_factor *= 2;
+  }
+  return overloads;
+}
+
+double TrafficMonitor::GetStripingWeight(uint32_t id) const {
+  const auto entry = striping_weights_.find(id);
+  return entry == striping_weights_.end() ? 0 : entry->second;
+}
+
+void TrafficMonitor::EndCoolingPeriod() {
+  const double max_weight = kColdLoad * (position_ - period_position_) / total_capacity_;
+  cold_striping_ids_.clear();
+  const std::shared_ptr<const Layout> layout = state_.GetLayout();
+  for (const wire::Striping& striping : layout->stripings()) {
+    if (striping.id() <= period_layout_id_ && GetStripingWeight(striping.id()) < max_weight) {
+      cold_striping_ids_.insert(striping.id());
+    }
+  }
+  striping_weights_.clear();
+  period_position_ = position_;
+  period_layout_id_ = state_.cluster.last_layout_id();
+}
+
+}  // namespace buftree

@@ -1,0 +1,39 @@
+#include "coordinator/sequencing/log_retention.h"
+
+namespace buftree {
+namespace {
+
+// A batch or a round takes about 400 bytes of the control state, and so do the references of a
+// round's directory to this many shards.
+constexpr size_t kShardsPerRecord = 25;
+constexpr size_t kMaxRetainedRecords = 4096;
+
+bool IsRetentionCheap(const ControlState& state) {
+  const size_t record_count =
+      state.batches.size() + state.rounds.size() * (1 + state.directory->size() / kShardsPerRecord);
+  const uint64_t byte_count = state.cluster.committed_bytes() - state.cluster.durable_bytes();
+  return record_count <= kMaxRetainedRecords && (byte_count == 0 || state.HasDiskSpace(byte_count));
+}
+
+// The second condition covers suspended backfills.
+bool IsRefillUnfinished(const ControlState& state, NodeId node) {
+  return state.directory->GetBackfillStart().round != kSuspendedBackfill ||
+         state.directory->HasIncompleteReplicas(node);
+}
+
+}  // namespace
+
+bool KeepsLogForFormerDirectory(const ControlState& state, uint64_t durable_round) {
+  for (const auto& [node, record] : state.nodes) {
+    for (const wire::FormerDirectory& former : record.former_directories()) {
+      if (former.last_round() < state.cluster.durable_round()) continue;
+      if (durable_round <= former.last_round() ||
+          (IsRefillUnfinished(state, node) && IsRetentionCheap(state))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace buftree

@@ -1,0 +1,406 @@
+#include "coordinator/sequencing/sequencer.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <tuple>
+#include <utility>
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "control/control_timeouts.h"
+#include "control/recovery_transitions.h"
+#include "control/transitions.h"
+#include "coordinator/sequencing/round_size.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kPollInterval = milliseconds(20);
+constexpr Duration kProgressEntryInterval = milliseconds(50);
+// A longer time between two entries is a jump of the clock, or a pause during which no client could
+// use its results, pins or sessions. Neither may expire them.
+constexpr Duration kMaxElapsedTime = kControlStallTimeout;
+
+// After a failure, every open batch is routed again for a small part of the keys. No result is
+// complete until then, so this must not take one round per round of the original flood.
+constexpr uint64_t kRepeatedQueryFactor = 4;
+
+// Together these keep an entry below the store's limit of 1 MiB. An entry takes no further command
+// once it has kMaxProposedBytes.
+constexpr size_t kMaxProposedBytes = 192 * kKiB;
+constexpr size_t kMaxCommandBytes = 512 * kKiB;
+constexpr int64_t kMinCheckpointIntervalBytes = 256 * kKiB;
+// What the store spends on an entry besides its contents.
+constexpr int64_t kEntryOverheadBytes = 128;
+
+const wire::CommitBatch* FindCommit(const wire::Propose& request) {
+  const wire::ClientRequest& client_request = request.command().client_request();
+  return client_request.has_commit_batch() ? &client_request.commit_batch() : nullptr;
+}
+
+// A node's incarnation reaches no disk before it is in the backup, and the backup needs nodes.
+bool MayIssueNumber(const wire::Command& command) {
+  return command.has_client_request() || command.has_register_gateway();
+}
+
+void LogCommand(const wire::Command& command) {
+  if (command.has_set_node_state()) {
+    static constexpr std::array kReasons = {"down: it is silent, or its disk has failed",
+                                            "joining: it is stalled, paused or slow",
+                                            "up: it has caught up"};
+    spdlog::info("node {} is {}", command.set_node_state().node(),
+                 kReasons.at(command.set_node_state().state()));
+  } else if (command.has_expire_gateway()) {
+    spdlog::info("gateway {} has expired", command.expire_gateway().gateway());
+  }
+}
+
+}  // namespace
+
+Sequencer::Sequencer(Rpc& rpc, ControlStore& store, ControlReplica& replica,
+                     ProcessMonitor& monitor, const CoordinatorOptions& options)
+    : runtime_(rpc.runtime()),
+      store_(store),
+      replica_(replica),
+      state_(replica.state()),
+      monitor_(monitor),
+      options_(options),
+      traffic_(state_, options),
+      placer_(state_, monitor, options),
+      urgent_tracker_(state_, monitor),
+      backup_writer_(rpc, replica, [this] { NotifyInput(); }),
+      input_arrived_(runtime_),
+      overload_found_(runtime_),
+      scope_(runtime_) {}
+
+Task<Status> Sequencer::RunTerm(bool is_cold_start) {
+  // The high half counts terms. The low half is random, to tell diverged logs apart.
+  const uint64_t term =
+      ((state_.GetPosition().term() >> 32) + 1) << 32 | runtime_.GenerateRandom() >> 32;
+  wire::ControlEntry first_entry;
+  wire::StartTerm* start = first_entry.add_commands()->mutable_start_term();
+  start->set_term(term);
+  start->set_coordinator(options_.process.id);
+  start->set_cluster_id(runtime_.GenerateRandom() | 1);
+  start->set_replication_factor(options_.replication_factor);
+  start->set_group_size(options_.group_size);
+  if (auto verification = log_verifier_.PlanVerification(); verification && is_cold_start) {
+    *start->mutable_verification() = *std::move(verification);
+  }
+  Result<bool> is_appended = co_await AppendEntry(std::move(first_entry), term, {});
+
+  is_active_ = is_appended.ValueOr(false);
+  if (is_active_) spdlog::info("active from control log entry {}", state_.cluster.index());
+  if (is_active_) last_term_ = term;
+  admission_ = {};
+  disk_admission_.StartTerm();
+  placer_.Reset();
+  backup_writer_.StartTerm();
+  log_verifier_.StartTerm(runtime_.GetTime());
+  last_entry_time_ = runtime_.GetTime();
+  monitor_.StartTerm(runtime_.GetTime());
+  for (Time head_check_time{}; is_active_;) {
+    has_input_ = false;
+    Proposals proposals;
+    const Time start_time = runtime_.GetTime();
+    std::optional<wire::ControlEntry> entry = BuildEntry(proposals);
+    if (entry) {
+      is_appended = co_await AppendEntry(*std::move(entry), term, std::move(proposals));
+      is_active_ = is_appended.ValueOr(false);
+    } else if (state_.cluster.is_halted() && start_time >= head_check_time) {
+      // A halted coordinator makes no append that would tell it that it was deposed.
+      head_check_time = start_time + kIdleEntryInterval;
+      const auto head = co_await Offload(runtime_, [this] { return store_.ReadHead(); });
+      is_active_ = !head.ok() || *head == GetHead();
+    } else {
+      co_await input_arrived_.WaitUntil([this] { return has_input_; }, kPollInterval);
+    }
+    const Duration remaining_time = start_time + GetControlInterval(state_) - runtime_.GetTime();
+    if (remaining_time > Duration::zero()) co_await Sleep(runtime_, remaining_time);
+  }
+  for (const auto& proposal : std::exchange(waiting_proposals_, {})) {
+    proposal->Finish(Status::IOError("the coordinator was deposed"));
+  }
+  co_return is_appended.status();
+}
+
+LogHead Sequencer::GetHead() const { return {state_.GetPosition().term(), state_.GetStoreIndex()}; }
+
+Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t term,
+                                          Proposals proposals) {
+  entry.set_format_version(kControlFormatVersion);
+  const LogHead head = GetHead();
+  entry.set_previous_term(head.term);
+  std::string serialized = entry.SerializeAsString();
+  const Result<bool> is_appended =
+      co_await Offload(runtime_, [&] { return store_.CompareAndAppend(head, term, serialized); });
+
+  Result<std::vector<wire::Outcome>> outcomes = Status::IOError("the coordinator was deposed");
+  if (is_appended.ValueOr(false)) {
+    bytes_until_checkpoint_ -= std::ssize(serialized) + kEntryOverheadBytes;
+    outcomes = replica_.AppendEntry(MakeBytes(std::move(serialized)));
+    BUFTREE_CHECK(outcomes.ok());
+    if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
+  }
+  for (const auto& proposal : proposals) {
+    proposal->Finish(outcomes.Map(
+        [&](const auto& all_outcomes) { return all_outcomes[proposal->command_index.value()]; }));
+  }
+  co_return is_appended;
+}
+
+std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
+  const Time now = runtime_.GetTime();
+  wire::RecordProgress progress = monitor_.ComputeProgress();
+  const uint64_t closed_round = progress.closed_round();
+  const wire::RecordProgress reported_progress = progress;
+  // Results wait for the answered round and the floors; nothing is urgent about the other rounds.
+  const bool completes_results = progress.answered_round() != last_progress_.answered_round() ||
+                                 !last_progress_.stream_floors().empty();
+  const bool has_progress =
+      !google::protobuf::util::MessageDifferencer::Equals(progress, last_progress_);
+  bool is_needed =
+      (has_progress && completes_results) ||
+      now - last_entry_time_ >= (has_progress ? kProgressEntryInterval : kIdleEntryInterval);
+  urgent_tracker_.AddAnsweredSubscriptions(progress);
+  is_needed |= !progress.answered_subscriptions().empty();
+  progress.set_elapsed_time(std::min(now - last_entry_time_, kMaxElapsedTime).count());
+  const AdmissionLimits admission_limits = monitor_.GetAdmissionLimits();
+  progress.set_insert_limit_bytes(admission_limits.insert_limit_bytes);
+  progress.set_paces_inserts(admission_.paces_inserts());
+  if (auto mark = backup_writer_.UpdateBackups(options_.node_timeout)) {
+    *progress.mutable_backup() = *std::move(mark);
+    is_needed = true;
+  }
+
+  wire::ControlEntry entry;
+  *entry.add_commands()->mutable_record_progress() = std::move(progress);
+  if (auto position = backup_writer_.TakeLostPosition()) {
+    *entry.add_commands()->mutable_seen_position() = *std::move(position);
+  }
+  if (!state_.cluster.is_halted()) {
+    for (wire::Command& command : monitor_.DetectStateChanges(now)) {
+      LogCommand(command);
+      *entry.add_commands() = std::move(command);
+    }
+    if (log_verifier_.CanCompleteVerification(now)) {
+      entry.add_commands()->mutable_complete_verification();
+    }
+  }
+  admission_.Update(state_, closed_round, admission_limits, now);
+  disk_admission_.ForgetFlushedShares();
+  DeferExpiredProposals(now);
+  placer_.AddCommands(entry, now);
+  if (!waiting_proposals_.empty()) {
+    unreachable_segment_ = FindUnreachableSegment(state_, monitor_, closed_round);
+  }
+  included = TakeProposals();
+  for (const auto& proposal : included) {
+    proposal->command_index = entry.commands_size();
+    *entry.add_commands() = proposal->request.command();
+  }
+  is_needed |= entry.commands_size() > 1;
+
+  if (now - last_round_time_ >=
+          ComputeRoundInterval(state_, monitor_.GetRoundBytes(), admission_.result_delay()) &&
+      monitor_.CanPlanRound(closed_round, now) && (!included.empty() || HasWorkToPlan(state_))) {
+    wire::PlanRound& plan = *entry.add_commands()->mutable_plan_round();
+    plan.set_byte_limit(monitor_.GetRoundBytes());
+    plan.set_repeated_byte_limit(kRepeatedQueryFactor * plan.byte_limit());
+    last_round_time_ = now;
+    is_needed = true;
+  }
+  if (!is_needed || (state_.cluster.is_halted() && included.empty())) return std::nullopt;
+  last_entry_time_ = now;
+  last_progress_ = reported_progress;
+  return entry;
+}
+
+void Sequencer::Proposal::Finish(Result<wire::Outcome> outcome) {
+  if (refusal && outcome.ok() && IsRefusal(GetStatus(*outcome))) outcome = MakeOutcome(*refusal);
+  result = std::move(outcome);
+  finished.NotifyAll();
+}
+
+void Sequencer::DeferExpiredProposals(Time now) {
+  waiting_proposals_.remove_if([&](const auto& proposal) {
+    if (now < proposal->deadline && !proposal->caller.HasLeft()) return false;
+    wire::Outcome outcome;
+    outcome.set_is_deferred(true);
+    proposal->Finish(std::move(outcome));
+    return true;
+  });
+}
+
+Sequencer::Proposals Sequencer::TakeProposals() {
+  Proposals taken;
+  std::map<std::string, uint64_t> next_counters;
+  size_t byte_count = 0;
+  const bool can_issue_numbers = HasReservedNumbers(state_) || state_.cluster.is_halted();
+  const bool awaits_verification = log_verifier_.DelaysRequests(runtime_.GetTime());
+  // A pass may admit the predecessor of a batch that an earlier pass skipped.
+  for (bool has_taken = true; has_taken;) {
+    has_taken = false;
+    for (auto next = waiting_proposals_.begin();
+         next != waiting_proposals_.end() && byte_count < kMaxProposedBytes;) {
+      const auto proposal = next++;
+      wire::Propose& request = (*proposal)->request;
+      if (!can_issue_numbers && MayIssueNumber(request.command())) continue;
+      if (awaits_verification && NeedsVerifiedLog(request.command().client_request())) continue;
+      const wire::CommitBatch* commit = FindCommit(request);
+      if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
+          (are_commits_paused_ || traffic_.has_severe_overload() ||
+           placer_.DelaysCommits(commit->table_id()) ||
+           !AdmitProposal(**proposal, next_counters))) {
+        continue;
+      }
+      if (commit != nullptr && commit->has_urgency() && !admission_.AdmitQueriedRanges(*commit)) {
+        wire::ClientRequest& client_request = *request.mutable_command()->mutable_client_request();
+        client_request.mutable_commit_batch()->mutable_urgency()->clear_queried_ranges();
+      }
+      byte_count += request.command().ByteSizeLong();
+      taken.splice(taken.end(), waiting_proposals_, proposal);
+      has_taken = true;
+    }
+  }
+  return taken;
+}
+
+bool Sequencer::HasUnanswerableQueries(const wire::CommitBatch& commit) const {
+  return commit.has_queries() && unreachable_segment_.has_value();
+}
+
+bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters) {
+  using Decision = DiskAdmission::Decision;
+  wire::CommitBatch& commit =
+      *proposal.request.mutable_command()->mutable_client_request()->mutable_commit_batch();
+  if (HasUnanswerableQueries(commit)) {
+    if (unreachable_segment_.value().awaits_report || !AdmitCommit(commit, next_counters)) {
+      return false;
+    }
+    // Only the control log may refuse a batch: it recognizes one that is already saved, ends the
+    // session's attempt, and gives a late duplicate of the request the same outcome.
+    *commit.add_holders() = unreachable_segment_.value().holder;
+    proposal.refusal = unreachable_segment_.value().refusal;
+    return true;
+  }
+  const Decision decision = disk_admission_.CheckBatch(proposal.request.command().client_request(),
+                                                       proposal.shares, runtime_.GetTime());
+  if (decision == Decision::kMustWait) return admission_.Defer("disk_space");
+  if (!AdmitCommit(commit, next_counters)) return false;
+  if (decision == Decision::kTooLarge) {
+    commit.set_exceeds_one_disk(true);
+  } else {
+    disk_admission_.AddBatch(commit, proposal.shares);
+  }
+  return true;
+}
+
+bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
+                            std::map<std::string, uint64_t>& next_counters) {
+  const auto admit_batch = [&] {
+    return HasUnanswerableQueries(commit) || admission_.AdmitBatch(commit);
+  };
+  if (commit.id().session().empty()) return admit_batch();
+  // Batches that will be refused, or that are repetitions, need no admission.
+  const auto session = state_.sessions.find(commit.id().session());
+  if (session == state_.sessions.end() || session->second.attempt() != commit.id().attempt()) {
+    return true;
+  }
+  uint64_t& next_counter =
+      next_counters.try_emplace(session->first, session->second.next_counter()).first->second;
+  if (commit.id().counter() < next_counter) return true;
+  if (commit.id().counter() > next_counter || !admit_batch()) return false;
+  ++next_counter;
+  return true;
+}
+
+void Sequencer::NotifyInput() {
+  has_input_ = true;
+  input_arrived_.NotifyAll();
+}
+
+Task<bool> Sequencer::WaitForSevereOverload(Duration timeout) {
+  return overload_found_.WaitUntil([this] { return traffic_.has_severe_overload(); }, timeout);
+}
+
+void Sequencer::SetCommitsPaused(bool is_paused) {
+  are_commits_paused_ = is_paused;
+  NotifyInput();
+}
+
+Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller caller) {
+  if (!is_active_) co_return Status::IOError("this coordinator is a standby");
+  if (request.command().ByteSizeLong() > kMaxCommandBytes) {
+    co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
+                                          " bytes; the limit is ", kMaxCommandBytes));
+  }
+  log_verifier_.RecordCommand(request.command());
+  DiskAdmission::Shares shares;
+  if (const wire::CommitBatch* commit = FindCommit(request)) {
+    placer_.AddBatch(request, runtime_.GetTime());
+    // The directory does not show yet where a delayed batch will go.
+    if (!placer_.DelaysCommits(commit->table_id())) {
+      traffic_.AddBatch(request, runtime_.GetTime());
+      shares = disk_admission_.EstimateShares(request);
+    }
+    if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
+    // The batches that wait may have far more samples than the coordinator has memory.
+    request.mutable_key_samples()->DeleteSubrange(0, request.key_samples_size());
+    request.mutable_query_samples()->DeleteSubrange(0, request.query_samples_size());
+  }
+  const auto proposal =
+      std::make_shared<Proposal>(std::move(request), std::move(caller),
+                                 runtime_.GetTime() + kAdmissionTimeout, Notifier(runtime_));
+  proposal->shares = std::move(shares);
+  waiting_proposals_.push_back(proposal);
+  NotifyInput();
+  co_await proposal->finished.WaitUntil([&] { return proposal->result.has_value(); });
+  co_return std::move(proposal->result).value();
+}
+
+Task<Result<wire::Outcome>> Sequencer::Propose(wire::Command command) {
+  wire::Propose request;
+  *request.mutable_command() = std::move(command);
+  return Propose(std::move(request));
+}
+
+Task<> Sequencer::ProposeAll(std::vector<wire::Command> commands) {
+  const auto propose = [](Sequencer& sequencer, wire::Command command) -> Task<> {
+    std::ignore = co_await sequencer.Propose(std::move(command));
+  };
+  std::vector<Task<>> tasks;
+  tasks.reserve(commands.size());
+  for (wire::Command& command : commands) tasks.push_back(propose(*this, std::move(command)));
+  co_await AwaitAll(runtime_, std::move(tasks));
+}
+
+void Sequencer::RecordReport(wire::ProcessReport report) {
+  if (state_.ContainsPosition(report.position())) {
+    backup_writer_.RequestBackup(report.awaited_backup_index());
+  }
+  log_verifier_.RecordReport(report);
+  const bool has_answers = is_active_ && !report.answered_items().empty();
+  const NodeId node = report.id();
+  monitor_.RecordReport(std::move(report), runtime_.GetTime());
+  if (has_answers) urgent_tracker_.RecordAnswers(node);
+  NotifyInput();
+}
+
+Task<> Sequencer::WriteCheckpoint() {
+  is_writing_checkpoint_ = true;
+  const ControlCheckpoint checkpoint{state_.GetStoreIndex(), state_.SerializeSnapshot()};
+  bytes_until_checkpoint_ =
+      std::max(kMinCheckpointIntervalBytes, 2 * std::ssize(checkpoint.contents));
+  const Status status =
+      co_await Offload(runtime_, [&] { return store_.WriteCheckpoint(checkpoint); });
+  if (!status.ok()) spdlog::warn("control log checkpoint failed: {}", status.message());
+  is_writing_checkpoint_ = false;
+}
+
+}  // namespace buftree

@@ -1,0 +1,100 @@
+#include "coordinator/sequencing/standby_monitor.h"
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "control/control_timeouts.h"
+
+namespace buftree {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+// A call ends after this long if the active coordinator is alive but does not answer.
+constexpr Duration kCallStallTimeout = kControlStallTimeout / 4;
+// A probe and its reply wait for a core four times. Where this process has recently waited for
+// one, the timeout grows by a multiple of that lag, up to kMaxLagAllowance.
+constexpr int kLagFactor = 6;
+constexpr Duration kMaxLagAllowance = kControlStallTimeout / 2;
+constexpr Duration kLagLifetime = std::chrono::seconds(5);
+
+}  // namespace
+
+StandbyMonitor::StandbyMonitor(Runtime& runtime, ControlReplica& replica,
+                               const ControlClient& client, const CoordinatorOptions& options)
+    : runtime_(runtime), replica_(replica), client_(client), options_(options), scope_(runtime) {
+  scope_.Spawn(MeasureLoopLag());
+}
+
+Task<> StandbyMonitor::MeasureLoopLag() {
+  while (true) {
+    const Time due_time = runtime_.GetTime() + kPollInterval;
+    co_await Sleep(runtime_, kPollInterval);
+    const Time now = runtime_.GetTime();
+    std::erase_if(loop_lags_, [&](const auto& lag) {
+      return lag.first <= now - due_time || lag.second < now - kLagLifetime;
+    });
+    loop_lags_.emplace_back(now - due_time, now);
+  }
+}
+
+Duration StandbyMonitor::StaggerTimeout(Duration timeout) const {
+  return timeout + timeout * options_.process.id / 4;
+}
+
+Duration StandbyMonitor::GetSilenceTimeout(int timeout_count) const {
+  const Duration lag = loop_lags_.empty() ? Duration::zero() : loop_lags_.front().first;
+  // The lag of an idle machine is within the timeout.
+  const Duration allowance = std::clamp(kLagFactor * lag - options_.takeover_timeout / 2,
+                                        Duration::zero(), kMaxLagAllowance);
+  return StaggerTimeout(options_.takeover_timeout + allowance) +
+         (timeout_count - 1) * options_.takeover_timeout;
+}
+
+Task<> StandbyMonitor::FollowUntilFailure(int timeout_count, std::function<void()> on_answer) {
+  const ControlState& state = replica_.state();
+  const Duration stall_timeout =
+      StaggerTimeout(std::max(kControlStallTimeout, options_.takeover_timeout));
+  // Only calls count, each up to its timeout, so that a pause of this process is no failure.
+  Duration silence_duration{};
+  Duration stall_duration{};
+  while (silence_duration < GetSilenceTimeout(timeout_count)) {
+    const Duration call_timeout = GetSilenceTimeout(1);
+    const CallTimeouts timeouts = {.hedge = options_.takeover_timeout / 2,
+                                   .call = call_timeout,
+                                   .stall = std::max(kCallStallTimeout, 2 * call_timeout)};
+    std::vector<std::string> peers = client_.GetCoordinators();
+    std::erase(peers, options_.process.coordinator_addresses[options_.process.id]);
+    const Time start_time = runtime_.GetTime();
+    const uint64_t start_index = state.cluster.index();
+    const Status status = co_await replica_.FollowLog(std::move(peers), timeouts, kPollInterval);
+    if (status.IsCancelled()) replica_.DiscardState();
+    const bool is_answered = status.ok() || status.IsCancelled();
+    // This also lets MeasureLoopLag see a pause that has just ended.
+    if (!is_answered) co_await Sleep(runtime_, kMinRetryDelay);
+    const Duration elapsed_time = runtime_.GetTime() - start_time;
+    if (is_answered) {
+      on_answer();
+      silence_duration = {};
+      timeout_count = 1;
+    } else if (elapsed_time < timeouts.stall) {
+      silence_duration += std::min(elapsed_time, call_timeout);
+      continue;
+    }
+    const bool has_progress =
+        state.cluster.index() != start_index ||
+        (is_answered && (state.cluster.is_halted() || replica_.IsReceivingSnapshot()));
+    stall_duration = has_progress ? Duration::zero()
+                                  : stall_duration + std::min(elapsed_time, kCallStallTimeout);
+    if (stall_duration >= stall_timeout) {
+      spdlog::warn("the active coordinator has appended no entry for {} s",
+                   stall_duration / std::chrono::seconds(1));
+      co_return;
+    }
+  }
+}
+
+}  // namespace buftree

@@ -1,0 +1,135 @@
+#include "coordinator/sequencing/unreachable_segment.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include <fmt/ranges.h>
+
+namespace buftree {
+namespace {
+
+enum class Availability : uint8_t { kUnavailable, kUnknown, kAvailable };
+
+Availability GetCopyAvailability(const ControlState& state, const ProcessMonitor& monitor,
+                                 NodeId holder, SegmentId id) {
+  if (state.IsDown(holder)) return Availability::kUnavailable;
+  const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, holder);
+  if (report == nullptr) return Availability::kUnknown;
+  if (!report->has_missing_segments()) return Availability::kAvailable;
+  const wire::MissingSegments& missing = report->missing_segments();
+  if (missing.holder_change_index() < state.nodes.at(holder).holder_change_index()) {
+    return Availability::kUnknown;
+  }
+  for (const wire::MissingSegments::Id& reported_id : missing.ids()) {
+    const SegmentId missing_id{reported_id.upload_id(), reported_id.index()};
+    if (missing_id == id) return Availability::kUnavailable;
+    if (missing_id > id) return Availability::kAvailable;
+  }
+  return missing.is_truncated() ? Availability::kUnknown : Availability::kAvailable;
+}
+
+Availability GetSegmentAvailability(const ControlState& state, const ProcessMonitor& monitor,
+                                    const wire::BatchRecord& batch, int segment_index) {
+  const auto& holders = batch.segments(segment_index).holders();
+  int unknown_count = 0;
+  for (const NodeId holder : holders) {
+    const Availability availability =
+        GetCopyAvailability(state, monitor, holder, GetSegmentId(batch, segment_index));
+    if (availability == Availability::kAvailable) return availability;
+    if (availability == Availability::kUnknown) ++unknown_count;
+  }
+  // A takeover alone, after which no node has reported, delays no batch.
+  if (unknown_count == holders.size() &&
+      std::ranges::all_of(holders, [&](NodeId node) { return state.IsUp(node); })) {
+    return Availability::kAvailable;
+  }
+  return unknown_count > 0 ? Availability::kUnknown : Availability::kUnavailable;
+}
+
+// Returns the batches and indexes of the query segments that a holder lacks, and for which a node
+// that is up may wait. Their rounds may be closed, because only one replica fetches queries.
+std::vector<std::pair<const wire::BatchRecord*, int>> ListMissingQuerySegments(
+    const ControlState& state, const ProcessMonitor& monitor) {
+  std::vector<std::pair<const wire::BatchRecord*, int>> segments;
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+    if (report == nullptr) continue;
+    for (const wire::MissingSegments::Id& id : report->missing_segments().ids()) {
+      const auto sequence = state.sequences_by_upload.find(id.upload_id());
+      if (sequence == state.sequences_by_upload.end()) continue;
+      const wire::BatchRecord* batch = state.FindBatch(sequence->second);
+      if (std::cmp_greater_equal(id.index(), batch->segments_size())) continue;
+      const auto index = static_cast<int>(id.index());
+      // Nodes skip the queries whose holders are all down.
+      if (batch->segments(index).holds_queries() && state.CanReadQueries(*batch)) {
+        segments.emplace_back(batch, index);
+      }
+    }
+  }
+  if (segments.empty()) return segments;
+  const uint64_t slowest_round = monitor.GetAdmissionLimits().slowest_round;
+  const auto is_awaited = [&](const wire::Subscription& subscription) {
+    return !subscription.is_complete() && subscription.last_round() > slowest_round;
+  };
+  std::erase_if(segments, [&](const auto& segment) {
+    return std::ranges::none_of(segment.first->subscriptions(), is_awaited);
+  });
+  return segments;
+}
+
+UnreachableSegment DescribeSegment(const wire::TableRecord& table,
+                                   const wire::SegmentRecord& segment) {
+  UnreachableSegment description;
+  description.holder.set_node(segment.holders(0));
+  description.refusal = MakeRefusal(fmt::format(
+      "no query can be answered while earlier {} of table '{}' are unreachable; start one of the "
+      "nodes that hold them, with its own data directory: {}",
+      segment.holds_queries() ? "queries" : "updates", table.name(),
+      fmt::join(segment.holders(), ", ")));
+  return description;
+}
+
+}  // namespace
+
+std::optional<UnreachableSegment> FindUnreachableSegment(const ControlState& state,
+                                                         const ProcessMonitor& monitor,
+                                                         uint64_t closed_round) {
+  std::optional<UnreachableSegment> result;
+  // Returns whether `result` is final.
+  const auto check_segment = [&](const wire::BatchRecord& batch, int segment_index) {
+    const Availability availability = GetSegmentAvailability(state, monitor, batch, segment_index);
+    if (availability == Availability::kAvailable) return false;
+    const wire::TableRecord* table = state.FindTable(batch.table_id());
+    // Nodes skip the segments of a dropped table.
+    if (table == nullptr) return false;
+    result = DescribeSegment(*table, batch.segments(segment_index));
+    result->awaits_report = availability == Availability::kUnknown;
+    return !result->awaits_report;
+  };
+  for (const auto& round : std::views::reverse(state.rounds)) {
+    if (round->plan.number() <= closed_round) break;
+    for (const wire::RoundItem& item : round->plan.items()) {
+      const wire::BatchRecord* batch = state.FindBatch(item.sequence());
+      if (batch == nullptr) continue;
+      const auto index = static_cast<int>(item.segment_index());
+      if (!batch->segments(index).holds_queries() && check_segment(*batch, index)) return result;
+    }
+  }
+  const std::ranges::subrange unplanned_batches(
+      state.batches.upper_bound(state.cluster.planned_sequence()), state.batches.end());
+  for (const wire::BatchRecord& batch : std::views::values(unplanned_batches)) {
+    for (int index = 0; index < batch.segments_size(); ++index) {
+      const wire::SegmentRecord& segment = batch.segments(index);
+      if (segment.holds_queries() || segment.round() != 0) continue;
+      if (check_segment(batch, index)) return result;
+    }
+  }
+  for (const auto& [batch, index] : ListMissingQuerySegments(state, monitor)) {
+    if (check_segment(*batch, index)) return result;
+  }
+  return result;
+}
+
+}  // namespace buftree

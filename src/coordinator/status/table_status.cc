@@ -1,0 +1,155 @@
+#include "coordinator/status/table_status.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <ranges>
+#include <set>
+#include <string_view>
+
+#include "control/table_ranges.h"
+
+namespace buftree {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using BlockedQueryList = google::protobuf::RepeatedPtrField<wire::BlockedQueries>;
+
+struct ResultFigures {
+  void AddBatch(Duration batch_delay, Duration deadline) {
+    ++unconfirmed_count;
+    if (deadline > Duration::zero() && batch_delay > deadline) ++late_count;
+    delay = std::max(delay, batch_delay);
+  }
+
+  void AddFields(Json& object) const {
+    object["unconfirmed_batch_count"] = unconfirmed_count;
+    object["late_batch_count"] = late_count;
+    object["result_delay_microseconds"] = delay.count();
+  }
+
+  uint64_t unconfirmed_count = 0;
+  uint64_t late_count = 0;
+  Duration delay{};
+};
+
+struct TableFigures {
+  uint64_t shard_count = 0;
+  uint64_t stored_bytes = 0;
+  // A shard has no query node, or that has not reported in this term.
+  bool is_size_unknown = false;
+  ResultFigures results;
+};
+
+BlockedQueryList ListBlockedQueries(const ControlState& state, const ProcessMonitor& monitor) {
+  BlockedQueryList blocked;
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+    if (report != nullptr && state.IsUp(node)) blocked.MergeFrom(report->blocked_queries());
+  }
+  return blocked;
+}
+
+// Returns how long a stream has waited for the nodes to answer the batch. Rows that wait for a slow
+// client are not late. Cluster time continues across a takeover.
+Duration GetResultDelay(const ControlState& state, const wire::BatchRecord& batch,
+                        const BlockedQueryList& blocked) {
+  uint64_t start_time = state.cluster.time();
+  for (const wire::Subscription& subscription : batch.subscriptions()) {
+    if (subscription.is_complete() || state.IsFenced(subscription.stream_id())) continue;
+    if (NeedsPass(subscription) || subscription.last_round() > state.cluster.answered_round() ||
+        HasBlockedQueries(blocked, batch, subscription.stream_id())) {
+      start_time =
+          std::min(start_time, std::max(subscription.creation_time(), batch.commit_time()));
+    }
+  }
+  return Duration(state.cluster.time() - start_time);
+}
+
+void AddSizes(const ControlState& state, const ProcessMonitor& monitor,
+              std::map<uint32_t, TableFigures>& tables) {
+  std::set<NodeId> measured_nodes;
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+    if (report == nullptr || report->counters().empty() || state.IsDown(node)) continue;
+    measured_nodes.insert(node);
+    for (const wire::TableUsage& usage : report->table_usages()) {
+      tables[usage.table_id()].stored_bytes += usage.queried_bytes();
+    }
+  }
+  for (size_t index = 0; index < state.directory->size(); ++index) {
+    const wire::Shard& shard = state.directory->GetShard(index);
+    if (shard.replicas().empty()) continue;
+    const KeyRange range = state.directory->GetRange(index);
+    ForEachTable(range, [&](uint32_t table_id, const KeyRange&) {
+      ++tables[table_id].shard_count;
+      tables[table_id].is_size_unknown |=
+          !shard.has_query_node() || !measured_nodes.contains(shard.query_node());
+    });
+  }
+}
+
+std::set<NodeId> FindStripeNodes(const Directory& directory, const wire::Striping& striping) {
+  std::set<NodeId> nodes;
+  for (const size_t index : directory.FindShards(GetStripeArea(striping))) {
+    for (const wire::Replica& replica : directory.GetShard(index).replicas()) {
+      nodes.insert(replica.node());
+    }
+  }
+  return nodes;
+}
+
+Json DescribeHotRanges(const ControlState& state, const TrafficMonitor& traffic) {
+  std::map<uint32_t, Json> ranges;
+  const auto add_range = [&](const wire::Striping& striping, std::string_view state_name) {
+    ranges[striping.id()] = {
+        {"id", striping.id()},
+        {"table", state.FindTable(GetTableId(striping.range().lower()))->name()},
+        {"stripe_count", std::max(striping.stripe_count(), 1U)},
+        {"state", state_name},
+        {"nodes", FindStripeNodes(*state.directory, striping)},
+        {"traffic_bytes", std::llround(traffic.GetStripingWeight(striping.id()))}};
+  };
+  const std::shared_ptr<const Layout> layout = state.GetLayout();
+  for (const wire::Striping& striping : layout->stripings()) add_range(striping, "striped");
+  for (const wire::LayoutChange& change : state.layout_changes) {
+    if (state.IsReady(change)) continue;
+    add_range(change.striping(), change.striping().stripe_count() <= 1 ? "merging" : "migrating");
+  }
+  return ranges | std::views::values | std::ranges::to<Json::array_t>();
+}
+
+}  // namespace
+
+void AddTableStatus(const ControlState& state, const ProcessMonitor& monitor,
+                    const TrafficMonitor& traffic, Json& document) {
+  const Duration deadline = monitor.GetAdmissionLimits().result_deadline;
+  std::map<uint32_t, TableFigures> tables;
+  AddSizes(state, monitor, tables);
+  const BlockedQueryList blocked = ListBlockedQueries(state, monitor);
+  ResultFigures all_results;
+  for (const uint64_t sequence : state.open_sequences) {
+    const wire::BatchRecord& batch = state.batches.at(sequence);
+    const Duration delay = GetResultDelay(state, batch, blocked);
+    const Duration own_deadline(batch.urgency().result_deadline());
+    const Duration batch_deadline = own_deadline > Duration::zero() ? own_deadline : deadline;
+    all_results.AddBatch(delay, batch_deadline);
+    tables[batch.table_id()].results.AddBatch(delay, batch_deadline);
+  }
+  document["operation_count"] = state.cluster.next_stamp() - 1;
+  document["result_deadline_microseconds"] = deadline.count();
+  all_results.AddFields(document);
+
+  Json& descriptions = document["tables"] = Json::array();
+  for (const auto& [name, table] : state.tables) {
+    const TableFigures& figures = tables[table.id()];
+    figures.results.AddFields(descriptions.emplace_back(
+        Json{{"table", name},
+             {"stored_bytes", figures.is_size_unknown ? Json() : Json(figures.stored_bytes)},
+             {"shard_count", figures.shard_count},
+             {"operation_count", table.operation_count()}}));
+  }
+  document["hot_ranges"] = DescribeHotRanges(state, traffic);
+}
+
+}  // namespace buftree

@@ -1,6 +1,0 @@
-# The peer that buftree is compared with. Only this binary links RocksDB.
-find_package(RocksDB REQUIRED)
-add_buftree_module(rocksdb_flood buftree_bench RocksDB::rocksdb-shared)
-
-add_executable(rocksdb_flood main.cc)
-target_link_libraries(rocksdb_flood PRIVATE buftree_rocksdb_flood)

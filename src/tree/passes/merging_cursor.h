@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "tree/key_prefix.h"
+#include "tree/storage/run_cursor.h"
+#include "tree/tree_limits.h"
+
+namespace buftree::tree {
+
+// Iterates over several runs in entry order, placeholders and duplicates included. The constructor
+// does no I/O; other calls block. Not thread-safe.
+class MergingCursor {
+ public:
+  // Divides `memory_bytes` among the sources. REQUIRES: every extent overlaps `range`.
+  MergingCursor(std::vector<ExtentList> sources, const KeyRange& range, size_t memory_bytes,
+                const TreeLimits& limits);
+  MergingCursor(const MergingCursor&) = delete;
+  MergingCursor& operator=(const MergingCursor&) = delete;
+
+  ReadContext& context() { return context_; }
+  const Status& status() const { return context_.status; }
+
+  // False at the end and after an error.
+  bool IsValid() const { return !GetWinner().IsAtEnd() && context_.status.ok(); }
+
+  // The following require IsValid(), and are described in RunCursor.
+  bool IsPlaceholder() const { return GetWinner().IsPlaceholder(); }
+  const Entry& entry() const { return GetWinner().entry(); }
+  const KeyPrefix& GetKeyPrefix() const { return prefixes_[winner_]; }
+  size_t GetSourceIndex() const { return winner_; }
+  bool LoadValue() { return cursors_[winner_].LoadValue(); }
+
+  void Next() {
+    cursors_[winner_].Next();
+    ReplayWinner();
+  }
+
+  void Seek(std::string_view key);
+
+  // Compares the current keys of two cursors, as string_view::compare does.
+  int CompareKeys(const MergingCursor& other) const {
+    return tree::CompareKeys(entry().key, other.entry().key);
+  }
+
+  // Skips placeholders and loads the value. Returns IsValid().
+  bool LoadEntry() {
+    while (IsValid() && IsPlaceholder()) Next();
+    return IsValid() && LoadValue();
+  }
+
+ private:
+  const RunCursor& GetWinner() const { return cursors_[winner_]; }
+
+  static bool IsCursorBefore(RunCursor& left, RunCursor& right) {
+    if ((left.entry().stamp | right.entry().stamp) == 0 && left.entry().key == right.entry().key)
+        [[unlikely]] {
+      return IsUnstampedVersionBefore(left, right);
+    }
+    return IsOrderedBefore(left.entry(), right.entry());
+  }
+  // After RestoreSetAsideVersions, two versions of a key with stamp 0 may differ. Every reader and
+  // every merge must then choose the same one.
+  static bool IsUnstampedVersionBefore(RunCursor& left, RunCursor& right);
+
+  void ReplayWinner() {
+    uint32_t winner = winner_;
+    KeyPrefix prefix(cursors_[winner].entry().key);
+    prefixes_[winner] = prefix;
+    for (uint32_t match = first_matches_[winner]; match != kNoMatch;
+         match = matches_[match].parent) {
+      uint32_t& loser = matches_[match].loser;
+      const KeyPrefix& loser_prefix = prefixes_[loser];
+      bool is_loser_before = loser_prefix < prefix;
+      if (loser_prefix == prefix) [[unlikely]] {
+        is_loser_before = IsCursorBefore(cursors_[loser], cursors_[winner]);
+      }
+      // The outcome is unpredictable, so the exchange uses a mask instead of a branch.
+      const uint64_t mask = -static_cast<uint64_t>(is_loser_before);
+      prefix.AssignIf(loser_prefix, mask);
+      const uint32_t difference = (winner ^ loser) & mask;
+      winner ^= difference;
+      loser ^= difference;
+    }
+    winner_ = winner;
+  }
+
+  void BuildTournament(const std::vector<uint64_t>& source_bytes);
+
+  static constexpr uint32_t kNoMatch = UINT32_MAX;
+
+  struct Match {
+    uint32_t loser;
+    uint32_t parent;
+  };
+
+  ReadContext context_;
+  std::vector<RunCursor> cursors_;
+  // A loser tree with the shape of a Huffman tree, so that large sources play few matches.
+  std::vector<KeyPrefix> prefixes_;
+  std::vector<uint32_t> first_matches_;
+  std::vector<Match> matches_;
+  uint32_t winner_ = 0;
+};
+
+}  // namespace buftree::tree

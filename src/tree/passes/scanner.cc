@@ -1,0 +1,263 @@
+#include "tree/passes/scanner.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "tree/passes/merging_cursor.h"
+#include "tree/passes/version_writer.h"
+
+namespace buftree::tree {
+namespace {
+
+// While others wait, a scan loses its reader once it has been idle for as long as the reader's
+// first read took, which is the cost of replacing it, but at most for kMaxContendedIdleTime.
+constexpr Duration kMaxContendedIdleTime = std::chrono::seconds(2);
+constexpr Duration kReclaimInterval = std::chrono::milliseconds(10);
+// It also loses the reader once it has returned this many times `reader_bytes_`.
+constexpr size_t kTurnLengthFactor = 32;
+
+// Appends versions to `packed` and advances `request` past them. Returns false at the cursor's end.
+bool ReadVersions(MergingCursor& cursor, ScanRequest& request, size_t byte_limit,
+                  std::string& packed) {
+  for (size_t count = 0; cursor.IsValid(); ++count) {
+    if (packed.size() >= byte_limit || count == kMaxStepEntryCount) return true;
+    const Entry entry = cursor.entry();
+    if (!cursor.IsPlaceholder() && entry.stamp < request.end_stamp) {
+      const bool is_new_key = entry.key != request.range.lower;
+      if (is_new_key || entry.stamp < request.resume_stamp.value_or(kMaxStamp)) {
+        if (request.includes_history || entry.kind == EntryKind::kInsert) {
+          if (!cursor.LoadValue()) break;
+          AppendEntry(entry, packed);
+        }
+        if (is_new_key) request.range.lower = entry.key;
+        request.resume_stamp = request.includes_history ? entry.stamp : 0;
+      }
+    }
+    cursor.Next();
+  }
+  return false;
+}
+
+// Leaves out the extents that have no version below `end_stamp`.
+std::vector<ExtentList> RemoveLaterExtents(std::vector<ExtentList> sources, Stamp end_stamp) {
+  for (ExtentList& source : sources) {
+    std::erase_if(
+        source, [&](const ExtentPtr& extent) { return extent->summary().min_stamp >= end_stamp; });
+  }
+  std::erase_if(sources, [](const ExtentList& source) { return source.empty(); });
+  return sources;
+}
+
+}  // namespace
+
+struct Scanner::Reader {
+  KeyRange range;
+  size_t memory_bytes;
+  uint64_t drop_count;
+  RangeSnapshot snapshot;
+  std::optional<MergingCursor> cursor;
+  size_t returned_bytes = 0;
+  std::optional<Duration> first_read_duration;
+};
+
+struct Scanner::Scan {
+  ScanRequest request;  // What remains to be read.
+  RangeSet dropped_ranges;
+  std::unique_ptr<Reader> reader;
+  // When the last read ended; unset during a read.
+  std::optional<Time> idle_since;
+};
+
+class Scanner::Handle final : public TreeScan {
+ public:
+  Handle(Scanner& scanner, std::shared_ptr<Scan> scan)
+      : scanner_(scanner), scan_(std::move(scan)) {}
+
+  void ReadChunk(size_t byte_limit,
+                 std::move_only_function<void(Result<ScanChunk>)> completion) override {
+    scanner_.scope_.Spawn(scanner_.ServeRead(scan_, byte_limit, std::move(completion)));
+  }
+
+ private:
+  Scanner& scanner_;
+  std::shared_ptr<Scan> scan_;
+};
+
+Scanner::Scanner(TreeContext& context, VersionStore& store, bool serves_repairs)
+    : context_(context),
+      store_(store),
+      serves_repairs_(serves_repairs),
+      reader_count_(serves_repairs ? 1 : context.limits.scan_reader_count),
+      reader_bytes_(serves_repairs ? context.GetRepairReadBytes() : context.limits.scan_read_bytes),
+      has_open_scans_(serves_repairs ? context.has_open_repairs : context.has_open_scans),
+      reader_released_(context.runtime),
+      read_ended_(context.runtime),
+      scope_(context.runtime) {}
+
+Scanner::~Scanner() = default;
+
+std::unique_ptr<TreeScan> Scanner::OpenScan(ScanRequest request) {
+  auto scan = std::make_shared<Scan>(std::move(request));
+  scans_.emplace(next_scan_id_++, scan);
+  has_open_scans_ = true;
+  return std::make_unique<Handle>(*this, std::move(scan));
+}
+
+void Scanner::DropRange(const KeyRange& range) {
+  for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
+    if (const std::shared_ptr<Scan> scan = item.lock()) scan->dropped_ranges.Add(range);
+  }
+}
+
+void Scanner::ReleaseIdleReaders(Duration idle_time) {
+  has_open_scans_ = false;
+  for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
+    const std::shared_ptr<Scan> scan = item.lock();
+    has_open_scans_ |= scan != nullptr;
+    if (scan && scan->idle_since && context_.runtime.GetTime() - *scan->idle_since >= idle_time) {
+      scan->reader.reset();
+    }
+  }
+}
+
+size_t Scanner::ChooseReaderBytes(const Scan& scan) const {
+  const TreeLimits& limits = context_.limits;
+  const size_t equal_bytes = reader_count_ * reader_bytes_ / scans_.size();
+  if (scan.request.range.IsEmpty()) return 0;
+  if (scans_.size() == 1) return equal_bytes;
+  const KeyRange range =
+      scan.request.range.Intersect(store_.nodes().FindLeafParent(scan.request.range.lower).range);
+  const size_t run_count = store_.nodes().CollectRunIds(range).size() + 1;
+  const size_t efficient_bytes = run_count * 2 * (limits.seek_bytes + limits.run_block_bytes);
+  return std::min(std::max(equal_bytes, efficient_bytes), reader_bytes_);
+}
+
+bool Scanner::ReclaimMemory(size_t byte_count) {
+  size_t remaining_bytes = reader_count_ * reader_bytes_;
+  std::vector<std::shared_ptr<Scan>> idle_scans;
+  for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
+    const std::shared_ptr<Scan> scan = item.lock();
+    if (!scan || !scan->reader) continue;
+    remaining_bytes -= scan->reader->memory_bytes;
+    if (scan->idle_since &&
+        context_.runtime.GetTime() - *scan->idle_since >=
+            std::min(*scan->reader->first_read_duration, kMaxContendedIdleTime)) {
+      idle_scans.push_back(scan);
+    }
+  }
+  for (const std::shared_ptr<Scan>& scan : idle_scans) {
+    if (remaining_bytes >= byte_count) break;
+    remaining_bytes += std::exchange(scan->reader, nullptr)->memory_bytes;
+  }
+  return remaining_bytes >= byte_count;
+}
+
+Task<> Scanner::ServeRead(std::shared_ptr<Scan> scan, size_t byte_limit,
+                          std::move_only_function<void(Result<ScanChunk>)> completion) {
+  scan->idle_since.reset();
+  Result<ScanChunk> chunk = co_await ReadChunk(*scan, byte_limit);
+  scan->idle_since = context_.runtime.GetTime();
+  if (!chunk.ok()) scan->reader.reset();
+  if (!scan->reader) reader_released_.NotifyAll();
+  scan.reset();
+  context_.runtime.Post([completion = std::move(completion), chunk = std::move(chunk)]() mutable {
+    completion(std::move(chunk));
+  });
+}
+
+Task<size_t> Scanner::AwaitTurn(const Scan& scan) {
+  const uint64_t ticket = next_ticket_++;
+  while (ticket != served_ticket_) co_await reader_released_.Wait();
+  while (true) {
+    std::erase_if(scans_, [](const auto& item) { return item.second.expired(); });
+    if (const size_t byte_count = ChooseReaderBytes(scan); ReclaimMemory(byte_count)) {
+      ++served_ticket_;
+      reader_released_.NotifyAll();
+      co_return byte_count;
+    }
+    co_await reader_released_.Wait(kReclaimInterval);
+  }
+}
+
+Status Scanner::CheckReadable(const Scan& scan) const {
+  const KeyRange& range = scan.request.range;
+  if (const Stamp horizon = store_.horizon().GetMaxStamp(range);
+      !range.IsEmpty() && horizon > scan.request.end_stamp) {
+    return Status::Invalid("the horizon ", horizon, " has passed the scan's end_stamp ",
+                           scan.request.end_stamp);
+  }
+  if (scan.dropped_ranges.Overlaps(range.lower, range.upper)) {
+    return Status::Cancelled("part of the scan's range has been dropped");
+  }
+  if (store_.damaged_ranges().Overlaps(range.lower, range.upper)) {
+    return MakeCorruption("part of the scan's range is damaged");
+  }
+  return Status::OK();
+}
+
+IoPriority Scanner::ChoosePriority() const {
+  if (serves_repairs_) return IoPriority::kRepair;
+  return context_.is_sweep_late || context_.has_open_repairs ? IoPriority::kBackground
+                                                             : IoPriority::kForeground;
+}
+
+Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
+  const TreeLimits& limits = context_.limits;
+  ScanRequest& request = scan.request;
+  const size_t memory_bytes = scan.reader ? scan.reader->memory_bytes : co_await AwaitTurn(scan);
+  BUFTREE_CO_RETURN_NOT_OK(CheckReadable(scan));
+  if (request.range.IsEmpty()) co_return ScanChunk{.is_last = true};
+  if (!scan.reader) {
+    const KeyRange range =
+        request.range.Intersect(store_.nodes().FindLeafParent(request.range.lower).range);
+    // A copy must serve every reader that this tree can.
+    const Stamp read_stamp =
+        request.includes_history ? store_.GetHorizon(range) : request.end_stamp;
+    scan.reader = std::make_unique<Reader>(range, memory_bytes, store_.GetDropCount(),
+                                           store_.TakeSnapshot(range, read_stamp));
+  }
+  Reader& reader = *scan.reader;
+  // Each read blocks a worker.
+  while (running_read_count_ >= reader_count_) co_await read_ended_.Wait();
+  ++running_read_count_;
+  const Time start_time = context_.runtime.GetTime();
+  ScanChunk chunk;
+  const IoPriority priority = ChoosePriority();
+  const bool has_more = co_await Offload(context_.runtime, [&] {
+    if (!reader.cursor) {
+      reader.cursor.emplace(
+          RemoveLaterExtents(reader.snapshot.TakeSources(limits), request.end_stamp), reader.range,
+          memory_bytes, limits);
+    }
+    reader.cursor->context().priority = priority;
+    reader.cursor->context().purpose =
+        request.includes_history ? IoPurpose::kBackfill : IoPurpose::kExport;
+    return ReadVersions(*reader.cursor, request, std::max<size_t>(byte_limit, 1), chunk.packed);
+  });
+  --running_read_count_;
+  read_ended_.NotifyAll();
+  if (!reader.first_read_duration) {
+    reader.first_read_duration = context_.runtime.GetTime() - start_time;
+  }
+  if (const Status status = reader.cursor->status(); !status.ok()) {
+    store_.AddDamage(reader.cursor->context().damaged_range, status, reader.drop_count);
+    co_return status;
+  }
+  if (!has_more) {
+    request.range.lower = reader.range.upper;
+    request.resume_stamp.reset();
+  }
+  reader.returned_bytes += chunk.packed.size();
+  const bool is_turn_over =
+      next_ticket_ != served_ticket_ &&
+      (memory_bytes > reader_bytes_ || reader.returned_bytes >= kTurnLengthFactor * reader_bytes_);
+  if (!has_more || is_turn_over) scan.reader.reset();
+  chunk.is_last = request.range.IsEmpty();
+  co_return chunk;
+}
+
+}  // namespace buftree::tree

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "base/task.h"
+#include "tree/buffer_tree.h"
+#include "tree/storage/version_store.h"
+
+namespace buftree::tree {
+
+// Serves scans. A scan is only a position until it gets a reader, which holds the read-ahead for
+// one leaf-parent. The readers divide the scans' memory as long as their reads stay large. Further
+// scans take turns, in order of arrival. Repairs have a Scanner of their own, with the memory of
+// one reader.
+class Scanner {
+ public:
+  Scanner(TreeContext& context, VersionStore& store, bool serves_repairs);
+  ~Scanner();
+
+  std::unique_ptr<TreeScan> OpenScan(ScanRequest request);
+  void DropRange(const KeyRange& range);
+
+  // Takes the readers from scans that have not read for `idle_time`. If no scan is open,
+  // lends the scans' memory to the passes.
+  void ReleaseIdleReaders(Duration idle_time);
+
+ private:
+  class Handle;
+  struct Reader;
+  struct Scan;
+
+  Task<> ServeRead(std::shared_ptr<Scan> scan, size_t byte_limit,
+                   std::move_only_function<void(Result<ScanChunk>)> completion);
+  Task<Result<ScanChunk>> ReadChunk(Scan& scan, size_t byte_limit);
+  // Returns the memory that the reader of `scan` may use.
+  Task<size_t> AwaitTurn(const Scan& scan);
+  size_t ChooseReaderBytes(const Scan& scan) const;
+  // Returns whether `byte_count` bytes are free, after releasing idle readers if necessary.
+  bool ReclaimMemory(size_t byte_count);
+  Status CheckReadable(const Scan& scan) const;
+  IoPriority ChoosePriority() const;
+
+  TreeContext& context_;
+  VersionStore& store_;
+  const bool serves_repairs_;
+  // The memory is that of this many readers of this size.
+  const size_t reader_count_;
+  const size_t reader_bytes_;
+  // In `context_`.
+  bool& has_open_scans_;
+  std::map<uint64_t, std::weak_ptr<Scan>> scans_;
+  uint64_t next_scan_id_ = 0;
+  uint64_t next_ticket_ = 0;
+  uint64_t served_ticket_ = 0;
+  size_t running_read_count_ = 0;
+  Notifier reader_released_;
+  Notifier read_ended_;
+  TaskScope scope_;
+};
+
+}  // namespace buftree::tree

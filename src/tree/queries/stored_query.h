@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/key_range.h"
+#include "block/entry.h"
+
+namespace buftree::tree {
+
+// A waiting query. It is stored as an entry whose value holds the fields after the stamp; a lookup
+// has only the first two.
+struct StoredQuery {
+  std::string_view key;
+  Stamp stamp = 0;
+  bool is_range = false;
+
+  struct Origin {
+    uint64_t stream_id;
+    uint64_t round;
+  } origin{};
+  struct Limits {
+    uint64_t limit;
+    uint64_t remaining_count;  // Less than the limit if rows below `key` have been returned.
+  } limits{};
+  std::string_view upper;
+
+  // Takes a kLookup or kRange entry. Returns nothing for a range that can have no rows.
+  static std::optional<StoredQuery> FromRequest(const Entry& entry, Origin origin) {
+    StoredQuery query{entry.key, entry.stamp, entry.kind == EntryKind::kRange, origin};
+    if (!query.is_range) return query;
+    const RangeValue range = DecodeRangeValue(entry.value);
+    query.upper = std::min(range.upper, kEndKey);
+    query.limits = {range.limit, range.limit};
+    if (range.limit == 0 || query.upper <= query.key) return std::nullopt;
+    return query;
+  }
+
+  // REQUIRES: `entry` was written by AppendTo.
+  static StoredQuery FromEntry(const Entry& entry) {
+    StoredQuery query{entry.key, entry.stamp, entry.kind == EntryKind::kRange};
+    std::memcpy(&query.origin, entry.value.data(), sizeof query.origin);
+    if (query.is_range) {
+      std::memcpy(&query.limits, entry.value.data() + sizeof query.origin, sizeof query.limits);
+      query.upper = entry.value.substr(sizeof query.origin + sizeof query.limits);
+    }
+    return query;
+  }
+
+  void AppendTo(std::string& packed) const {
+    const std::string_view origin_bytes(reinterpret_cast<const char*>(&origin), sizeof origin);
+    if (!is_range) {
+      AppendEntry({key, origin_bytes, stamp, EntryKind::kLookup}, packed);
+      return;
+    }
+    std::string value(origin_bytes);
+    value.append(reinterpret_cast<const char*>(&limits), sizeof limits).append(upper);
+    AppendEntry({key, value, stamp, EntryKind::kRange}, packed);
+  }
+};
+
+}  // namespace buftree::tree

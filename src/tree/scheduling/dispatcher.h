@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "base/busy_timer.h"
+#include "base/task.h"
+#include "tree/passes/merger.h"
+#include "tree/passes/sweeper.h"
+#include "tree/queries/query_buffer.h"
+#include "tree/scheduling/scheduler.h"
+#include "tree/scheduling/update_credit.h"
+
+namespace buftree::tree {
+
+// The loop around the scheduler: builds the TreeState, plans, and starts merges and passes.
+class Dispatcher {
+ public:
+  // Keeps the references.
+  Dispatcher(TreeContext& context, VersionStore& store, Merger& merger, const QueryBuffer& queries,
+             Sweeper& sweeper);
+
+  bool HasCredit() const { return credit_.IsAvailable(context_.runtime.GetTime()); }
+  void ConsumeCredit(std::string_view packed);
+  double GetMergeDebt() const { return schedule_.merge_debt; }
+  bool HasMergeDebt() const { return GetMergeDebt() >= 1; }
+  PacingStatistics GetStatistics() const;
+
+  // Has the next notification renew the plan, for the inputs that depend on time.
+  void RecordTick() { ++tick_count_; }
+
+  // See Sweeper::BeginMerge.
+  Merge* BeginPassMerge(const KeyRange& range);
+
+ private:
+  // The plan stays valid while these are unchanged.
+  using Inputs = std::tuple<uint64_t, uint64_t, uint64_t, size_t, size_t, size_t, bool>;
+
+  Inputs GetInputs() const;
+  bool IsSwept(const TreeNode& node) const;
+  // Returns the stamp below which a leaf merge of `node` would combine versions.
+  Stamp GetEndStamp(const TreeNode& node) const;
+  void UpdateNodes();
+  void UpdateState();
+  void UpdateSchedule();
+  Task<> RunJobs();
+  // Returns whether it has started a job.
+  bool StartJob();
+  std::optional<MergePlan> PlanMerge() const;
+  void RecordMergedStamps(const MergePlan& plan);
+  void WatchCredit();
+  Task<> NotifyWhenCreditReturns();
+
+  TreeContext& context_;
+  VersionStore& store_;
+  Merger& merger_;
+  const QueryBuffer& queries_;
+  Sweeper& sweeper_;
+  TreeState state_;
+  // In the order of `state_.nodes`, and valid while the store has `change_count_`.
+  std::vector<const TreeNode*> nodes_;
+  uint64_t change_count_ = UINT64_MAX;
+  uint64_t tick_count_ = 0;
+  uint64_t measured_event_count_ = UINT64_MAX;
+  Schedule schedule_;
+  // The most urgent of the schedule's merges that can start.
+  std::optional<MergePlan> next_merge_;
+  // For each key, the `end_stamp` of its latest leaf merge since the tree was opened.
+  Horizon merged_stamps_;
+  UpdateCredit credit_;
+  bool is_waiting_for_credit_ = false;
+  BusyTimer credit_wait_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace buftree::tree

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/key_range.h"
+#include "tree/storage/extent.h"
+
+namespace buftree::tree {
+
+// Extents in entry order. Neighbors overlap only in a key whose entries fill more than one extent.
+// Blocks are never modified, so removing keys from a run edits only metadata.
+class Run {
+ public:
+  Run() = default;
+  explicit Run(const ExtentList& extents) { Insert(extents); }
+
+  const ExtentList& extents() const { return extents_; }
+  bool IsEmpty() const { return extents_.empty(); }
+  uint64_t GetBytes() const { return bytes_; }
+
+  // Returns the extents that overlap [lower, upper).
+  std::span<const ExtentPtr> Select(std::string_view lower, std::string_view upper) const;
+  std::span<const ExtentPtr> Select(const KeyRange& range) const {
+    return Select(range.lower, range.upper);
+  }
+  ExtentList Copy(const KeyRange& range) const { return {std::from_range, Select(range)}; }
+  // Returns exactly the keys in `range`.
+  Run Clip(const KeyRange& range) const;
+
+  ExtentSummary Summarize(const KeyRange& range) const;
+  ExtentSummary Summarize(const RangeSet& ranges) const;
+
+  // Removes the keys in `range`, and returns the extents that were removed or replaced.
+  ExtentList Remove(const KeyRange& range);
+
+  // Returns whether `extents` is in order, and the run has no entry between its first and last.
+  bool CanInsert(const ExtentList& extents) const;
+
+  // REQUIRES: CanInsert(extents).
+  void Insert(const ExtentList& extents);
+
+ private:
+  ExtentList::const_iterator FindInsertPosition(const Extent& first) const;
+
+  ExtentList extents_;
+  uint64_t bytes_ = 0;
+};
+
+using RunId = uint64_t;
+using RunMap = std::map<RunId, Run>;
+
+// The run whose extents are the tree's leaves.
+constexpr RunId kLeafRunId = 0;
+
+// One atomic change: removes `range` from the source runs, then adds extents to the target run.
+struct RunEdit {
+  KeyRange range;
+  std::vector<RunId> source_ids;
+  RunId target_id = kLeafRunId;
+  ExtentList added_extents;
+  // Whether `range` is also removed from the previous generations.
+  bool removes_generations = false;
+  // If not 0, the edit changes no run. It keeps `range` of the source runs as a generation.
+  Stamp generation_end_stamp = 0;
+  // Whether `range` of the source runs is kept in the SetAsideRuns, or removed from them.
+  bool sets_sources_aside = false;
+  bool releases_set_aside_runs = false;
+};
+
+// Erases runs that become empty. Returns the extents that were removed or replaced.
+ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs);
+
+// Returns the run `id`, or an empty one.
+const Run& GetRun(const RunMap& runs, RunId id);
+
+}  // namespace buftree::tree

@@ -1,0 +1,303 @@
+#include "tree/storage/version_store.h"
+
+#include <algorithm>
+#include <array>
+#include <iterator>
+#include <ranges>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "tree/storage/run_writer.h"
+
+namespace buftree::tree {
+namespace {
+
+// With a merge in every cycle of the sweep, the horizon passes one generation at about the time of
+// the next merge, so a limit of 1 would often skip it. Each generation costs a copy of the leaves.
+constexpr size_t kMaxGenerationDepth = 2;
+constexpr size_t kMaxRecentDropCount = 256;
+
+// REQUIRES: !ranges.IsEmpty().
+KeyRange GetHull(const RangeSet& ranges) {
+  return {ranges.begin()->lower, std::prev(ranges.end())->upper};
+}
+
+}  // namespace
+
+std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
+  if (!unsealed_entries.empty()) {
+    sources.push_back(
+        BuildResidentExtents(std::exchange(unsealed_entries, {}), limits.run_block_bytes));
+  }
+  return std::move(sources);
+}
+
+VersionStore::VersionStore(TreeContext& context, RunMap runs, Horizon horizon,
+                           Generations generations, SetAsideRuns set_aside_runs)
+    : context_(context),
+      memory_(context),
+      runs_(std::move(runs)),
+      generations_(std::move(generations)),
+      set_aside_runs_(std::move(set_aside_runs)),
+      last_run_id_(runs_.empty() ? kLeafRunId : runs_.rbegin()->first),
+      horizon_(std::move(horizon)),
+      nodes_(runs_, damaged_ranges_, swept_ranges_, horizon_, context.limits) {
+  nodes_.Refresh({});
+  for (const RunId id : runs_ | std::views::keys) {
+    if (id != kLeafRunId) nodes_.AddRun(id);
+  }
+}
+
+void VersionStore::AddEntries(std::string_view packed) {
+  memory_.AddEntries(packed);
+  if (memory_.GetMinStamp() >= complete_stamp_) return;
+  for (const Entry entry : EntryRange(packed)) {
+    BUFTREE_CHECK(entry.stamp == 0 || entry.stamp >= complete_stamp_ ||
+                  incomplete_ranges_.Contains(entry.key));
+  }
+}
+
+void VersionStore::AdvanceHorizon(const Horizon& horizon) {
+  Horizon raised = horizon_.Raise(horizon);
+  if (raised == horizon_) return;
+  horizon_ = std::move(raised);
+  nodes_.SplitAtHorizonSteps();
+  // The commit that releases their pages records this horizon, so recovery expires them too.
+  uncommitted_.removed_extents.append_range(generations_.Expire(horizon_));
+  RecordChange();
+}
+
+void VersionStore::SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges) {
+  if (stamp == complete_stamp_ && incomplete_ranges == incomplete_ranges_) return;
+  complete_stamp_ = stamp;
+  incomplete_ranges_ = std::move(incomplete_ranges);
+  RecordChange();
+}
+
+void VersionStore::SetHasSpaceForGenerations(bool has_space) {
+  if (std::exchange(has_space_for_generations_, has_space) != has_space) RecordChange();
+}
+
+Stamp VersionStore::GetMergeStamp(const KeyRange& range) const {
+  const Stamp horizon = GetHorizon(range);
+  const bool can_pass_horizon = complete_stamp_ > horizon && has_space_for_generations_ &&
+                                !incomplete_ranges_.Overlaps(range.lower, range.upper) &&
+                                generations_.GetDepth(range) < kMaxGenerationDepth;
+  return can_pass_horizon ? complete_stamp_ : horizon;
+}
+
+void VersionStore::KeepGeneration(const KeyRange& range, const std::vector<RunId>& source_ids,
+                                  Stamp end_stamp) {
+  // The readers of an earlier generation need these slices too.
+  end_stamp = std::max(end_stamp, generations_.GetEndStamp(range));
+  for (const KeyRange& part : horizon_.GetRangesBelow(end_stamp, range)) {
+    ++generation_counts_.created_count;
+    InstallEdit({.range = part, .source_ids = source_ids, .generation_end_stamp = end_stamp});
+  }
+}
+
+void VersionStore::RestoreGenerations(const KeyRange& range) {
+  ++generation_counts_.restored_count;
+  const GenerationView view =
+      generations_.BuildView(range, GetHorizon(range), GetRun(runs_, kLeafRunId));
+  InstallEdit({.range = range,
+               .source_ids = {kLeafRunId},
+               .added_extents = view.leaves.Clip(range).extents(),
+               .removes_generations = true});
+  for (const Run& slice : view.slices) AddSlice(slice, range);
+}
+
+void VersionStore::AddSlice(const Run& run, const KeyRange& range) {
+  const RunId id = OpenRun();
+  InstallEdit({.target_id = id, .added_extents = run.Clip(range).extents()});
+  CloseRun(id);
+}
+
+void VersionStore::DropRange(const KeyRange& range) {
+  memory_.DropRange(range);
+  RemoveFromRuns(range, /*sets_aside=*/false);
+}
+
+void VersionStore::QuarantineRange(const KeyRange& range) {
+  RemoveFromRuns(range, /*sets_aside=*/true);
+}
+
+void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
+  ++drop_count_;
+  if (recent_drops_.size() == kMaxRecentDropCount) recent_drops_.pop_front();
+  recent_drops_.push_back(range);
+  damaged_ranges_ = damaged_ranges_.Subtract(RangeSet(range));
+  incomplete_ranges_.Add(range);
+  InstallEdit({.range = range,
+               .source_ids = {std::from_range, runs_ | std::views::keys},
+               .removes_generations = true,
+               .sets_sources_aside = sets_aside});
+}
+
+void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
+  const auto overlaps = [&](const Run& run) { return !run.Select(range).empty(); };
+  if (std::ranges::any_of(set_aside_runs_.runs(), overlaps)) {
+    InstallEdit({.range = range, .releases_set_aside_runs = true});
+  }
+}
+
+void VersionStore::RestoreSetAsideVersions(const KeyRange& range) {
+  for (const Run& run : set_aside_runs_.runs()) {
+    if (!run.Select(range).empty()) AddSlice(run, range);
+  }
+}
+
+void VersionStore::AddDamage(const RangeSet& failed_ranges, const Status& reason,
+                             uint64_t drop_count) {
+  // The block may have been dropped meanwhile. If not, the next reader finds it again.
+  if (drop_count_ - drop_count > recent_drops_.size()) return;
+  RangeSet ranges = failed_ranges.Subtract(damaged_ranges_);
+  for (const KeyRange& dropped :
+       recent_drops_ | std::views::reverse | std::views::take(drop_count_ - drop_count)) {
+    ranges.Remove(dropped);
+  }
+  if (ranges.IsEmpty()) return;
+  spdlog::error("a block of the tree is unreadable: {}", reason.message());
+  damaged_ranges_.Add(ranges);
+  damaged_key_ = failed_ranges.begin()->lower;
+  nodes_.Refresh(GetHull(failed_ranges));
+  RecordChange();
+}
+
+void VersionStore::RemoveDamage(const RangeSet& ranges) {
+  if (ranges.Intersect(damaged_ranges_).IsEmpty()) return;
+  spdlog::info("damaged blocks of the tree are readable again");
+  damaged_ranges_ = damaged_ranges_.Subtract(ranges);
+  nodes_.Refresh(GetHull(ranges));
+  RecordChange();
+}
+
+void VersionStore::RecordSweep(const KeyRange& range, const RangeSet& dense_ranges) {
+  const auto replace_range = [&](const RangeSet& ranges) {
+    RangeSet result = ranges.Subtract(RangeSet(range));
+    result.Add(dense_ranges);
+    return result;
+  };
+  recently_swept_ranges_ = replace_range(recently_swept_ranges_);
+  SetSweptRanges(replace_range(swept_ranges_), range);
+}
+
+void VersionStore::ExpireSweeps() { SetSweptRanges(std::exchange(recently_swept_ranges_, {}), {}); }
+
+void VersionStore::SetSweptRanges(RangeSet ranges, const KeyRange& changed_range) {
+  if (ranges == swept_ranges_) return;
+  swept_ranges_ = std::move(ranges);
+  nodes_.Refresh(changed_range);
+  RecordChange();
+}
+
+RunId VersionStore::OpenRun() {
+  open_run_ids_.insert(++last_run_id_);
+  return last_run_id_;
+}
+
+void VersionStore::CloseRun(RunId id) {
+  open_run_ids_.erase(id);
+  nodes_.AddRun(id);
+  nodes_.SplitAtHorizonSteps();
+  RecordChange();
+}
+
+void VersionStore::InstallEdit(RunEdit edit) {
+  uncommitted_.removed_extents.append_range(set_aside_runs_.ApplyEdit(edit, runs_));
+  uncommitted_.removed_extents.append_range(ApplyEdit(edit, runs_, generations_));
+  if (!edit.source_ids.empty() || edit.target_id == kLeafRunId) nodes_.Refresh(edit.range);
+  uncommitted_.edits.push_back(std::move(edit));
+  RecordChange();
+}
+
+void VersionStore::RecordChange() {
+  ++change_count_;
+  context_.NotifyChange();
+}
+
+void VersionStore::CheckPurge(const KeyRange& range, Stamp stamp) const {
+  RangeSet uncovered_ranges = horizon_.GetRangesBelow(stamp, range);
+  for (const Generation* generation : generations_.Select(range)) {
+    if (generation->end_stamp >= stamp) uncovered_ranges.Remove(generation->range);
+  }
+  BUFTREE_CHECK(uncovered_ranges.IsEmpty());
+}
+
+RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range, Stamp min_read_stamp) {
+  BUFTREE_CHECK(min_read_stamp >= GetHorizon(range));
+  std::vector<RunId> ids = nodes_.CollectRunIds(range);
+  ids.append_range(open_run_ids_);
+  RangeSnapshot snapshot{.unsealed_entries = memory_.CopyUnsealedEntries(range)};
+  const auto add_source = [&](const Run& run) {
+    ExtentList extents = run.Copy(range);
+    if (extents.empty()) return false;
+    snapshot.sources.push_back(std::move(extents));
+    return true;
+  };
+  for (const RunId id : ids) {
+    if (add_source(GetRun(runs_, id))) snapshot.run_ids.push_back(id);
+  }
+  const GenerationView view =
+      generations_.BuildView(range, min_read_stamp, GetRun(runs_, kLeafRunId));
+  if (min_read_stamp < generations_.GetEndStamp(range)) ++generation_counts_.read_count;
+  for (const Run& slice : view.slices) {
+    if (add_source(slice)) snapshot.run_ids.push_back(kLeafRunId);
+  }
+  if (add_source(view.leaves)) snapshot.run_ids.push_back(kLeafRunId);
+  for (const Run& run : memory_.runs() | std::views::values) add_source(run);
+  return snapshot;
+}
+
+Stamp VersionStore::GetMinUnbufferedStamp() const {
+  Stamp stamp = memory_.GetMinStamp();
+  for (const RunId id : open_run_ids_) {
+    for (const ExtentPtr& extent : GetRun(runs_, id).extents()) {
+      stamp = std::min(stamp, extent->summary().min_stamp);
+    }
+  }
+  return stamp;
+}
+
+uint64_t VersionStore::EstimateBytes(const KeyRange& range) const {
+  uint64_t bytes = 0;
+  for (const RunMap* runs : {&runs_, &memory_.runs()}) {
+    for (const Run& run : *runs | std::views::values) bytes += run.Summarize(range).bytes;
+  }
+  return bytes;
+}
+
+std::optional<std::string> VersionStore::FindSplitKey(const KeyRange& range,
+                                                      uint64_t prefix_bytes) const {
+  // Narrows the range around the target by bisection: first over the bounds of the extents, then
+  // over those of the granules that remain.
+  KeyRange bounds = range;
+  const std::array run_maps = {std::views::all(runs_), std::views::all(memory_.runs())};
+  for (const bool uses_granules : {false, true}) {
+    std::vector<std::string_view> keys;
+    for (const Run& run : run_maps | std::views::join | std::views::values) {
+      for (const ExtentPtr& extent : run.Select(bounds)) {
+        const ExtentIndex& index = extent->index();
+        for (size_t granule = 0; granule < (uses_granules ? index.granules.size() : 1); ++granule) {
+          const std::string_view key = index.GetLowerKey(granule);
+          if (bounds.lower < key && key < bounds.upper) keys.push_back(key);
+        }
+      }
+    }
+    std::ranges::sort(keys);
+    const auto first_above = std::ranges::partition_point(keys, [&](std::string_view key) {
+      return EstimateBytes({range.lower, std::string(key)}) < std::max<uint64_t>(prefix_bytes, 1);
+    });
+    if (first_above != keys.begin()) bounds.lower = *(first_above - 1);
+    if (first_above != keys.end()) bounds.upper = *first_above;
+  }
+  if (bounds.upper != range.upper) return FindShortestSeparator(bounds.lower, bounds.upper);
+  if (bounds.lower != range.lower && EstimateBytes({range.lower, bounds.lower}) != 0) {
+    return bounds.lower;
+  }
+  return std::nullopt;
+}
+
+}  // namespace buftree::tree
