@@ -28,7 +28,8 @@ Status ValidateHandshake(const Handshake& handshake, Handshake::Role expected_ro
     return MakeCorruption("not a buftree transport, or one with TLS while this process has none");
   if (handshake.version != Handshake::kVersion) {
     return Status::NotImplemented("the peer has transport version ", handshake.version,
-                                  ", expected ", Handshake::kVersion);
+                                  ", expected ", Handshake::kVersion,
+                                  "; stop all processes, and start them with one release");
   }
   // The role also exposes a TCP connection from a local port to itself.
   if (handshake.role != expected_role || std::to_underlying(handshake.channel) >= kChannelCount) {

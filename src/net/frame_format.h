@@ -23,7 +23,8 @@ constexpr size_t kMaxSmallBodyBytes = 32 * kKiB;
 // The first bytes that each side of a connection sends.
 struct Handshake {
   static constexpr uint32_t kMagic = 0x544e5442;  // "BTNT"
-  static constexpr uint16_t kVersion = 3;
+  // Also raised when the calls between servers change incompatibly.
+  static constexpr uint16_t kVersion = 4;
   enum class Role : uint8_t { kClient, kServer };
 
   uint32_t magic = kMagic;
