@@ -8,8 +8,8 @@ except ImportError as error:
         "With conda-forge's pyarrow, also install the package libarrow-flight."
     ) from error
 
+from buftree._batch_queue import Acknowledgement
 from buftree._client import Client, connect
-from buftree._committer import Acknowledgement
 from buftree._errors import (
     AccessDeniedError,
     BuftreeError,
@@ -19,10 +19,11 @@ from buftree._errors import (
     UnknownOutcomeError,
 )
 from buftree._export import Export
+from buftree._owned_batch import Batch
+from buftree._pipeline import Pipeline, Submission
 from buftree._result_stream import ResultStream
 from buftree._schema import TableInfo
 from buftree._session import Session
-from buftree._upload import Batch
 
 __all__ = [
     "AccessDeniedError",
@@ -32,10 +33,12 @@ __all__ = [
     "Client",
     "Export",
     "InvalidInputError",
+    "Pipeline",
     "RefusedError",
     "ResultExpiredError",
     "ResultStream",
     "Session",
+    "Submission",
     "TableInfo",
     "UnknownOutcomeError",
     "connect",

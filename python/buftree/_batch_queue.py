@@ -1,28 +1,32 @@
-"""Passes batches from the thread that reads an iterable to the thread that commits them."""
+"""Passes owned batches from the calling thread to the thread that commits them."""
 
 import collections
+import dataclasses
 import itertools
 import math
 import threading
-from collections.abc import Callable, Iterable
-from concurrent.futures import CancelledError
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Self
 
-from buftree._errors import InvalidInputError
-from buftree._upload import Batch, BatchSource
+from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
+from buftree._exit import call_gate
+from buftree._owned_batch import OwnedBatch
 
-# Bounded, because the callback may wait for the iterable, such as for a lock that it holds.
-_CALLBACK_TIMEOUT_SECONDS = 5.0
+
+@dataclasses.dataclass(frozen=True)
+class Acknowledgement:
+    """Proof that a batch is saved."""
+
+    sequence: int
+    operation_count: int
+    has_queries: bool
 
 
 class BatchQueue:
-    """The unacknowledged batches. Defers an exception of the iterable until they are saved."""
+    """The unacknowledged batches. When its context ends, each is saved or reported. Thread-safe."""
 
-    def __init__(
-        self, max_in_flight: int, result_deadline: float | None, *, waits_for_callback: bool = False
-    ) -> None:
-        """With `waits_for_callback`, a batch that is in flight alone suspends the iterable until
-        the next `wait_for_source`, because its callback could truncate the iterable's next reader.
-        """
+    def __init__(self, max_in_flight: int, result_deadline: float | None) -> None:
         if max_in_flight < 1:
             raise InvalidInputError(f"max_in_flight must be at least 1, not {max_in_flight}")
         if result_deadline is not None and not 0 <= result_deadline < math.inf:
@@ -33,97 +37,136 @@ class BatchQueue:
         self.result_deadline = result_deadline
         # Guards the attributes below.
         self._changed = threading.Condition()
-        self._sources: collections.deque[BatchSource] = collections.deque()
-        self._waits_for_callback = waits_for_callback
-        self._is_callback_pending = False
-        self._has_ended = False
+        self._batches: collections.deque[OwnedBatch] = collections.deque()
+        self._futures: collections.deque[Future[Acknowledgement]] = collections.deque()
+        self._acknowledged_count = 0
         self._is_closed = False
-        self._close_error: Exception | None = None
-        self._iterable_error: BaseException | None = None
+        self._error: BuftreeError | None = None
+        self._is_error_reported = False
 
-    def add_all(self, batches: Iterable[Batch]) -> None:
-        """Adds batches that are in memory already, and ends the queue."""
-        self._sources.extend(map(BatchSource, batches))
-        self._has_ended = True
+    @property
+    def has_failed(self) -> bool:
+        return self._error is not None
 
-    def read_iterable(self, batches: Iterable[Batch]) -> None:
-        """Adds batches as there is space. Returns when they end or the queue is closed."""
-        try:
-            for batch in batches:
-                # The iterable may refill the batch's buffers once it is resumed.
-                source = BatchSource(batch, copies_rows=self.max_in_flight > 1)
-                with self._changed:
-                    self._sources.append(source)
-                    self._changed.notify_all()
-                    self._changed.wait_for(lambda: self._is_closed or self._has_space())
-                    self._waits_for_callback &= self._changed.wait_for(
-                        lambda: self._is_closed or not self._is_callback_pending,
-                        _CALLBACK_TIMEOUT_SECONDS,
-                    )
-                    self._is_callback_pending = False
-                    if self._is_closed:
-                        return
-        except BaseException as error:
-            self._iterable_error = error
-            if not isinstance(error, Exception):
-                raise
-        finally:
-            self._has_ended = True
-            self.notify_waiters()
+    @property
+    def has_space(self) -> bool:
+        return len(self._batches) < self.max_in_flight and not self.has_failed
 
-    def get_concurrent_sources(self) -> list[BatchSource]:
-        """Returns the first batch and those that may be in flight with it."""
+    def add_batch(self, batch: OwnedBatch) -> Future[Acknowledgement]:
+        """Does not block. The future's callbacks run under the queue's lock."""
+        future: Future[Acknowledgement] = Future()
         with self._changed:
-            return list(itertools.islice(self._sources, max(1, self._count_overlappable_sources())))
+            self.check_is_open()
+            self._batches.append(batch)
+            if self._error:
+                future.set_exception(self._error)
+            else:
+                self._futures.append(future)
+            self._changed.notify_all()
+        return future
 
-    def wait_for_source(self) -> BatchSource | None:
-        """Returns the first batch. After the last, returns None or raises the iterable's error."""
-        if self._is_callback_pending:
-            self._is_callback_pending = False
-            self.notify_waiters()
-        self.wait_until(lambda: bool(self._sources) or self._has_ended)
-        source = next(iter(self.get_concurrent_sources()), None)
-        if source is None and self._iterable_error:
-            try:
-                raise self._iterable_error
-            finally:
-                # Its traceback refers to this queue.
-                self._iterable_error = None
-        return source
+    def check_is_open(self) -> None:
+        if self._is_closed:
+            raise BuftreeError("the pipeline is closed")
 
-    def remove_source(self) -> None:
+    def get_first_batches(self, max_count: int) -> list[OwnedBatch]:
         with self._changed:
-            source = self._sources.popleft()
-            was_alone = not source.is_in_memory or self.max_in_flight == 1
-            self._is_callback_pending = self._waits_for_callback and was_alone
+            return list(itertools.islice(self._batches, max_count))
+
+    def wait_for_batch(self) -> bool:
+        """Returns False once the queue has failed, or is closed and empty."""
+        self.wait_until(lambda: bool(self._batches) or self._is_closed or self.has_failed)
+        return bool(self._batches) and not self.has_failed
+
+    def acknowledge_first_batch(self, acknowledgement: Acknowledgement) -> None:
+        with self._changed:
+            if not self._error:
+                self._futures.popleft().set_result(acknowledgement)
+                self._batches.popleft()
+                self._acknowledged_count += 1
+                self._changed.notify_all()
+
+    def fail_batches(self, error: BuftreeError) -> None:
+        """Ends the commits. `error` states the outcome of the first batch."""
+        with self._changed:
+            self._error = self._error or error
+            while self._futures:
+                self._futures.popleft().set_exception(self._error)
             self._changed.notify_all()
 
+    def raise_if_failed(self) -> None:
+        if self._error:
+            raise self._report_batches(type(self._error)(*self._error.args))
+
     def wait_until(self, is_ready: Callable[[], bool]) -> None:
-        """Calls `is_ready` after each change. Raises once the queue is closed."""
+        """Calls `is_ready` after each change, and after `notify_waiters`."""
         with self._changed:
-            self._changed.wait_for(lambda: self._is_closed or is_ready())
-            if self._is_closed:
-                raise self._close_error or CancelledError
+            self._changed.wait_for(is_ready)
+        call_gate.suspend_if_closed()
 
     def notify_waiters(self) -> None:
         with self._changed:
             self._changed.notify_all()
 
-    def close(self, error: Exception | None = None) -> None:
-        """`error` replaces the CancelledError of `wait_until`."""
-        self._close_error = self._close_error or error
-        self._is_closed = True
-        self.notify_waiters()
+    def wait_for_commits(self) -> None:
+        """Returns once the batches that were added so far are saved, or the queue has failed."""
+        with self._changed:
+            added_count = self._acknowledged_count + len(self._batches)
+        self.wait_until(lambda: self._acknowledged_count >= added_count or self.has_failed)
 
-    def _count_overlappable_sources(self) -> int:
-        """Counts the leading batches during whose upload the next batch may be read and sent.
+    def close(self, active_error: BaseException | None) -> None:
+        """Waits for the commits, and raises their error unless it has been raised before.
 
-        A reader is not among them: the failure of another batch would waste it, and a generator
-        may close its file when it is resumed. Nor is a function, which may share a database
-        connection with the others and the iterable, whose next query would truncate its reader.
+        `active_error` is the exception that is propagating. A KeyboardInterrupt ends the commits.
         """
-        window = itertools.islice(self._sources, self.max_in_flight)
-        return len(list(itertools.takewhile(lambda source: source.is_in_memory, window)))
+        with self._changed:
+            self._is_closed = True
+            self._changed.notify_all()
+        if isinstance(active_error, KeyboardInterrupt):
+            self._abort_commits(active_error)
+            return
+        try:
+            self.wait_for_commits()
+        except BaseException as interrupt:
+            self._abort_commits(interrupt)
+            raise
+        if self._is_error_reported:
+            return
+        if self._error and isinstance(active_error, Exception):
+            # The caller has missed acknowledgements, so another class could deny a saved batch.
+            message = f"batch {self._acknowledged_count} failed after {active_error!r}"
+            raise self._report_batches(
+                UnknownOutcomeError(f"{message}: {self._error}"),
+                active_error.sequence if isinstance(active_error, BuftreeError) else None,
+            )
+        self.raise_if_failed()
 
-    def _has_space(self) -> bool:
-        return self._count_overlappable_sources() == len(self._sources) < self.max_in_flight
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self.close(error)
+
+    def _abort_commits(self, interrupt: BaseException) -> None:
+        self.fail_batches(UnknownOutcomeError("the submission was interrupted"))
+        self._is_error_reported = True
+        if self._batches:
+            interrupt.add_note(
+                f"buftree: {self._acknowledged_count} batches are saved, "
+                f"and the outcome of the next {len(self._batches)} is unknown"
+            )
+
+    def _report_batches(self, error: BuftreeError, sequence: int | None = None) -> BuftreeError:
+        """Completes a new exception.
+
+        A stored one would form a cycle with its traceback, which would leave the `finally` blocks
+        of the caller's generators to the garbage collector, on any thread.
+        """
+        assert self._error
+        self._is_error_reported = True
+        if self._error.__cause__:
+            error.__cause__ = self._error.__cause__
+        error.sequence = sequence
+        error.acknowledged_count = self._acknowledged_count
+        error.unacknowledged_batches = tuple(self._batches)
+        return error

@@ -2,32 +2,30 @@
 
 import contextlib
 import os
-import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future
 from pathlib import Path
 from typing import Literal, Self
 
 import pyarrow as pa
 
 from buftree import _export_directory, _results, _sort
-from buftree._batch_queue import BatchQueue
+from buftree._batch_queue import Acknowledgement, BatchQueue
 from buftree._cluster_directory import create_address_check, read_gateway_addresses
-from buftree._committer import Acknowledgement, BatchCommitter
+from buftree._committer import BatchCommitter, open_temporary_session
 from buftree._credentials import Credentials
 from buftree._errors import (
     AccessDeniedError,
     BuftreeError,
     InvalidInputError,
-    RefusedError,
     ResultExpiredError,
-    UnknownOutcomeError,
     create_result_error,
 )
+from buftree._executor import BatchExecutor, Outcome, wait_for_commits
 from buftree._exit import exit_handlers
 from buftree._export import Export
 from buftree._gateways import GatewayPool, JsonObject
-from buftree._pipeline import Confirmer, run_pipeline, stop_earlier_pipeline
+from buftree._owned_batch import Batch
+from buftree._pipeline import Pipeline
 from buftree._result_stream import ResultStream
 from buftree._schema import TableInfo, format_schema, parse_table_info, remove_pandas_index
 from buftree._selection import (
@@ -37,8 +35,9 @@ from buftree._selection import (
     select_result_columns,
 )
 from buftree._session import DEFAULT_MAX_IN_FLIGHT, Session
-from buftree._tracebacks import clear_frames_on_error, clear_generator_frames_on_error
-from buftree._upload import Batch
+from buftree._source_loop import SourceLoop
+
+_DEFAULT_MAX_PENDING_RESULTS = 1024
 
 
 class Client:
@@ -76,18 +75,17 @@ class Client:
             if any(info.id == table_id for info in self.list_tables()):
                 raise
 
-    @clear_frames_on_error
     def submit(
         self, table: str, batch: Batch, *, result_deadline: float | None = None
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
-        return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
+        with self._open_temporary_session() as committer:
+            return Session(committer).submit(table, batch, result_deadline=result_deadline)
 
-    @clear_frames_on_error
     def submit_many(
         self,
         table: str,
-        batches: Iterable[Batch],
+        batches: Iterable[Batch | None],
         *,
         on_acknowledgement: Callable[[Acknowledgement], object] | None = None,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
@@ -109,10 +107,7 @@ class Client:
 
         A BuftreeError does not, because it may name a result that the caller can still read.
         """
-        try:
-            committer = BatchCommitter(self._gateways, f"python-{uuid.uuid4()}", resume=True)
-        except UnknownOutcomeError as error:
-            raise RefusedError(f"no batch was sent: {error}") from error
+        committer = open_temporary_session(self._gateways)
         if owns_results:
             exit_handlers[committer] = lambda: committer.close_session(cancels_queries=True)
         is_abandoned = False
@@ -136,7 +131,6 @@ class Client:
         """
         return Session(BatchCommitter(self._gateways, name, resume))
 
-    @clear_frames_on_error
     def execute(
         self,
         table: str,
@@ -162,51 +156,58 @@ class Client:
             self._gateways.confirm_returned_results([sequence])
             return result
 
-    @clear_generator_frames_on_error
+    def open_pipeline(
+        self,
+        table: str,
+        *,
+        max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
+        max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
+        result_deadline: float | None = None,
+        columns: Sequence[str] | None = None,
+    ) -> Pipeline:
+        """Opens a pipeline whose `submit` returns futures, which complete while the caller blocks.
+
+        At most `max_in_flight` batches are unsaved, and `max_pending_results` lack their result.
+        """
+        queue = BatchQueue(max_in_flight, result_deadline)
+        result_columns = self._select_columns(table, columns)
+        return Pipeline(BatchExecutor(self._gateways, result_columns, queue, max_pending_results))
+
     def execute_many(
         self,
         table: str,
-        batches: Iterable[Batch],
+        batches: Iterable[Batch | None],
         *,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
-        max_pending_results: int = 1024,
+        max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
         columns: Sequence[str] | None = None,
     ) -> Iterator[pa.Table]:
         """Pipelines `batches`, and yields and confirms their results in order.
 
-        Another thread reads `batches`, until `max_pending_results` saved batches wait to be
-        yielded. An error of the submission is raised after the results of the batches before it.
+        The calling thread reads `batches` between results, at most `max_pending_results` ahead. A
+        None among them waits for all pending results. An error of the submission is raised after
+        the results of the batches before it. Closing the iterator saves the batches it has taken.
         """
-        with (
-            self._open_temporary_session(owns_results=True) as committer,
-            self._open_pipeline(
-                committer,
-                self._select_columns(table, columns),
-                batches,
-                BatchQueue(max_in_flight, result_deadline),
-                max_pending_results,
-                is_resumable=False,
-            ) as items,
-            Confirmer(self._gateways) as confirmer,
-        ):
-            for acknowledgement, future in items:
-                with _report_saved_batch(acknowledgement.sequence):
-                    result = future.result()
-                if acknowledgement.has_queries:
-                    confirmer.confirm_result(acknowledgement.sequence)
+        queue = BatchQueue(max_in_flight, result_deadline)
+        result_columns = self._select_columns(table, columns)
+        executor = BatchExecutor(self._gateways, result_columns, queue, max_pending_results)
+        loop = SourceLoop(batches, executor.submit_batch, queue, max_pending_results)
+        with executor, loop as outcomes:
+            for outcome in outcomes:
+                result = executor.take_result(outcome)
+                executor.confirm_result(outcome)
                 yield result
 
-    @clear_generator_frames_on_error
     def execute_resumable(
         self,
         table: str,
-        batches: Iterable[Batch],
+        batches: Iterable[Batch | None],
         *,
         session: str,
         is_stored: Callable[[int], bool],
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
-        max_pending_results: int = 1024,
+        max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
         columns: Sequence[str] | None = None,
     ) -> Iterator[tuple[int, pa.Table]]:
@@ -217,62 +218,18 @@ class Client:
         ResultExpiredError if a result is neither stored nor available.
         """
         result_columns = self._select_columns(table, columns)
-        stop_earlier_pipeline(self._gateways, result_columns, session)
-        committer = BatchCommitter(self._gateways, session, resume=False)
-        with (
-            self._open_pipeline(
-                committer,
-                result_columns,
-                batches,
-                BatchQueue(max_in_flight, result_deadline),
-                max_pending_results,
-                is_resumable=True,
-            ) as items,
-            Confirmer(self._gateways) as confirmer,
-        ):
-            for acknowledgement, future in items:
-                if not acknowledgement.has_queries:
-                    continue
-                sequence = acknowledgement.sequence
-                if not is_stored(sequence):
-                    yield sequence, _wait_for_unstored_result(sequence, future)
-                confirmer.confirm_result(sequence)
-
-    @contextlib.contextmanager
-    def _open_pipeline(
-        self,
-        committer: BatchCommitter,
-        table_info: ResultColumns,
-        batches: Iterable[Batch],
-        batch_queue: BatchQueue,
-        max_pending_results: int,
-        is_resumable: bool,
-    ) -> Iterator[Iterator[tuple[Acknowledgement, Future[pa.Table]]]]:
-        empty_result: Future[pa.Table] = Future()
-        empty_result.set_result(_results.create_empty_result(table_info))
-
-        def request_result(acknowledgement: Acknowledgement) -> Future[pa.Table]:
-            if not acknowledgement.has_queries:
-                return empty_result
-            try:
-                return stream.subscribe(acknowledgement.sequence)
-            except BuftreeError as error:
-                failed_result: Future[pa.Table] = Future()
-                failed_result.set_exception(error)
-                return failed_result
-
-        with ResultStream(self._gateways, table_info, is_daemon=True) as stream:
-            items = run_pipeline(
-                committer,
-                table_info,
-                batches,
-                request_result,
-                batch_queue,
-                max_pending_results,
-                is_resumable,
-            )
-            with contextlib.closing(items):
-                yield items
+        queue = BatchQueue(max_in_flight, result_deadline)
+        executor = BatchExecutor(
+            self._gateways, result_columns, queue, max_pending_results, session
+        )
+        loop = SourceLoop(batches, executor.submit_batch, queue, max_pending_results)
+        with executor, loop as outcomes:
+            for outcome in outcomes:
+                sequence = outcome.acknowledgement.sequence
+                if outcome.acknowledgement.has_queries and not is_stored(sequence):
+                    _check_result_has_not_ended(outcome)
+                    yield sequence, executor.take_result(outcome)
+                executor.confirm_result(outcome)
 
     def _select_columns(self, table: str, columns: Sequence[str] | None) -> ResultColumns:
         return select_result_columns(self.describe_table(table), columns)
@@ -393,13 +350,16 @@ class Client:
         self._call_fenced_action("set_node_mode", node=node, mode=mode)
 
     def close(self) -> None:
-        self._gateways.close()
+        """First waits until the batches that its pipelines have taken are saved, or have failed."""
+        self.__exit__(None, None, None)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        with contextlib.closing(self._gateways):
+            if not isinstance(error, KeyboardInterrupt):
+                wait_for_commits(self._gateways)
 
 
 @contextlib.contextmanager
@@ -411,16 +371,11 @@ def _report_saved_batch(sequence: int) -> Iterator[None]:
         raise create_result_error(sequence, error) from error
 
 
-def _wait_for_unstored_result(sequence: int, future: Future[pa.Table]) -> pa.Table:
-    with _report_saved_batch(sequence):
-        try:
-            return future.result()
-        except AccessDeniedError:
-            raise
-        except InvalidInputError as error:
-            raise ResultExpiredError(
-                f"the result of batch {sequence} is neither stored nor available: {error}"
-            ) from error
+def _check_result_has_not_ended(outcome: Outcome) -> None:
+    sequence, error = outcome.acknowledgement.sequence, outcome.result
+    if isinstance(error, InvalidInputError) and not isinstance(error, AccessDeniedError):
+        message = f"the result of batch {sequence} is neither stored nor available: {error}"
+        raise create_result_error(sequence, ResultExpiredError(message)) from error
 
 
 def connect(

@@ -1,6 +1,11 @@
 """One exception class per error class of the protocol."""
 
 import re
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from buftree._owned_batch import Batch
 
 
 class BuftreeError(Exception):
@@ -8,6 +13,16 @@ class BuftreeError(Exception):
 
     # Set if the batch is saved under this sequence number, and only its result is missing.
     sequence: int | None = None
+    # Set if a commit has failed: the number of the call's batches that were saved before it.
+    acknowledged_count: int | None = None
+    # The failed batch and all later ones that the call has taken. They can be submitted again.
+    unacknowledged_batches: tuple["Batch", ...] = ()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Omits `unacknowledged_batches`, which may be open files."""
+        state = vars(self).copy()
+        state.pop("unacknowledged_batches", None)
+        return type(self), self.args, state
 
 
 class InvalidInputError(BuftreeError):
@@ -38,7 +53,24 @@ class ClientClosedError(BuftreeError):
     """The client was closed, so no retry can succeed."""
 
 
-def create_result_error(sequence: int, error: Exception) -> BuftreeError:
+class ErrorTranslator:
+    """Raises what `raise_replacement` raises for an exception of the enclosed code.
+
+    In Python 3.11, a generator of `contextlib.contextmanager` that does so leaves a cycle.
+    """
+
+    def __init__(self, raise_replacement: Callable[[Exception], None]) -> None:
+        self._raise_replacement = raise_replacement
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        if isinstance(error, Exception):
+            self._raise_replacement(error)
+
+
+def create_result_error(sequence: int, error: BaseException) -> BuftreeError:
     """Returns the error for a saved batch whose result could not be read because of `error`."""
     error_class = (
         ResultExpiredError if isinstance(error, ResultExpiredError) else UnknownOutcomeError

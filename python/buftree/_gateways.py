@@ -16,14 +16,15 @@ from buftree._credentials import Credentials
 from buftree._errors import (
     BuftreeError,
     ClientClosedError,
+    ErrorTranslator,
     InvalidInputError,
     RefusedError,
     UnknownOutcomeError,
     parse_gateway_error,
 )
+from buftree._exit import call_gate
 from buftree._fork import fork_detector
 from buftree._threads import DaemonPool
-from buftree._tracebacks import ErrorTranslator
 
 JsonObject = dict[str, Any]
 _T = TypeVar("_T")
@@ -100,17 +101,18 @@ class Gateway:
     def use_client(self) -> Iterator[flight.FlightClient]:
         """Defers `close`, which would free the transport under a call that is starting."""
         fork_detector.check_is_not_forked()
-        with self._lock:
-            if self._is_closed:
-                raise ClientClosedError("the client is closed")
-            self._user_count += 1
-        try:
-            with self.translate_errors():
-                yield self._client
-        finally:
+        with call_gate:
             with self._lock:
-                self._user_count -= 1
-                self._close_if_unused()
+                if self._is_closed:
+                    raise ClientClosedError("the client is closed")
+                self._user_count += 1
+            try:
+                with self.translate_errors():
+                    yield self._client
+            finally:
+                with self._lock:
+                    self._user_count -= 1
+                    self._close_if_unused()
 
     def close(self) -> None:
         if fork_detector.is_forked:
@@ -173,7 +175,13 @@ class Gateway:
             reader = client.do_get(flight.Ticket(ticket), options)
         with self.translate_errors():
             try:
-                yield from reader
+                while True:
+                    with call_gate:
+                        try:
+                            message = reader.read_chunk()
+                        except StopIteration:
+                            return
+                    yield message
             finally:
                 reader.cancel()
 
@@ -204,7 +212,11 @@ class RetryPolicy:
             or elapsed_seconds >= _MIN_RETRY_COUNT_TIMEOUT_SECONDS
         )
         if is_exhausted or isinstance(error, InvalidInputError | ClientClosedError):
-            raise error
+            try:
+                raise error
+            finally:
+                # Its traceback refers to this frame.
+                del error
         time.sleep(min(_MIN_BACKOFF_SECONDS * self._failure_count**2, _MAX_BACKOFF_SECONDS))
 
 
@@ -220,8 +232,6 @@ class GatewayPool:
     ) -> None:
         """`check_addresses` precedes each try of a call until one has succeeded, and may raise."""
         self._check_addresses = check_addresses
-        self.addresses = frozenset(addresses)
-        self.token = credentials.token if credentials else None
         self._gateways = [Gateway(address, credentials) for address in addresses]
         self.retry_timeout = retry_timeout
         # A retry of a batch makes one call of each kind, so a shared counter would skip gateways.

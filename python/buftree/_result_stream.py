@@ -16,7 +16,7 @@ from buftree._errors import (
     ResultExpiredError,
     UnknownOutcomeError,
 )
-from buftree._exit import exit_handlers
+from buftree._exit import call_gate, exit_handlers
 from buftree._gateways import (
     MAX_SEQUENCES_PER_ACTION,
     Gateway,
@@ -28,7 +28,7 @@ from buftree._gateways import (
 from buftree._results import RawResult, RawRows, build_results, take_group
 from buftree._schema import format_table_reference
 from buftree._selection import ResultColumns
-from buftree._threads import BoundedPool
+from buftree._threads import BoundedPool, ClientThread
 
 _MAX_SORT_THREAD_COUNT = 16
 
@@ -51,14 +51,11 @@ class ResultStream:
     It reads in the background, and moves to another gateway if its own fails. Thread-safe.
     """
 
-    def __init__(
-        self, gateways: GatewayPool, table: ResultColumns, *, is_daemon: bool = False
-    ) -> None:
-        """`is_daemon` is inherited by threads that callbacks start, so it is for internal use."""
+    def __init__(self, gateways: GatewayPool, table: ResultColumns) -> None:
         self._gateways = gateways
         self._table = table
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
-        self._sorters = BoundedPool(thread_count, "buftree-sort", is_daemon=is_daemon)
+        self._sorters = BoundedPool(thread_count, "buftree-sort")
         # Guards the attributes below.
         self._changed = threading.Condition()
         self._futures: dict[int, Future[pa.Table]] = {}
@@ -67,9 +64,7 @@ class ResultStream:
         self._unsorted_futures: collections.deque[Future[pa.Table]] = collections.deque()
         self._call: _Call | None = None
         self._error: BaseException | None = None
-        self._reader_thread = threading.Thread(
-            target=self._run_reader, name="buftree-results", daemon=True
-        )
+        self._reader_thread = ClientThread(self._run_reader, "buftree-results")
         self._reader_thread.start()
         # pyarrow crashes if a call fails after the interpreter has been finalized.
         exit_handlers[self] = self.close
@@ -77,6 +72,7 @@ class ResultStream:
     def subscribe(self, sequence: int) -> Future[pa.Table]:
         """Requests the result of a batch with queries. Does not block or confirm it."""
         sequence = operator.index(sequence)
+        call_gate.suspend_if_closed()
         with self._changed:
             if self._error:
                 raise self._error
@@ -154,8 +150,8 @@ class ResultStream:
             stream_id = decode_json(reader.read_chunk().app_metadata)["stream"]
         with self._changed:
             call = self._call = _Call(gateway, reader, sorted(self._futures))
-        subscriber = threading.Thread(
-            target=self._run_subscriber, args=(call, stream_id), daemon=True
+        subscriber = ClientThread(
+            lambda: self._run_subscriber(call, stream_id), "buftree-subscribe"
         )
         subscriber.start()
         try:

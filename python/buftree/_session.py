@@ -1,15 +1,15 @@
 """The public interface of a session."""
 
-import functools
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import wait
+from concurrent.futures import Future
 
-from buftree._batch_queue import BatchQueue
-from buftree._committer import Acknowledgement, BatchCommitter
+from buftree._batch_queue import Acknowledgement, BatchQueue
+from buftree._committer import BatchCommitter
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
-from buftree._tracebacks import clear_frames_on_error
-from buftree._upload import Batch
+from buftree._fork import fork_detector
+from buftree._owned_batch import Batch, copy_batch, is_in_memory
+from buftree._source_loop import SourceLoop
 
 DEFAULT_MAX_IN_FLIGHT = 8
 
@@ -24,6 +24,8 @@ class Session:
         self.name = committer.name
         self._committer = committer
         self._table_id = table_id
+        self._next_counter = committer.next_counter
+        self._is_resumed = committer.first_repeatable_counter is None
         self._call_lock = threading.Lock()
 
     @property
@@ -33,20 +35,20 @@ class Session:
         It advances only with an acknowledgement, so after UnknownOutcomeError, submit the same
         batches again.
         """
-        return self._committer.next_counter
+        return self._next_counter
 
-    @clear_frames_on_error
     def submit(
         self, table: str, batch: Batch, *, result_deadline: float | None = None
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
+        if batch is None:
+            raise TypeError("batch must be Arrow data or a function, not None")
         return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
 
-    @clear_frames_on_error
     def submit_many(
         self,
         table: str,
-        batches: Iterable[Batch],
+        batches: Iterable[Batch | None],
         *,
         on_acknowledgement: Callable[[Acknowledgement], object] | None = None,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
@@ -57,15 +59,14 @@ class Session:
         An error concerns the first batch that was not passed to `on_acknowledgement`. After
         InvalidInputError or RefusedError, neither it nor a later batch was applied.
 
-        The calling thread reads `batches`, which may block. So unless it is a list or a tuple,
-        another thread calls `on_acknowledgement`.
+        The calling thread reads `batches`, and calls `on_acknowledgement` between them. A None
+        among them waits for all pending acknowledgements.
 
         `result_deadline` is the number of seconds after its commit within which each batch's
         results are needed. Without it, they are computed at once if that is cheap.
         """
-        queue = BatchQueue(
-            max_in_flight, result_deadline, waits_for_callback=on_acknowledgement is not None
-        )
+        fork_detector.check_is_not_forked()
+        queue = BatchQueue(max_in_flight, result_deadline)
         if not self._call_lock.acquire(blocking=False):
             # A class that states an outcome would be wrong for the outer call, which it may reach.
             raise BuftreeError(
@@ -80,35 +81,42 @@ class Session:
     def _commit_batches(
         self,
         table: str,
-        batches: Iterable[Batch],
+        batches: Iterable[Batch | None],
         queue: BatchQueue,
         on_acknowledgement: Callable[[Acknowledgement], object] | None,
     ) -> list[Acknowledgement]:
-        acknowledgements = []
-
-        def handle_acknowledgement(acknowledgement: Acknowledgement) -> None:
-            acknowledgements.append(acknowledgement)
-            try:
-                if on_acknowledgement:
-                    on_acknowledgement(acknowledgement)
-            except (InvalidInputError, RefusedError) as error:
-                raise UnknownOutcomeError(
-                    f"on_acknowledgement failed for sequence {acknowledgement.sequence}, "
-                    f"and later batches may be saved: {error}"
-                ) from error
-
-        commit_batches = functools.partial(
-            self._committer.commit_queue, table, queue, handle_acknowledgement, self._table_id
+        # If none of the caller's code runs until the end, nothing can refill the buffers.
+        borrows_buffers = (
+            on_acknowledgement is None
+            and isinstance(batches, list | tuple)
+            and all(map(is_in_memory, batches))
         )
-        if isinstance(batches, list | tuple):
-            queue.add_all(batches)
-            commit_batches()
-            return acknowledgements
-        commits = self._committer.gateways.upload_threads.start_call(commit_batches)
-        try:
-            queue.read_iterable(batches)
-            commits.result()
-        finally:
-            queue.close()
-            wait([commits])
+
+        def submit_batch(batch: Batch) -> Future[Acknowledgement]:
+            return queue.add_batch(batch if borrows_buffers else copy_batch(batch))
+
+        # The caller repeats the batches whose acknowledgements an earlier call did not deliver.
+        self._committer.rewind_counter(self._next_counter)
+        acknowledgements = []
+        with queue, SourceLoop(batches, submit_batch, queue, queue.max_in_flight) as loop:
+            self._committer.start_commits(table, self._table_id, queue)
+            for acknowledgement in loop:
+                acknowledgements.append(acknowledgement)
+                self._next_counter += 1
+                if self._is_resumed:
+                    self._committer.first_repeatable_counter = self._next_counter
+                if on_acknowledgement is not None:
+                    _run_callback(on_acknowledgement, acknowledgement)
         return acknowledgements
+
+
+def _run_callback(
+    on_acknowledgement: Callable[[Acknowledgement], object], acknowledgement: Acknowledgement
+) -> None:
+    try:
+        on_acknowledgement(acknowledgement)
+    except (InvalidInputError, RefusedError) as error:
+        raise UnknownOutcomeError(
+            f"on_acknowledgement failed for sequence {acknowledgement.sequence}, "
+            f"and later batches may be saved: {error}"
+        ) from error

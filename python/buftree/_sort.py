@@ -10,9 +10,9 @@ import pyarrow.compute as pc
 
 from buftree._errors import BuftreeError, InvalidInputError
 from buftree._export_reader import StickyErrorIterator
+from buftree._messages import copy_messages, open_reader
 from buftree._parts import collect_tables
 from buftree._schema import format_schema, parse_table_info
-from buftree._upload import copy_messages, open_reader
 
 if TYPE_CHECKING:
     from buftree._client import Client

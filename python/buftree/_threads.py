@@ -16,8 +16,23 @@ from typing import Any, TypeVar
 _T = TypeVar("_T")
 
 _IDLE_TIMEOUT_SECONDS = 1.0
-# Short, because the process cannot exit before it.
-_BOUNDED_IDLE_TIMEOUT_SECONDS = 0.1
+
+
+class ClientThread(threading.Thread):
+    """A daemon thread of the client. The exit handlers wait for the work that must finish."""
+
+    def __init__(self, target: Callable[[], None], name: str) -> None:
+        super().__init__(target=target, name=name, daemon=True)
+        self._is_running = False
+
+    def run(self) -> None:
+        self._is_running = True
+        super().run()
+
+    @property
+    def daemon(self) -> bool:  # type: ignore[override]
+        """False for the thread itself, because a thread that a callback starts inherits it."""
+        return not (self._is_running and threading.current_thread() is self)
 
 
 def _run_call(function: Callable[[], _T], future: Future[_T]) -> None:
@@ -46,7 +61,7 @@ class DaemonPool:
     def start_call(self, function: Callable[[], _T]) -> Future[_T]:
         future: Future[_T] = Future()
         if not self._idle_threads.acquire(blocking=False):
-            threading.Thread(target=self._run_tasks, name=self._thread_name, daemon=True).start()
+            ClientThread(self._run_tasks, self._thread_name).start()
         self._tasks.put(functools.partial(_run_call, function, future))
         return future
 
@@ -64,15 +79,10 @@ class DaemonPool:
 
 
 class BoundedPool(Executor):
-    """Runs calls in order on at most `thread_count` threads, which end when idle. Thread-safe.
+    """Runs calls in order on at most `thread_count` threads, which end when idle. Thread-safe."""
 
-    They are daemon threads if the pool's creator is one, whose calls would otherwise prevent exit,
-    or with `is_daemon`, for an owner that a daemon thread may take over and keep busy.
-    """
-
-    def __init__(self, thread_count: int, thread_name: str, *, is_daemon: bool = False) -> None:
+    def __init__(self, thread_count: int, thread_name: str) -> None:
         self._max_thread_count = thread_count
-        self._is_daemon = is_daemon or threading.current_thread().daemon
         self._thread_name = thread_name
         # Guards the attributes below.
         self._lock = threading.Lock()
@@ -88,9 +98,7 @@ class BoundedPool(Executor):
         call = functools.partial(function, *args, **kwargs)
         with self._lock:
             if self._thread_count < min(self._unfinished_count + 1, self._max_thread_count):
-                threading.Thread(
-                    target=self._run_tasks, name=self._thread_name, daemon=self._is_daemon
-                ).start()
+                ClientThread(self._run_tasks, self._thread_name).start()
                 self._thread_count += 1
             self._unfinished_count += 1
             self._tasks.append(functools.partial(_run_call, call, future))
@@ -115,7 +123,7 @@ class BoundedPool(Executor):
 
     def _take_task(self) -> Callable[[], None] | None:
         with self._lock:
-            if self._has_task.wait_for(lambda: self._tasks, _BOUNDED_IDLE_TIMEOUT_SECONDS):
+            if self._has_task.wait_for(lambda: self._tasks, _IDLE_TIMEOUT_SECONDS):
                 return self._tasks.popleft()
             self._thread_count -= 1
             return None

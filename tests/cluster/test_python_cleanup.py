@@ -4,7 +4,6 @@ import queue
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
 from unittest import mock
 
 import pyarrow as pa
@@ -22,26 +21,29 @@ import pyarrow as pa
 import buftree
 
 cluster, table, ending = sys.argv[1:]
-is_saved, has_result = threading.Event(), threading.Event()
+is_taken, has_result = threading.Event(), threading.Event()
 
 def generate_batches():
     yield from [pa.table({"op": ["lookup"], "id": [1]})] * 3
-    is_saved.set()
-    threading.Event().wait()
+    is_taken.set()
+
+def upload_once_taken(*arguments):
+    is_taken.wait()
+    return buftree._upload.upload_batch(*arguments)
 
 def read_first_result():
     next(results)
     has_result.set()
     threading.Event().wait()
 
+buftree._committer.upload_batch = upload_once_taken
 client = buftree.connect(cluster)
-results = client.execute_many(table, generate_batches(), max_in_flight=1)
+results = client.execute_many(table, generate_batches())
 if ending == "daemon_thread":
     threading.Thread(target=read_first_result, daemon=True).start()
     has_result.wait()
 else:
     next(results)
-is_saved.wait()
 if ending == "closed_client":
     client.close()
 """
@@ -60,26 +62,23 @@ import atexit, sys, threading, time
 import pyarrow as pa
 import buftree
 
-is_reading, is_exiting, has_returned = (threading.Event() for _ in range(3))
+is_uploading, is_exiting, has_returned = (threading.Event() for _ in range(3))
 
-def read_rows():
-    is_reading.set()
+def upload_slowly(*arguments):
+    is_uploading.set()
     is_exiting.wait()
     time.sleep(0.5)
     has_returned.set()
-    return pa.table({"id": [1]})
 
-def start_and_interrupt(*arguments):
-    start_uploads(*arguments)
-    is_reading.wait()
+def generate_batches():
+    yield pa.table({"id": [1]})
+    is_uploading.wait()
     raise KeyboardInterrupt
 
-start_uploads = buftree._committer.BatchCommitter._start_uploads
-buftree._committer.BatchCommitter._start_uploads = start_and_interrupt
-buftree._committer._EXIT_TIMEOUT_SECONDS = None
-buftree._committer.CANCELLATION_TIMEOUT_SECONDS = 0
+buftree._committer.upload_batch = upload_slowly
+buftree._exit._CALL_TIMEOUT_SECONDS = 3600
 try:
-    buftree.connect(sys.argv[1]).submit(sys.argv[2], read_rows)
+    buftree.connect(sys.argv[1]).submit_many(sys.argv[2], generate_batches())
 except KeyboardInterrupt:
     is_exiting.set()
     atexit._run_exitfuncs()
@@ -101,6 +100,7 @@ import buftree
 def generate_batches():
     batch = pa.table({"op": ["lookup"], "id": [1]})
     yield batch
+    yield None
     is_exiting.wait()
     yield from [batch] * 2
 
@@ -114,7 +114,7 @@ import collections, itertools, sys, threading
 import pyarrow as pa
 import buftree
 
-buftree._threads._BOUNDED_IDLE_TIMEOUT_SECONDS = 3600
+buftree._threads._IDLE_TIMEOUT_SECONDS = 3600
 batches = itertools.repeat(pa.table({"op": ["lookup"], "id": [1]}))
 results = buftree.connect(sys.argv[1]).execute_many(sys.argv[2], batches, max_pending_results=8)
 next(results)
@@ -140,12 +140,88 @@ threading.Thread(target=list, args=[results], daemon=True).start()
 is_confirming.wait()
 """
 
+_LATE_CALL_PROGRAM = """
+import atexit, sys, threading
+import buftree
+
+client = buftree.connect(sys.argv[1])
+atexit._run_exitfuncs()
+thread = threading.Thread(target=lambda: print(client.list_tables()), daemon=True)
+thread.start()
+thread.join(5)
+"""
+
+_SUBSCRIBER_PROGRAM = """
+import itertools, sys, threading
+import pyarrow as pa
+import buftree
+
+buftree._threads._IDLE_TIMEOUT_SECONDS = 3600
+client, table = buftree.connect(sys.argv[1]), sys.argv[2]
+stream = client.open_result_stream(table)
+has_results = threading.Semaphore(0)
+
+def subscribe(saved):
+    stream.subscribe(saved.sequence).add_done_callback(lambda _: has_results.release())
+
+def submit_lookups():
+    lookups = itertools.repeat(pa.table({"op": ["lookup"], "id": [1]}))
+    client.submit_many(table, lookups, on_acknowledgement=subscribe)
+
+threading.Thread(target=submit_lookups, daemon=True).start()
+for _ in range(50):
+    has_results.acquire()
+"""
+
+_BUSY_THREADS_PROGRAM = """
+import sys, threading
+import pyarrow as pa
+import buftree
+
+client, table = buftree.connect(sys.argv[1]), sys.argv[2]
+batch = pa.table({"op": ["lookup"], "id": [1]})
+
+def repeat_call(call, has_returned):
+    while True:
+        call()
+        has_returned.set()
+
+for call in [
+    lambda: list(client.execute_many(table, [batch] * 20)),
+    lambda: client.execute(table, batch),
+    lambda: client.describe_table(table),
+]:
+    has_returned = threading.Event()
+    threading.Thread(target=repeat_call, args=[call, has_returned], daemon=True).start()
+    has_returned.wait()
+"""
+
+_UNCLOSED_PIPELINE_PROGRAM = """
+import atexit, sys, threading
+import pyarrow as pa
+import buftree
+
+is_exiting = threading.Event()
+atexit.register(is_exiting.set)
+
+def upload_at_exit(*arguments):
+    is_exiting.wait()
+    return buftree._upload.upload_batch(*arguments)
+
+buftree._committer.upload_batch = upload_at_exit
+buftree._owned_batch._MAX_READER_MEMORY_BYTES = 0
+client = buftree.connect(sys.argv[1])
+for value in (1, "not a number", 2):
+    client.open_pipeline(sys.argv[2]).submit(pa.table({"id": [value]}).to_reader())
+"""
+
 
 def _run_program(program: str, *arguments: object) -> str:
     return subprocess.check_output(
         [sys.executable, "-c", program, *map(str, arguments)],
         cwd=REPOSITORY / "python",
         timeout=TIMEOUT_SECONDS,
+        stderr=subprocess.STDOUT,
         text=True,
     )
 
@@ -157,17 +233,10 @@ def _list_pins(client: buftree.Client, table: str) -> list[dict]:
 def test_pipeline_that_outlives_its_client_discards_its_results(
     secure_cluster: LocalCluster, table: str
 ) -> None:
-    is_saved = threading.Event()
-
-    def generate_batches() -> Iterator[pa.Table]:
-        yield from [pa.table({"op": ["lookup"], "id": [1]})] * 2
-        is_saved.set()
-
     with buftree.connect(secure_cluster.directory) as client:
         client.create_table(table, _ROWS.schema, ["id"])
-        results = client.execute_many(table, generate_batches(), max_in_flight=1)
+        results = client.execute_many(table, [pa.table({"op": ["lookup"], "id": [1]})] * 5)
         next(results)
-        assert is_saved.wait(TIMEOUT_SECONDS)
     results.close()
     with buftree.connect(secure_cluster.directory) as client:
         assert _list_pins(client, table) == []
@@ -245,6 +314,29 @@ def test_exit_handler_from_before_the_import_can_finish_a_pipeline(
 ) -> None:
     client.create_table(table, _ROWS.schema, ["id"])
     assert _run_program(_EARLY_EXIT_HANDLER_PROGRAM, cluster.directory, table) == "2\n"
+
+
+def test_daemon_thread_starts_no_call_after_the_exit_handlers(cluster: LocalCluster) -> None:
+    assert _run_program(_LATE_CALL_PROGRAM, cluster.directory) == ""
+
+
+@pytest.mark.parametrize(
+    "program", [_SUBSCRIBER_PROGRAM, _BUSY_THREADS_PROGRAM], ids=["subscriptions", "calls"]
+)
+def test_process_exits_silently_while_daemon_threads_use_the_client(
+    cluster: LocalCluster, client: buftree.Client, table: str, program: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    assert _run_program(program, cluster.directory, table) == ""
+    client.release_pins(table=table)
+
+
+def test_unclosed_pipelines_save_or_report_their_batches_at_exit(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    assert "not a number" in _run_program(_UNCLOSED_PIPELINE_PROGRAM, cluster.directory, table)
+    assert client.execute(table, pa.table({"op": ["range"]}))["id"].to_pylist() == [1, 2]
 
 
 def _interrupt_action_once(monkeypatch: pytest.MonkeyPatch, action: str) -> None:

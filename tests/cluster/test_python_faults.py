@@ -32,6 +32,7 @@ class ScriptedGateway(flight.FlightServerBase):
         # The class of the error to report, and whether the batch is saved nevertheless.
         self.put_errors: list[tuple[str, bool]] = []
         self.put_commands: list[dict[str, Any]] = []
+        self.put_rows: list[list[dict[str, Any]]] = []
         self.saved_count = 0
         # Every stream but the last ends with an error.
         self.streams: list[list[_Message]] = []
@@ -60,7 +61,9 @@ class ScriptedGateway(flight.FlightServerBase):
     def do_put(self, context: object, descriptor: Any, reader: Any, writer: Any) -> None:
         command = json.loads(descriptor.command)
         self.put_commands.append(command)
-        list(reader)
+        self.put_rows.append(
+            [row for chunk in reader if chunk.data for row in chunk.data.to_pylist()]
+        )
         error_class, is_saved = self.put_errors.pop(0) if self.put_errors else ("", True)
         self.saved_count = max(self.saved_count, command["counter"] + is_saved)
         if error_class:
@@ -156,20 +159,25 @@ def test_refusal_after_an_unknown_outcome_is_an_unknown_outcome(
         client.create_table("names", _SCHEMA, ["name"])
 
 
-@pytest.mark.parametrize(
-    ("is_saved", "expected_class"),
-    [(False, buftree.RefusedError), (True, buftree.UnknownOutcomeError)],
-)
-def test_consumed_reader_is_not_sent_again(
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("form", ["function", "reader", "spooled_reader"])
+def test_batch_is_read_once_and_sent_again_whole(
     gateway: ScriptedGateway,
     client: buftree.Client,
+    monkeypatch: pytest.MonkeyPatch,
     is_saved: bool,
-    expected_class: type[Exception],
+    form: str,
 ) -> None:
+    if form == "spooled_reader":
+        monkeypatch.setattr("buftree._owned_batch._MAX_READER_MEMORY_BYTES", 40)
+    rows = pa.concat_tables(
+        pa.table({"op": pa.array([op]).dictionary_encode(), "name": [str(index)]})
+        for index, op in enumerate(["insert", "delete"] * 3)
+    )
     gateway.put_errors = [("unknown", is_saved)]
-    with pytest.raises(expected_class, match="reader"):
-        client.submit("names", _BATCH.to_reader())
-    assert len(gateway.put_commands) == 1
+    batch = [rows].pop if form == "function" else rows.to_reader()
+    assert client.submit("names", batch).sequence == 10
+    assert gateway.put_rows == [rows.to_pylist()] * 2
 
 
 def test_iterator_error_is_raised_after_earlier_batches_are_saved(
@@ -265,17 +273,6 @@ def test_invalid_repetition_of_a_saved_batch_is_an_unknown_outcome(
     gateway.put_errors = [("unknown", True), (error_class, False)]
     with pytest.raises(buftree.UnknownOutcomeError, match="is saved"):
         client.submit("names", _BATCH)
-
-
-@pytest.mark.parametrize(
-    ("is_saved", "expected_class"), [(False, IndexError), (True, buftree.UnknownOutcomeError)]
-)
-def test_function_error_does_not_hide_a_saved_batch(
-    gateway: ScriptedGateway, client: buftree.Client, is_saved: bool, expected_class: type
-) -> None:
-    gateway.put_errors = [("unknown", is_saved)]
-    with pytest.raises(expected_class):
-        client.submit("names", [_BATCH].pop)
 
 
 def test_buftree_error_of_a_function_propagates_unchanged(client: buftree.Client) -> None:

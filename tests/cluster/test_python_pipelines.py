@@ -29,13 +29,14 @@ def _create_batch(count: int) -> pa.Table:
     return pa.table({"op": ["lookup", "insert"], "id": [1, 1], "count": [None, count]})
 
 
-def test_execute_many_yields_while_its_source_waits(client: buftree.Client, counters: str) -> None:
+def test_execute_many_yields_before_its_source_waits(client: buftree.Client, counters: str) -> None:
     finished_counts = queue.SimpleQueue()
 
     def generate_batches() -> Iterator[pa.Table]:
         for count in range(3):
             yield _create_batch(count)
-            assert finished_counts.get(timeout=TIMEOUT_SECONDS) == count
+            yield None
+            assert finished_counts.get_nowait() == count
 
     actual = []
     for count, result in enumerate(client.execute_many(counters, generate_batches())):
@@ -44,7 +45,7 @@ def test_execute_many_yields_while_its_source_waits(client: buftree.Client, coun
     assert actual == [[], [0], [1]]
 
 
-def test_submit_many_acknowledges_while_its_source_waits(
+def test_submit_many_acknowledges_before_its_source_waits(
     client: buftree.Client, counters: str
 ) -> None:
     acknowledgements, seen = queue.SimpleQueue(), []
@@ -52,7 +53,8 @@ def test_submit_many_acknowledges_while_its_source_waits(
     def generate_batches() -> Iterator[pa.Table]:
         for count in range(3):
             yield pa.table({"id": [count]})
-            seen.append(acknowledgements.get(timeout=TIMEOUT_SECONDS))
+            yield None
+            seen.append(acknowledgements.get_nowait())
 
     saved = client.submit_many(
         counters, generate_batches(), on_acknowledgement=acknowledgements.put
@@ -61,12 +63,14 @@ def test_submit_many_acknowledges_while_its_source_waits(
     assert saved == seen
 
 
-def test_execute_many_raises_while_its_source_waits(client: buftree.Client, counters: str) -> None:
-    source = queue.SimpleQueue()
-    source.put(pa.table({"id": ["not a number"]}))
+def test_execute_many_raises_before_its_source_waits(client: buftree.Client, counters: str) -> None:
+    def generate_batches() -> Iterator[pa.Table | None]:
+        yield pa.table({"id": ["not a number"]})
+        yield None
+        pytest.fail("the source was resumed")
+
     with pytest.raises(buftree.InvalidInputError, match="not a number"):
-        next(client.execute_many(counters, iter(source.get, None)))
-    source.put(None)
+        next(client.execute_many(counters, generate_batches()))
 
 
 def test_submit_many_reads_its_source_in_the_calling_thread(
@@ -123,111 +127,31 @@ def test_import_names_the_missing_flight_library() -> None:
     assert "install the package libarrow-flight" in process.stderr
 
 
-def test_ended_execute_many_commits_no_later_batch(client: buftree.Client, counters: str) -> None:
-    source = queue.SimpleQueue()
-    source.put(_create_batch(0))
-    results = client.execute_many(counters, iter(source.get, None), max_in_flight=1)
-    next(results)
-    results.close()
-    source.put(_create_batch(1))
-    source.put(None)
-    wait_until(
-        lambda: all(thread.name != "buftree-submit" for thread in threading.enumerate()),
-        threading.enumerate,
-    )
-    assert client.execute(counters, _create_batch(2))["count"].to_pylist() == [0]
-
-
+@pytest.mark.parametrize("is_in_flight", [False, True])
 def test_ended_execute_many_discards_the_results_that_it_has_not_yielded(
-    client: buftree.Client, counters: str
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch, is_in_flight: bool
 ) -> None:
-    is_exhausted = threading.Event()
+    is_taken, is_saved, is_closing = (threading.Event() for _ in range(3))
 
     def generate_batches() -> Iterator[pa.Table]:
         yield from map(_create_batch, range(3))
-        # This one is acknowledged only after the others have been handed over.
-        yield pa.table({"id": [2]})
-        is_exhausted.set()
+        is_taken.set()
 
-    results = client.execute_many(counters, generate_batches(), max_in_flight=1)
-    next(results)
-    assert is_exhausted.wait(TIMEOUT_SECONDS)
-    results.close()
-    assert [pin for pin in client.list_pins() if pin["table"] == counters] == []
-
-
-def test_ended_execute_many_discards_the_results_of_batches_in_flight(
-    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    is_saved, has_ended = threading.Event(), threading.Event()
-
-    def delay_second_reply(gateway, command, *arguments):
+    def delay_last_reply(gateway, command, *arguments):
+        assert is_taken.wait(TIMEOUT_SECONDS)
         reply = upload_batch(gateway, command, *arguments)
-        if command["counter"] == 1:
+        if command["counter"] == 2:
             is_saved.set()
-            has_ended.wait(TIMEOUT_SECONDS)
+            assert not is_in_flight or is_closing.wait(TIMEOUT_SECONDS)
         return reply
 
-    monkeypatch.setattr("buftree._committer.upload_batch", delay_second_reply)
-    results = client.execute_many(counters, [_create_batch(0), _create_batch(1)])
+    monkeypatch.setattr("buftree._committer.upload_batch", delay_last_reply)
+    results = client.execute_many(counters, generate_batches())
     next(results)
     assert is_saved.wait(TIMEOUT_SECONDS)
+    threading.Timer(0.2, is_closing.set).start()
     results.close()
-    has_ended.set()
     assert [pin for pin in client.list_pins() if pin["table"] == counters] == []
-
-
-def test_generator_that_a_failed_pipeline_is_reading_is_refused(
-    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    source = queue.SimpleQueue()
-    is_waiting = threading.Event()
-
-    def upload_once_waiting(*arguments: object) -> dict:
-        assert is_waiting.wait(TIMEOUT_SECONDS)
-        return upload_batch(*arguments)
-
-    def generate_batches() -> Iterator[pa.Table]:
-        yield pa.table({"unknown": [1]})
-        is_waiting.set()
-        with contextlib.suppress(queue.Empty):
-            yield source.get(timeout=TIMEOUT_SECONDS)
-
-    monkeypatch.setattr("buftree._committer.upload_batch", upload_once_waiting)
-    batches = generate_batches()
-    with pytest.raises(buftree.InvalidInputError):
-        list(client.execute_many(counters, batches))
-    with pytest.raises(ValueError, match="generator already executing"):
-        list(client.execute_many(counters, batches))
-    source.put(_create_batch(1))
-
-
-def test_batch_that_an_ended_pipeline_took_is_not_applied_after_later_ones(
-    client: buftree.Client, table: str
-) -> None:
-    client.create_table(table, pa.schema({"id": pa.int64(), "version": pa.int64()}), ["id"])
-    is_waiting, has_ended = threading.Event(), threading.Event()
-    reading_threads = []
-
-    def generate_batches() -> Iterator[pa.Table]:
-        yield pa.table({"id": [1], "version": [0]})
-        reading_threads.append(threading.current_thread())
-        is_waiting.set()
-        has_ended.wait(TIMEOUT_SECONDS)
-        yield pa.table({"id": [1], "version": [1]})
-        yield pa.table({"id": [1], "version": [2]})
-
-    batches = generate_batches()
-    results = client.execute_many(table, batches)
-    next(results)
-    assert is_waiting.wait(TIMEOUT_SECONDS)
-    results.close()
-    has_ended.set()
-    reading_threads[0].join(TIMEOUT_SECONDS)
-    client.submit(table, next(batches))
-    assert list(client.execute_many(table, batches)) == []
-    result = client.execute(table, pa.table({"op": ["lookup"], "id": [1]}))
-    assert result["version"].to_pylist() == [2]
 
 
 @pytest.mark.parametrize("method", ["submit_many", "execute_many"])
@@ -256,78 +180,28 @@ def test_batch_functions_and_their_iterable_may_share_a_connection(
     assert client.execute(table, pa.table({"op": ["range"]}))["id"].to_pylist() == list(range(400))
 
 
-def test_reader_that_ends_after_its_pipeline_is_not_committed(
-    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("method", ["submit_many", "execute_many"])
+def test_window_of_one_batch_alternates_between_source_and_consumer(
+    client: buftree.Client, counters: str, method: str
 ) -> None:
-    is_reading, has_ended = threading.Event(), threading.Event()
-    cancellations = []
-    has_uploaded = threading.Event()
+    events = []
 
-    def record_upload(*arguments: object) -> dict:
-        cancellations.append(arguments[-1])
-        try:
-            return upload_batch(*arguments)
-        finally:
-            if is_reading.is_set():
-                has_uploaded.set()
+    def generate_batches() -> Iterator[pa.Table]:
+        for count in range(3):
+            events.append("read")
+            yield _create_batch(count)
 
-    def generate_truncated_rows() -> Iterator[pa.RecordBatch]:
-        yield from _create_batch(2).to_batches()
-        is_reading.set()
-        has_ended.wait(TIMEOUT_SECONDS)
+    def record_delivery(_: object) -> None:
+        events.append("deliver")
 
-    monkeypatch.setattr("buftree._committer.upload_batch", record_upload)
-    monkeypatch.setattr("buftree._committer.CANCELLATION_TIMEOUT_SECONDS", 0)
-    reader = pa.RecordBatchReader.from_batches(_create_batch(2).schema, generate_truncated_rows())
-    batches = [_create_batch(1), reader]
-    results = client.execute_resumable(
-        counters, batches, session=counters, is_stored=lambda _: False
-    )
-    next(results)
-    assert is_reading.wait(TIMEOUT_SECONDS)
-    results.close()
-    assert cancellations[-1].wait(TIMEOUT_SECONDS)
-    has_ended.set()
-    assert has_uploaded.wait(TIMEOUT_SECONDS)
-    assert client.open_session(counters, resume=True).next_counter == 1
-
-
-@pytest.mark.parametrize("max_in_flight", [1, 8])
-def test_iterable_is_resumed_after_the_callback_of_a_batch_that_was_in_flight_alone(
-    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch, max_in_flight: int
-) -> None:
-    monkeypatch.setattr("buftree._batch_queue._CALLBACK_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
-    is_resumed = threading.Event()
-    overlaps = []
-
-    def generate_batches() -> Iterator[object]:
-        rows = pa.table({"id": [1]})
-        yield rows if max_in_flight == 1 else rows.to_reader()
-        is_resumed.set()
-
-    client.submit_many(
-        counters,
-        generate_batches(),
-        on_acknowledgement=lambda _: overlaps.append(is_resumed.wait(0.5)),
-        max_in_flight=max_in_flight,
-    )
-    assert overlaps == [False]
-
-
-def test_callback_may_wait_for_a_lock_of_the_iterable(
-    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("buftree._batch_queue._CALLBACK_TIMEOUT_SECONDS", 0.1)
-    lock = threading.Lock()
-
-    def generate_readers() -> Iterator[pa.RecordBatchReader]:
-        with lock:
-            yield pa.table({"id": [1]}).to_reader()
-
-    def acquire_lock(_: object) -> None:
-        assert lock.acquire(timeout=TIMEOUT_SECONDS)
-
-    client.submit_many(counters, generate_readers(), on_acknowledgement=acquire_lock)
+    if method == "submit_many":
+        client.submit_many(
+            counters, generate_batches(), on_acknowledgement=record_delivery, max_in_flight=1
+        )
+    else:
+        for result in client.execute_many(counters, generate_batches(), max_pending_results=1):
+            record_delivery(result)
+    assert events == ["read", "deliver"] * 3
 
 
 @pytest.mark.parametrize("error_class", [pa.ArrowInvalid, MemoryError])

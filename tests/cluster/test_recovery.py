@@ -218,7 +218,7 @@ def test_clients_continue_if_a_gateway_is_paused_or_killed(
 
 
 def test_gateway_paused_during_an_upload_does_not_block_the_client(
-    private_cluster: LocalCluster,
+    private_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     private_cluster.start(2)
     gateway = private_cluster.get_processes("gateway")[0]
@@ -228,14 +228,14 @@ def test_gateway_paused_during_an_upload_does_not_block_the_client(
     ):
         bulk_data.create_table(client, _TABLE)
 
-        def generate_chunks() -> Iterator[pa.RecordBatch]:
+        def generate_chunks(*_: object) -> Iterator[pa.RecordBatch]:
             yield create_records([0])
             exit_stack.enter_context(private_cluster.pause_process(gateway["pid"]))
             yield from bulk_data.generate_chunks(np.arange(1, 200_000))
 
-        reader = pa.RecordBatchReader.from_batches(bulk_data.SCHEMA, generate_chunks())
+        monkeypatch.setattr("buftree._upload.read_messages", generate_chunks)
         with pytest.raises(buftree.UnknownOutcomeError):
-            client.open_session("job").submit(_TABLE, reader)
+            client.open_session("job").submit(_TABLE, create_records([0]))
     with buftree.connect(private_cluster.directory) as client:
         assert client.open_session("job", resume=True).next_counter == 0
         assert read_export(client, _TABLE).num_rows == 0

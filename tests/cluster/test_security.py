@@ -227,7 +227,7 @@ def test_resumable_job_of_a_read_only_token_runs_beside_that_of_a_writer(
     assert len(list(zip(*jobs, strict=True))) == 5
 
 
-def test_resumable_job_stops_that_of_another_read_write_token(
+def test_resumable_job_continues_that_of_another_read_write_token(
     secure_cluster: LocalCluster, writer: buftree.Client, table: str
 ) -> None:
     directory = secure_cluster.directory / "credentials"
@@ -246,9 +246,10 @@ def test_resumable_job_stops_that_of_another_read_write_token(
             return False
 
         wait_until(is_accepted, lambda: "denied")
-        next(earlier_job)
-        assert len(list(_start_resumable_job(other_writer, table))) == 5
-        with pytest.raises(buftree.UnknownOutcomeError, match="a later call has taken over"):
+        first_sequence, _ = next(earlier_job)
+        sequences = [sequence for sequence, _ in _start_resumable_job(other_writer, table)]
+        assert (sequences[0], len(sequences)) == (first_sequence, 5)
+        with pytest.raises(buftree.ResultExpiredError, match=f"batch {sequences[1]} "):
             list(earlier_job)
     run_buftree("credentials", "--dir", directory, "--revoke-token", table)
 

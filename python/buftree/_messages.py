@@ -1,0 +1,145 @@
+"""Divides Arrow data into the messages of an upload."""
+
+import contextlib
+import decimal
+from collections.abc import Iterator
+from typing import TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from buftree._errors import InvalidInputError
+
+ArrowData: TypeAlias = pa.Table | pa.RecordBatch | pa.RecordBatchReader
+
+_MESSAGE_BYTES = 1 << 20
+_DECODED_SLICE_ROW_COUNT = 1 << 14
+_VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+_PLAIN_REPLACEMENTS = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
+
+
+def open_reader(data: ArrowData) -> pa.RecordBatchReader:
+    """Avoids Arrow's C interface, whose export crashes on a cast to views of short strings."""
+    if isinstance(data, pa.RecordBatchReader):
+        return data
+    if isinstance(data, pa.RecordBatch):
+        return pa.RecordBatchReader.from_batches(data.schema, [data])
+    if isinstance(data, pa.Table):
+        return data.to_reader()
+    return pa.RecordBatchReader.from_stream(data)
+
+
+def copy_messages(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+    """Yields the rows in new buffers, without views, and without dictionaries except for `op`."""
+    for message in read_messages(reader, get_message_schema(reader)):
+        yield pa.concat_batches([message])
+
+
+def _get_storage_type(data_type: pa.DataType) -> pa.DataType:
+    """The cluster ignores extension types, and those defined in Python are unhashable."""
+    while isinstance(data_type, pa.BaseExtensionType):
+        data_type = data_type.storage_type
+    return data_type
+
+
+def _get_storage(column: pa.Array) -> pa.Array:
+    while isinstance(column.type, pa.BaseExtensionType):
+        column = column.storage
+    return column
+
+
+def _get_message_field(field: pa.Field) -> pa.Field:
+    """Replaces the types whose slices share a buffer that every message would have to carry."""
+    data_type = _get_storage_type(field.type)
+    if not pa.types.is_dictionary(data_type):
+        return field.with_type(_VIEW_REPLACEMENTS.get(data_type, data_type))
+    value_type = _get_storage_type(data_type.value_type)
+    is_plain = value_type == data_type.value_type and value_type not in _VIEW_REPLACEMENTS
+    if field.name == "op" and is_plain:
+        return field.with_type(data_type)
+    return field.with_type((_PLAIN_REPLACEMENTS | _VIEW_REPLACEMENTS).get(value_type, value_type))
+
+
+def get_message_schema(reader: pa.RecordBatchReader) -> pa.Schema:
+    return pa.schema(map(_get_message_field, reader.schema))
+
+
+def _convert_column(column: pa.Array, field: pa.Field) -> pa.Array:
+    column = _get_storage(column)
+    if pa.types.is_dictionary(column.type) and not pa.types.is_dictionary(field.type):
+        dictionary = _get_storage(column.dictionary)
+        # Arrow cannot decode a dictionary of views.
+        if dictionary.type in _VIEW_REPLACEMENTS:
+            dictionary = dictionary.cast(_VIEW_REPLACEMENTS[dictionary.type])
+        column = pa.DictionaryArray.from_arrays(column.indices, dictionary, safe=False)
+    return column.cast(field.type)
+
+
+def _has_values_of_text(converted: pa.Array, text: pa.Array) -> bool:
+    """Arrow parses some spellings as other numbers, such as "0xFF" as -1 and "1e400" as inf."""
+    type_checks = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal)
+    if not any(is_number(converted.type) for is_number in type_checks):
+        return True
+    numbers, expected_numbers = (
+        map(decimal.Decimal, column.drop_null().cast(pa.string()).to_pylist())
+        for column in (converted, text)
+    )
+    return all(
+        number == expected or (number.is_nan() and expected.is_nan())
+        for number, expected in zip(numbers, expected_numbers, strict=True)
+    )
+
+
+def _convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
+    """A reader of Python may yield other types than its schema has, and a safe cast may round."""
+    if column.type == field.type or pa.types.is_null(column.type):
+        return column
+    with contextlib.suppress(pa.ArrowException, decimal.InvalidOperation):
+        converted = column.cast(field.type)
+        # Text has many spellings for one value.
+        is_text = column.type in (pa.string(), pa.large_string())
+        if is_text and _has_values_of_text(converted, column):
+            return converted
+        restored = converted.cast(column.type)
+        # NaN is unequal to itself.
+        if pa.types.is_floating(column.type):
+            column, restored = (pc.if_else(pc.is_nan(x), None, x) for x in (column, restored))
+        if pa.types.is_dictionary(column.type):
+            column, restored = column.dictionary_decode(), restored.dictionary_decode()
+        if restored.equals(column):
+            return converted
+    raise InvalidInputError(
+        f"column {field.name!r} has values of type {column.type} that change in the type "
+        f"{field.type} of the reader's schema"
+    )
+
+
+def _split_by_bytes(record_batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+    """Yields slices that hold at most _MESSAGE_BYTES, or one row."""
+    row_count = record_batch.num_rows
+    if row_count <= 1 or record_batch.nbytes <= _MESSAGE_BYTES:
+        yield record_batch
+        return
+    slice_row_count = max(1, row_count * _MESSAGE_BYTES * 7 // 8 // record_batch.nbytes)
+    for offset in range(0, row_count, slice_row_count):
+        yield from _split_by_bytes(record_batch.slice(offset, slice_row_count))
+
+
+def read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[pa.RecordBatch]:
+    for record_batch in reader:
+        # Arrow would write an empty slice of strings with all bytes of its parent.
+        if record_batch.num_rows == 0:
+            continue
+        if record_batch.schema == schema:
+            yield from _split_by_bytes(record_batch)
+            continue
+        if record_batch.schema.names != schema.names:
+            raise InvalidInputError(
+                f"a record batch has the columns {record_batch.schema.names}, "
+                f"but the reader's schema has {schema.names}"
+            )
+        for offset in range(0, record_batch.num_rows, _DECODED_SLICE_ROW_COUNT):
+            rows = record_batch.slice(offset, _DECODED_SLICE_ROW_COUNT)
+            declared_columns = map(_convert_to_declared_type, rows.columns, reader.schema)
+            columns = list(map(_convert_column, declared_columns, schema))
+            yield from _split_by_bytes(pa.RecordBatch.from_arrays(columns, schema=schema))
