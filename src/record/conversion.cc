@@ -10,6 +10,7 @@
 #include <arrow/compute/api_vector.h>
 #include <arrow/compute/cast.h>
 
+#include "base/parse_number.h"
 #include "record/schema.h"
 #include "record/text_parsing.h"
 
@@ -135,28 +136,6 @@ Result<ArrayPointer> PrintFloats(const arrow::Array& column, int scale) {
   return builder.Finish();
 }
 
-// Prints a float in its shortest form, unless that could be another integer: the float32 4294967296
-// is not 4294967300.
-template <typename FloatArray>
-Result<ArrayPointer> ConvertFloatsToDecimals(const arrow::Array& column, const TypePointer& type) {
-  using Float = FloatArray::value_type;
-  const auto is_large = [](std::optional<Float> value) {
-    return value && std::abs(*value) > std::ldexp(Float{1}, std::numeric_limits<Float>::digits);
-  };
-  const auto& values = static_cast<const FloatArray&>(column);
-  if (std::none_of(values.begin(), values.end(), is_large)) {
-    return ConvertThroughText(column, type);
-  }
-  arrow::StringBuilder builder;
-  for (const std::optional<Float> value : values) {
-    ARROW_RETURN_NOT_OK(!value ? builder.AppendNull()
-                               : builder.Append(is_large(value) ? std::format("{:.0f}", *value)
-                                                                : std::format("{}", *value)));
-  }
-  ARROW_ASSIGN_OR_RAISE(const ArrayPointer text, builder.Finish());
-  return ConvertByteStrings(*text, type);
-}
-
 Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointer& type) {
   if (column.type_id() == arrow::Type::HALF_FLOAT) {
     ARROW_ASSIGN_OR_RAISE(const ArrayPointer widened, Cast(column, arrow::float64()));
@@ -168,12 +147,6 @@ Result<ArrayPointer> ConvertNumbers(const arrow::Array& column, const TypePointe
   if (is_from_decimal && is_to_decimal && GetScale(*column.type()) == GetScale(*type)) {
     ARROW_RETURN_NOT_OK(ValidateDecimals(column));
     return CastReversibly(column, type);
-  }
-  if (column.type_id() == arrow::Type::FLOAT) {
-    return ConvertFloatsToDecimals<arrow::FloatArray>(column, type);
-  }
-  if (column.type_id() == arrow::Type::DOUBLE) {
-    return ConvertFloatsToDecimals<arrow::DoubleArray>(column, type);
   }
   ARROW_ASSIGN_OR_RAISE(ArrayPointer converted, ConvertThroughText(column, type));
   if (arrow::is_floating(type->id())) {
@@ -200,6 +173,42 @@ Status ValidateValues(const arrow::Array& column) {
   return all_bits < 0x80 ? Status::OK() : strings.ValidateUTF8();
 }
 
+// From this magnitude on, several integers round to one float: 2^53 + 1 to the float64 2^53.
+double GetExactIntegerLimit(arrow::Type::type float_id) {
+  if (float_id == arrow::Type::HALF_FLOAT) return 0x1p11;
+  return float_id == arrow::Type::FLOAT ? 0x1p24 : 0x1p53;
+}
+
+// Recognizes how programs print a float64 beyond that limit: 9007199254740992.0 or 1.25e+18.
+bool SpellsLargeFloat(std::string_view text) {
+  if (text.size() < 4) return false;
+  const auto is_exponent_mark = [](char c) { return c == 'e' || c == 'E'; };
+  const bool has_exponent = is_exponent_mark(text.end()[-3]) || is_exponent_mark(text.end()[-4]);
+  if (!has_exponent && !text.ends_with(".0")) return false;
+  const double value = ParseNumber<double>(text).value_or(0);
+  return std::abs(value) >= GetExactIntegerLimit(arrow::Type::DOUBLE) &&
+         (has_exponent || text == std::format("{:.1f}", value));
+}
+
+// Whether `column` has a float that may be a rounded integer, which `type` would store as exact.
+Result<bool> HasRoundedInteger(const arrow::Array& column, const arrow::DataType& type) {
+  const bool is_decimal = arrow::is_decimal(type.id());
+  if (!is_decimal && !arrow::is_integer(type.id())) return false;
+  if (arrow::is_floating(column.type_id())) {
+    const double limit = GetExactIntegerLimit(column.type_id());
+    ARROW_ASSIGN_OR_RAISE(const ArrayPointer values, Cast(column, arrow::float64()));
+    for (const auto value : static_cast<const arrow::DoubleArray&>(*values)) {
+      if (value && std::abs(*value) >= limit && std::isfinite(*value)) return true;
+    }
+  } else if (IsByteString(column.type_id()) && (!is_decimal || GetScale(type) == 0)) {
+    ARROW_ASSIGN_OR_RAISE(const ArrayPointer texts, CastByteStrings(column, arrow::binary()));
+    for (const auto text : static_cast<const arrow::BinaryArray&>(*texts)) {
+      if (text && SpellsLargeFloat(*text)) return true;
+    }
+  }
+  return false;
+}
+
 // As ConvertColumn, but an error does not identify the row.
 Result<ArrayPointer> ConvertValues(const ArrayPointer& column, const TypePointer& type) {
   if (column->null_count() == column->length()) {
@@ -209,6 +218,8 @@ Result<ArrayPointer> ConvertValues(const ArrayPointer& column, const TypePointer
     ARROW_RETURN_NOT_OK(ValidateValues(*column));
     return column;
   }
+  ARROW_ASSIGN_OR_RAISE(const bool has_rounded_integer, HasRoundedInteger(*column, *type));
+  if (has_rounded_integer) return Status::Invalid("a float may be a rounded integer");
   const arrow::Type::type from = column->type_id();
   const arrow::Type::type to = type->id();
   if (IsByteString(from)) return ConvertByteStrings(*column, type);
@@ -247,12 +258,16 @@ Result<ArrayPointer> ConvertColumn(const ArrayPointer& column, const TypePointer
   if (converted.ok()) return converted;
   const int64_t index = FindFirstInvalidRow(plain, type);
   const bool is_table_type = type->Equals(InferTableType(type).ValueOr(nullptr));
-  const std::string problem =
-      IsByteString(plain->type_id()) && type->id() == arrow::Type::STRING
-          ? "is not valid UTF-8"
-          : std::format("of Arrow type {} cannot be converted to {} without loss",
-                        plain->type()->ToString(),
-                        is_table_type ? FormatTypeName(*type) : type->ToString());
+  std::string problem = IsByteString(plain->type_id()) && type->id() == arrow::Type::STRING
+                            ? "is not valid UTF-8"
+                            : std::format("of Arrow type {} cannot be converted to {} without loss",
+                                          plain->type()->ToString(),
+                                          is_table_type ? FormatTypeName(*type) : type->ToString());
+  if (HasRoundedInteger(*plain->Slice(index, 1), *type).ValueOr(false)) {
+    problem +=
+        ": a float of this magnitude may be a rounded integer; keep the column an integer or "
+        "decimal column in its source, such as with the dtype Int64 in pandas";
+  }
   return MakeValueError(*plain, index, first_row_index + index, column_name, problem);
 }
 

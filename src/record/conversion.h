@@ -21,7 +21,8 @@ int64_t FindOverflowingTimestamp(const arrow::Array& column, int64_t begin = 0);
 //
 // Accepted, wherever the value is preserved:
 // - integers, floats and decimals as each other; a float counts as its shortest decimal spelling
-//   when it becomes a decimal, and a decimal becomes a float that prints as the same digits;
+//   when it becomes a decimal, and a decimal becomes a float that prints as the same digits; a
+//   float64 from 2^53 or a float32 from 2^24 may be a rounded integer, and fits only a float;
 // - dates and timestamps of any unit as each other; a timestamp without a zone is UTC;
 // - strings and binary of any layout as each other, and integers as strings;
 // - 0 and 1 as bool;

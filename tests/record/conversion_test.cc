@@ -40,7 +40,7 @@ TEST(ConversionTest, NamesTheFirstInvalidRow) {
 
 TEST(ConversionTest, ConvertsNumbers) {
   ExpectConversion(arrow::int64(), "[0, 255, null]", "uint8", "[0, 255, null]");
-  ExpectConversion(arrow::float64(), "[-3, 1e18]", "int64", "[-3, 1000000000000000000]");
+  ExpectConversion(arrow::float64(), "[-3, 1e15]", "int64", "[-3, 1000000000000000]");
   ExpectConversion(arrow::int64(), "[1152921504606846976]", "float32", "[1152921504606846976]");
   ExpectConversion(arrow::float64(), "[0.5, Inf]", "float32", "[0.5, Inf]");
   ExpectConversion(arrow::float16(), "[1.5]", "float32", "[1.5]");
@@ -79,12 +79,20 @@ TEST(ConversionTest, ConvertsDecimals) {
   EXPECT_THAT(ConvertColumn(excess, excess->type(), "c").status(), IsInvalidWith("value 1000.00"));
 }
 
-TEST(ConversionTest, AWholeFloatBecomesTheSameDecimal) {
-  ExpectConversion(arrow::float32(), "[4294967296, -123456792, 19.99, 1e-5, null]", "decimal(20,5)",
-                   R"(["4294967296.00000", "-123456792.00000", "19.99000", "0.00001", null])");
-  ExpectConversion(arrow::float64(), "[1152921504606846976]", "decimal(20,0)",
-                   R"(["1152921504606846976"])");
-  ExpectLosses(arrow::float32(), "[4294967296, Inf]", "decimal(9,0)");
+TEST(ConversionTest, AFloatThatMayBeARoundedIntegerFitsNoExactType) {
+  ExpectConversion(arrow::float32(), "[16777215, -16777215, 19.99, 1e-5, null]", "decimal(20,5)",
+                   R"(["16777215.00000", "-16777215.00000", "19.99000", "0.00001", null])");
+  ExpectConversion(arrow::float64(), "[9007199254740991]", "int64", "[9007199254740991]");
+  ExpectConversion(arrow::float32(), "[4294967296]", "float64", "[4294967296]");
+  ExpectConversion(arrow::utf8(),
+                   R"(["9007199254740991.0", "9007199254740992", "9007199254740993.0"])", "int64",
+                   "[9007199254740991, 9007199254740992, 9007199254740993]");
+  for (const char* type : {"int64", "decimal(20,0)"}) {
+    ExpectLosses(arrow::float32(), "[16777216, 4294967296, -123456792, Inf]", type);
+    ExpectLosses(arrow::float64(), "[9007199254740992, -1152921504606846976]", type);
+    ExpectLosses(arrow::utf8(), R"(["9007199254740992.0", "1.2345678901234568e+18", "-1.25E18"])",
+                 type);
+  }
 }
 
 TEST(ConversionTest, ADecimalBecomesOnlyAFloatWithItsDigits) {
