@@ -15,8 +15,10 @@
 #include "console/command.h"
 #include "console/progress_bar.h"
 #include "input/block_mapper.h"
+#include "input/file_listing.h"
 #include "input/input_survey.h"
 #include "input/spilling_pool.h"
+#include "input/table_formats.h"
 #include "os/local_file.h"
 #include "os/machine.h"
 #include "output/output_directory.h"
@@ -60,8 +62,9 @@ bool IsInDirectory(const std::string& path, const std::filesystem::path& directo
 }
 
 // Replaces a partitioned directory by its files.
-Result<std::vector<std::string>> ListInputFiles(const std::string& argument) {
-  ARROW_ASSIGN_OR_RAISE(const auto entries, ListPartitionedFiles(argument, IsOutputDirectory));
+Result<std::vector<std::string>> ListInputFiles(const std::string& argument, DateOrder date_order) {
+  ARROW_ASSIGN_OR_RAISE(const auto entries,
+                        ListPartitionedFiles(argument, date_order, IsOutputDirectory));
   if (entries.empty()) return std::vector{argument};
   std::vector<std::string> paths;
   for (const std::string& entry : entries) {
@@ -82,10 +85,13 @@ Result<std::vector<InputFile>> OpenFiles(const SortCommandOptions& options,
                                          arrow::MemoryPool& ipc_pool) {
   std::vector<std::string> paths;
   for (const std::string& argument : options.paths) {
-    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> file_paths, ListInputFiles(argument));
+    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> file_paths,
+                          ListInputFiles(argument, options.input.date_order));
     paths.append_range(file_paths);
   }
+  ARROW_RETURN_NOT_OK(CheckAreOutsideTableFormats(paths));
   InputOptions input_options = options.input;
+  input_options.keeps_empty_rows = true;
   input_options.ipc_pool = &ipc_pool;
   input_options.peer_files = MakePeerFiles(paths);
   std::vector<InputFile> files;

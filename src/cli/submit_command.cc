@@ -6,7 +6,6 @@
 #include <condition_variable>
 #include <filesystem>
 #include <format>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -19,12 +18,14 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/restore_checks.h"
 #include "client/session.h"
 #include "console/command.h"
 #include "console/progress_bar.h"
+#include "input/file_listing.h"
 #include "input/input_survey.h"
 #include "input/operation_reader.h"
-#include "input/restore_key.h"
+#include "input/table_formats.h"
 #include "os/files.h"
 #include "output/manifest.h"
 #include "output/output_directory.h"
@@ -84,8 +85,10 @@ class Submission {
 
   Status Run() {
     Status status = ListFiles();
-    peer_files_ = MakePeerFiles(files_ | std::views::transform(&BatchFile::path) |
-                                std::ranges::to<std::vector>());
+    const auto paths =
+        files_ | std::views::transform(&BatchFile::path) | std::ranges::to<std::vector>();
+    peer_files_ = MakePeerFiles(paths);
+    status = CheckAreOutsideTableFormats(paths) & status;
     if (status.ok()) status = Prepare();
     if (status.ok()) status = SubmitFiles();
     const Status omission =
@@ -109,8 +112,9 @@ class Submission {
 
   Status AddDirectory(const std::filesystem::path& directory) {
     if (PathExists(directory / kManifestName)) return AddExportParts(directory);
-    ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> paths,
-                          ListPartitionedFiles(directory, IsOutputDirectory));
+    ARROW_ASSIGN_OR_RAISE(
+        const std::vector<std::string> paths,
+        ListPartitionedFiles(directory, options_.input.date_order, IsOutputDirectory));
     for (const std::string& path : paths) {
       if (IsOutputDirectory(path)) {
         ARROW_RETURN_NOT_OK(AddExportParts(path, /*is_partition=*/true));
@@ -132,9 +136,8 @@ class Submission {
       ARROW_RETURN_NOT_OK(VerifyPart(directory, part, /*reads_contents=*/false));
     }
     if (!manifest.table.empty()) {
-      if (manifest.selection.contains("columns")) partial_exports_[directory] = manifest.schema;
-      exports_[directory] = manifest.schema;
-      if (export_schema_.is_null()) export_schema_ = manifest.schema;
+      exports_.push_back({directory, manifest.schema, manifest.selection, files_.size(),
+                          manifest.parts.size(), is_partition});
       // An export's parts have no key in common. In key order they would all go to the nodes of one
       // range at a time.
       std::ranges::stable_sort(manifest.parts, {}, &PartDescription::sha256);
@@ -162,22 +165,14 @@ class Submission {
 
   Status PrepareTable(const Client& client, Session& session) {
     Result<TableDescription> table = client.DescribeTable(options_.table);
-    if (table.status().IsInvalid() && !export_schema_.is_null()) {
-      ARROW_RETURN_NOT_OK(client.CreateTable(options_.table, export_schema_));
+    if (table.status().IsInvalid() && !exports_.empty()) {
+      ARROW_RETURN_NOT_OK(client.CreateTable(options_.table, exports_.front().schema));
       table = client.DescribeTable(options_.table);
     }
     ARROW_RETURN_NOT_OK(table);
-    for (const auto& [directory, schema] : partial_exports_) {
-      if (schema == table->schema) continue;
-      return Status::Invalid(
-          "'", directory,
-          "' was exported with --columns, and would set the other columns of table '",
-          options_.table, "' to null; if that is intended, name its parts instead");
-    }
     ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
-    for (const auto& [directory, schema] : exports_) {
-      ARROW_RETURN_NOT_OK(CheckRestoreKey(directory, schema, *schema_));
-    }
+    ARROW_RETURN_NOT_OK(
+        CheckRestores(client, *table, exports_, options_.input, session.repeated_batch_count()));
     // The files are converted with this table's types.
     session.RequireTableId(table->id);
     if (options_.results_directory.empty()) return Status::OK();
@@ -186,16 +181,6 @@ class Submission {
                                   .accepts_existing_files = true,
                                   .columns = options_.result_columns})
         .Value(&results_);
-  }
-
-  Status CheckRestoreKey(const std::string& directory, const nlohmann::json& schema,
-                         const TableSchema& table) const {
-    ARROW_ASSIGN_OR_RAISE(const TableSchema exported_table, TableSchema::Parse(schema.dump()));
-    const Status status = CheckRestoreKeepsKeysDistinct(exported_table, table, options_.input);
-    if (status.ok()) return status;
-    return Status::Invalid("records of '", directory, "' could replace each other in table '",
-                           options_.table, "', because ", status.message(),
-                           "; if that is intended, name its parts instead");
   }
 
   Status SubmitFiles() {
@@ -322,12 +307,8 @@ class Submission {
   // Keep --overwrite from replacing a part between its checksum and its upload.
   std::vector<Descriptor> directory_locks_;
   std::shared_ptr<PeerFiles> peer_files_;
-  // Of the first export among the files. It defines the table if that does not exist.
-  nlohmann::json export_schema_;
-  // The schemas of all exports, by directory.
-  std::map<std::string, nlohmann::json> exports_;
-  // The schemas of the exports of only some columns, by directory.
-  std::map<std::string, nlohmann::json> partial_exports_;
+  // The first defines the table if that does not exist.
+  std::vector<RestoredExport> exports_;
   std::set<std::string> unused_partition_names_;
   size_t reported_count_ = 0;
   std::atomic<size_t> saved_count_ = 0;

@@ -27,6 +27,8 @@ struct FileColumn {
   std::string name;
   std::shared_ptr<arrow::Array> values;
   ColumnSource source = ColumnSource::kTyped;
+  // The type that a manifest states for a column of text, or null.
+  std::shared_ptr<arrow::DataType> stated_type;
   // Whether a table need not have the column.
   bool is_optional = false;
   // Of a JSON field that has, for example, strings and numbers: one column for each further kind.

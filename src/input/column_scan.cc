@@ -53,6 +53,12 @@ Result<BlockCounts> ScanBlock(const InputOptions& options, InputSurvey& survey,
     if (column.source == ColumnSource::kTyped) {
       scanned->stated_type = column.values->type();
       scanned->is_blank = false;
+    } else if (column.stated_type != nullptr && !survey.IsTextColumn(*name)) {
+      // A column without values is inferred to hold strings, whatever other files have in it.
+      if (column.stated_type->id() != arrow::Type::STRING || !IsBlank(column)) {
+        scanned->stated_type = column.stated_type;
+      }
+      scanned->is_blank = false;
     } else {
       const auto find_evidence = [&] { return survey.FindDecimalSeparator(column.name); };
       int64_t& surplus = counts.number_surpluses[*name];

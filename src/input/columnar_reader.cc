@@ -22,6 +22,7 @@
 #include "columnar/parquet_reader.h"
 #include "columnar/plain_layout.h"
 #include "input/decompression.h"
+#include "input/parquet_quirks.h"
 #include "input/pooled_input.h"
 #include "input/range_index.h"
 
@@ -390,7 +391,10 @@ Result<std::unique_ptr<BlockReader>> OpenRowGroups(
                         ReadRowGroups(std::move(file_reader),
                                       std::ranges::to<std::vector>(std::views::iota(begin, end))));
   return ColumnarReader::Make(
-      reader->schema(), [reader] { return reader->Next(); },
+      reader->schema(),
+      [reader, quirks = ParquetWriterQuirks(file.metadata)] {
+        return quirks.CheckRows(reader->Next());
+      },
       [&] { return file.metadata->num_rows(); }, std::bind_front(SplitRowGroups, file),
       file.metadata);
 }

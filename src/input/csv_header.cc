@@ -75,6 +75,14 @@ bool IsBetterHeader(const HeaderCandidate& line, const HeaderCandidate& best) {
          (line.delimiter == best.delimiter || best.names.size() == 1);
 }
 
+// Whether an empty line lies between `lines.front()` and `header`, which follows `lines`.
+bool IsSeparatedFromHeader(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
+  return header.follows_empty_line ||
+         std::ranges::any_of(lines.subspan(1), [](const HeaderCandidate& line) {
+           return line.follows_empty_line || line.nonempty_name_count == 0;
+         });
+}
+
 // Whether `lines.front()` is the header of another table, with rows among the other `lines`.
 // Titles such as "Currency;EUR" also have a column's name, but labels below it, and then an empty
 // line.
@@ -99,21 +107,33 @@ bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCand
     return index < row.names.size() && !row.names[index].empty() &&
            IsDigit(row.names[index].front());
   };
-  if (is_table || std::ranges::any_of(rows, has_number_below_name)) return true;
-  return !header.follows_empty_line && std::ranges::none_of(rows, [](const HeaderCandidate& row) {
-    return row.follows_empty_line || row.nonempty_name_count == 0;
-  });
+  return is_table || std::ranges::any_of(rows, has_number_below_name) ||
+         !IsSeparatedFromHeader(lines, header);
 }
 
-// Whether `line`, such as "1,2", is a row of a table without a header.
-bool IsRowOfNumbers(const HeaderCandidate& line) {
-  const auto values = std::span(line.names).first(line.required_field_count);
-  return values.size() > 1 && std::ranges::all_of(values, [](const std::string& value) {
-           std::string scratch;
-           NumberRewriter rewriter(DecimalSeparator::kUnspecified);
-           return ParseNumber<double>(value).has_value() ||
-                  rewriter.RewriteNumber(value, scratch).spelling != Spelling::kUnrecognized;
-         });
+bool IsNumberOrTime(std::string_view text) {
+  std::string scratch;
+  NumberRewriter rewriter(DecimalSeparator::kUnspecified);
+  return ParseNumber<double>(text).has_value() ||
+         rewriter.RewriteNumber(text, scratch).spelling != Spelling::kUnrecognized ||
+         RewriteDateTime(text, DateOrder::kUnspecified, scratch).spelling !=
+             Spelling::kUnrecognized;
+}
+
+// Whether `lines.front()` has one of the forms of a title. Any other line may be a row.
+bool IsTitle(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
+  const HeaderCandidate& line = lines.front();
+  if (line.nonempty_name_count == 0) return true;
+  const std::string& label = *std::ranges::find_if_not(line.names, &std::string::empty);
+  // The second is an identifier, such as A17 or #17.
+  if (IsNumberOrTime(label) || (line.nonempty_name_count > 1 && !label.contains(' ') &&
+                                std::ranges::any_of(label, IsDigit))) {
+    return false;
+  }
+  const bool is_prose = line.padded_name_count + 1 == line.nonempty_name_count &&
+                        (line.padded_name_count == 0 || header.padded_name_count == 0);
+  // Without an empty line below it, "Currency;EUR" is as likely a row.
+  return is_prose || label.starts_with('#') || IsSeparatedFromHeader(lines, header);
 }
 
 // `lines` have one delimiter.
@@ -125,9 +145,7 @@ bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCand
     const bool is_as_wide =
         lines.front().delimiter == header.delimiter &&
         lines.front().nonempty_name_count >= std::max<size_t>(header.nonempty_name_count, 2);
-    const bool has_only_numbers =
-        lines.front().delimiter == header.delimiter && IsRowOfNumbers(lines.front());
-    if (is_as_wide || has_only_numbers || StartsAnotherTable(lines, header)) return true;
+    if (is_as_wide || !IsTitle(lines, header) || StartsAnotherTable(lines, header)) return true;
   }
   return false;
 }
@@ -156,7 +174,9 @@ Result<HeaderCandidate> FindHeader(std::string_view text,
   for (const Lines& lines : lines_by_delimiter) {
     if (!HasRowsAboveHeader(lines, header)) continue;
     return Status::Invalid("there are rows above the header ", FormatColumnNames(header.names),
-                           "; the file starts with ", QuoteLineStart(text));
+                           ", or titles that cannot be told from rows; remove them, or pass each "
+                           "table as a file of its own; the file starts with ",
+                           QuoteLineStart(text));
   }
   const auto line = text.substr(header.begin_offset, header.end_offset - header.begin_offset);
   if (const auto error = FindQuotingError(line, header.delimiter, header.names.size(),

@@ -76,9 +76,12 @@ class ShiftDetector {
 // Parses whole rows. Copies share only their ShiftDetector.
 class RowParser {
  public:
-  RowParser(HeaderCandidate header, bool is_last_column_nullable)
+  RowParser(HeaderCandidate header, const CsvOptions& options)
       : header_(std::move(header)),
-        is_last_column_nullable_(is_last_column_nullable),
+        is_last_column_nullable_(header_.names.size() > header_.required_field_count ||
+                                 options.is_nullable(header_.names)),
+        keeps_empty_rows_(options.keeps_empty_rows),
+        stated_types_(options.stated_types),
         quotes_every_field_(header_.quoted_name_count == header_.names.size()) {}
 
   // Returns at least one block.
@@ -113,6 +116,7 @@ class RowParser {
   Result<FileBlock> TakeBlock(std::string_view& text) {
     std::vector<IrregularRow> irregular_rows;
     auto options = MakeParseOptions(header_.delimiter);
+    options.ignore_empty_lines = !keeps_empty_rows_ || GetFieldCount() > 1;
     options.invalid_row_handler = [&](const arrow::csv::InvalidRow& row) {
       irregular_rows.push_back(
           {row.text, row.actual_columns, row.number - std::ssize(irregular_rows)});
@@ -195,7 +199,9 @@ class RowParser {
       }
       if (!is_adjustable || other_row) {
         const auto regular_count =
-            std::count(is_nonempty.begin(), is_nonempty.begin() + row.regular_row_count, true);
+            keeps_empty_rows_ ? row.regular_row_count
+                              : std::count(is_nonempty.begin(),
+                                           is_nonempty.begin() + row.regular_row_count, true);
         return Status::Invalid("row ", row_count_ + regular_count + static_cast<int64_t>(index),
                                " has ", row.field_count, " fields, but the header has ",
                                GetFieldCount(), ": ", QuoteRow(row.text),
@@ -232,14 +238,17 @@ class RowParser {
   }
 
   Result<FileColumn> BuildColumn(const arrow::csv::BlockParser& parser, int column,
-                                 const std::vector<bool>& is_nonempty) {
+                                 const std::vector<bool>& is_row) {
     const bool is_padded = column > 0 && header_.padded_name_count + 1 == header_.names.size();
+    const auto stated_type = stated_types_.empty() ? nullptr : stated_types_[column];
+    const bool holds_numbers = stated_type != nullptr && (arrow::is_numeric(stated_type->id()) ||
+                                                          arrow::is_decimal(stated_type->id()));
     arrow::StringBuilder builder;
     ARROW_RETURN_NOT_OK(builder.Reserve(parser.num_rows()));
     size_t row = 0;
     Status padding_error;
     const auto append_field = [&](const uint8_t* data, uint32_t size, bool is_quoted) {
-      if (!is_nonempty[row++]) return Status::OK();
+      if (!is_row[row++]) return Status::OK();
       std::string_view text = ViewField(data, size);
       quotes_every_field_ &= is_quoted;
       if (is_padded && !is_quoted && text.starts_with(' ')) {
@@ -251,21 +260,24 @@ class RowParser {
               " has a space before its opening quote; remove the spaces after delimiters");
         }
       }
-      if (text.empty() && !is_quoted) return builder.AppendNull();
+      if (text.empty() && (!is_quoted || holds_numbers)) return builder.AppendNull();
       return has_escapes_ ? builder.Append(UnescapeNulBytes(text)) : builder.Append(text);
     };
     ARROW_RETURN_NOT_OK(parser.VisitColumn(column, append_field));
     ARROW_RETURN_NOT_OK(padding_error);
     ARROW_ASSIGN_OR_RAISE(auto values, builder.Finish());
-    return FileColumn{header_.names[column], std::move(values), ColumnSource::kText};
+    return FileColumn{.name = header_.names[column],
+                      .values = std::move(values),
+                      .source = holds_numbers ? ColumnSource::kJsonNumber : ColumnSource::kText,
+                      .stated_type = stated_type};
   }
 
   Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser,
                                const std::vector<bool>& is_nonempty) {
-    FileBlock block{.row_count = std::ranges::count(is_nonempty, true),
-                    .delimiter = header_.delimiter};
+    const auto is_row = keeps_empty_rows_ ? std::vector(is_nonempty.size(), true) : is_nonempty;
+    FileBlock block{.row_count = std::ranges::count(is_row, true), .delimiter = header_.delimiter};
     for (int column = 0; column < parser.num_cols(); ++column) {
-      ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(), BuildColumn(parser, column, is_nonempty));
+      ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(), BuildColumn(parser, column, is_row));
     }
     block.quotes_every_field = quotes_every_field_;
     row_count_ += block.row_count;
@@ -274,6 +286,8 @@ class RowParser {
 
   HeaderCandidate header_;
   bool is_last_column_nullable_;
+  bool keeps_empty_rows_;
+  arrow::DataTypeVector stated_types_;
   std::shared_ptr<ShiftDetector> shift_detector_ = std::make_shared<ShiftDetector>();
   int64_t row_count_ = 0;
   bool quotes_every_field_;
@@ -285,13 +299,21 @@ class RowParser {
 // never closed, taking the rest of the file as one value.
 class CsvReader final : public BlockReader {
  public:
-  CsvReader(TextBuffer buffer, RowParser parser)
-      : buffer_(std::move(buffer)), parser_(std::move(parser)) {}
+  CsvReader(TextBuffer buffer, RowParser parser, bool is_piped)
+      : buffer_(std::move(buffer)), parser_(std::move(parser)), is_piped_(is_piped) {}
 
   Result<FileChunk> ReadChunk() override {
     if (buffer_.is_at_end() && buffer_.text().empty() && has_read_chunk_) return nullptr;
     has_read_chunk_ = true;
     ARROW_ASSIGN_OR_RAISE(const size_t size, BufferWholeRows());
+    if (is_piped_ && buffer_.EndsWithinLine()) {
+      const std::string_view text = buffer_.text();
+      return Status::Invalid(
+          "the last line of the piped CSV has no line end, so its producer may have failed within "
+          "it: ",
+          QuoteLineStart(text.substr(text.find_last_of("\r\n", text.size() - 2) + 1)),
+          "; if the input is complete, add a newline or pass it as a file");
+    }
     const auto text = std::make_shared<const std::string>(buffer_.text().substr(0, size));
     buffer_.Consume(size);
     return [parser = parser_, text](int64_t first_row_index) {
@@ -308,6 +330,8 @@ class CsvReader final : public BlockReader {
       // Without quotes the chunker only looks for the last line end.
       options.newlines_in_values = buffer_.text().contains('"');
       std::string_view text = buffer_.text();
+      // The \n of a divided \r\n would be an empty line.
+      if (text.ends_with('\r')) text.remove_suffix(1);
       // The chunker returns offsets, so NUL bytes are replaced and not escaped.
       std::string text_without_nul(text.contains('\0') ? text : "");
       std::ranges::replace(text_without_nul, '\0', ' ');
@@ -324,24 +348,26 @@ class CsvReader final : public BlockReader {
 
   TextBuffer buffer_;
   RowParser parser_;
+  const bool is_piped_;
   bool has_read_chunk_ = false;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::InputStream> stream,
-                                                   const std::vector<std::string>& expected_names,
-                                                   const LastColumnPredicate& is_nullable) {
+                                                   const CsvOptions& options) {
   TextBuffer buffer(std::move(stream));
   // The second read finds the end of a short file, whose header may lack a newline.
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
   ARROW_RETURN_NOT_OK(buffer.ReadMore());
-  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header, FindHeader(buffer.text(), expected_names));
+  ARROW_ASSIGN_OR_RAISE(HeaderCandidate header, FindHeader(buffer.text(), options.expected_names));
   buffer.Consume(header.end_offset);
-  const bool is_last_column_nullable =
-      header.names.size() > header.required_field_count || is_nullable(header.names);
-  return std::make_unique<CsvReader>(std::move(buffer),
-                                     RowParser(std::move(header), is_last_column_nullable));
+  if (!options.stated_types.empty() && options.stated_types.size() != header.names.size()) {
+    return Status::Invalid("the header has ", header.names.size(),
+                           " columns, but the manifest has ", options.stated_types.size());
+  }
+  return std::make_unique<CsvReader>(std::move(buffer), RowParser(std::move(header), options),
+                                     options.is_piped);
 }
 
 }  // namespace buftree

@@ -16,6 +16,7 @@
 #include "input/csv_reader.h"
 #include "input/decompression.h"
 #include "input/json_reader.h"
+#include "input/part_types.h"
 #include "input/spilling_pool.h"
 #include "input/text_scanning.h"
 #include "os/files.h"
@@ -91,8 +92,7 @@ Status CheckIsText(std::string_view sample) {
 }
 
 Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
-                                                   const std::vector<std::string>& expected_names,
-                                                   const LastColumnPredicate& is_nullable,
+                                                   const CsvOptions& csv_options,
                                                    arrow::MemoryPool* ipc_pool) {
   ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, 8));
   ARROW_ASSIGN_OR_RAISE(const bool is_parquet, IsParquet(*file, ViewBytes(magic)));
@@ -113,8 +113,7 @@ Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
     return Status::Invalid("the file is empty");
   }
   ARROW_RETURN_NOT_OK(CheckIsText(sample));
-  return sample.starts_with('{') ? OpenJsonReader(stream)
-                                 : OpenCsvReader(stream, expected_names, is_nullable);
+  return sample.starts_with('{') ? OpenJsonReader(stream) : OpenCsvReader(stream, csv_options);
 }
 
 }  // namespace
@@ -139,6 +138,8 @@ Result<InputFile> InputFile::Open(const std::string& path, InputOptions options)
   }
   if (!S_ISREG(original.st_mode)) {
     ARROW_ASSIGN_OR_RAISE(const AnonymousFile copy, CopyToTemporaryFile(path));
+    file.is_piped_ =
+        path != "-" || fstat(STDIN_FILENO, &original) != 0 || !S_ISREG(original.st_mode);
     // A new handle, because a ReadableFile takes its size when it is opened.
     ARROW_ASSIGN_OR_RAISE(file.temporary_copy_,
                           arrow::io::ReadableFile::Open(dup(copy.input->file_descriptor())));
@@ -146,6 +147,7 @@ Result<InputFile> InputFile::Open(const std::string& path, InputOptions options)
     return Status::Invalid(MakeSystemError("open", path).message());
   } else {
     file.regular_file_ = std::make_shared<UnchangedFile>(path, original);
+    ARROW_ASSIGN_OR_RAISE(file.stated_types_, ReadPartTypes(path, original.st_size));
   }
   return file;
 }
@@ -169,7 +171,13 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
              FindColumnName(header_names.back(), value_names) ||
              std::any_of(header_names.begin(), header_names.end() - 1, is_op_column);
     };
-    return OpenByContent(file, names, is_nullable, options_.ipc_pool);
+    return OpenByContent(file,
+                         {.expected_names = names,
+                          .is_nullable = is_nullable,
+                          .keeps_empty_rows = options_.keeps_empty_rows,
+                          .is_piped = is_piped_,
+                          .stated_types = stated_types_},
+                         options_.ipc_pool);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());

@@ -51,6 +51,8 @@ class InputFile {
   InputOptions options_;
   std::vector<std::string> value_names_;
   std::vector<PartitionColumn> partition_columns_;
+  arrow::DataTypeVector stated_types_;
+  bool is_piped_ = false;
   // Exactly one is set. The copy is of a pipe.
   std::shared_ptr<UnchangedFile> regular_file_;
   std::shared_ptr<arrow::io::RandomAccessFile> temporary_copy_;

@@ -28,7 +28,9 @@ struct InputOptions {
   std::vector<std::string> text_columns;
   // Whether directories named `name=value` in a file's path are not columns.
   bool ignores_partitions = false;
-  // All files of the command (client/input_survey.h), or null if it has only one.
+  // Whether a CSV row of only empty fields is a row of nulls. It is never a valid operation.
+  bool keeps_empty_rows = false;
+  // All files of the command (input/input_survey.h), or null if it has only one.
   std::shared_ptr<PeerFiles> peer_files;
   // Whether an earlier run of the command has read the file, perhaps with fewer peer files. It is
   // then read as that run did, even if the added files would make it ambiguous.

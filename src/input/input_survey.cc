@@ -83,17 +83,19 @@ void AddColumn(const FileColumn& column, FileSummary& file) {
   }
 }
 
-// Returns whether the column `name` of `file` holds numbers, and not labels such as 3.5 or 01.2024.
+// Returns whether the column `name` of `file` is read as numbers. Any other may hold labels such as
+// 3.5 or 01.2024.
 bool IsNumberColumn(const FileSummary& file, const std::string& name, const InputOptions& options,
                     const arrow::FieldVector& table_fields) {
   const auto has_column = [&](const std::string& other) { return file.columns.contains(other); };
-  if (const auto resolved_name = ResolveColumnName(name, options, has_column)) {
-    if (FindOptionName(*resolved_name, options.text_columns, has_column)) return false;
-    const auto index = FindColumnName(*resolved_name, arrow::Schema(table_fields).field_names());
-    if (index) {
-      const arrow::Type::type type_id = table_fields[*index]->type()->id();
-      return arrow::is_numeric(type_id) || arrow::is_decimal(type_id);
-    }
+  const auto resolved_name = ResolveColumnName(name, options, has_column);
+  if (!resolved_name || FindOptionName(*resolved_name, options.text_columns, has_column)) {
+    return false;
+  }
+  if (const auto index =
+          FindColumnName(*resolved_name, arrow::Schema(table_fields).field_names())) {
+    const arrow::Type::type type_id = table_fields[*index]->type()->id();
+    return arrow::is_numeric(type_id) || arrow::is_decimal(type_id);
   }
   return !file.columns.at(name).has_text;
 }

@@ -21,17 +21,7 @@ namespace {
 using ArrayPointer = std::shared_ptr<arrow::Array>;
 using TypePointer = std::shared_ptr<arrow::DataType>;
 
-constexpr std::string_view kNullValue = "__HIVE_DEFAULT_PARTITION__";
 constexpr std::string_view kRemedy = "pass --no-partition-columns to disregard directory names";
-
-bool IsPartitionName(std::string_view name) { return name.contains('=') && name.front() != '='; }
-
-// Such as _SUCCESS, _temporary and .part-0.crc.
-bool IsAuxiliary(const std::filesystem::directory_entry& entry) {
-  const std::string name = entry.path().filename();
-  return name.starts_with('.') ||
-         (name.starts_with('_') && !(IsPartitionName(name) && entry.is_directory()));
-}
 
 Result<ArrayPointer> RepeatValue(const PartitionColumn& column, int64_t row_count) {
   if (!column.value) return arrow::MakeArrayOfNull(arrow::utf8(), row_count);
@@ -77,9 +67,10 @@ Status CheckColumnMatches(const FileColumn& column, const PartitionColumn& parti
     if (checked_row >= 0 && values->RangeEquals(row, row + 1, checked_row, *values)) continue;
     checked_row = row;
     if (IsEqualAsAny(values->Slice(row, 1), expected, types)) continue;
-    return MakeValueError(*values, row, first_row_index + row, column.name,
-                          std::format("contradicts the directory '{}={}'; {}", partition.name,
-                                      partition.value.value_or(std::string(kNullValue)), kRemedy));
+    return MakeValueError(
+        *values, row, first_row_index + row, column.name,
+        std::format("contradicts the directory '{}={}'; {}", partition.name,
+                    partition.value.value_or(std::string(kNullPartitionValue)), kRemedy));
   }
   return Status::OK();
 }
@@ -138,6 +129,8 @@ class PartitionReader final : public BlockReader {
 
 }  // namespace
 
+bool IsPartitionName(std::string_view name) { return name.contains('=') && name.front() != '='; }
+
 Result<std::vector<PartitionColumn>> ParsePartitionColumns(const std::filesystem::path& path) {
   std::vector<PartitionColumn> columns;
   for (const std::filesystem::path& component : path.lexically_normal().parent_path()) {
@@ -148,10 +141,11 @@ Result<std::vector<PartitionColumn>> ParsePartitionColumns(const std::filesystem
     if (arrow::internal::AsciiEqualsCaseInsensitive(text, "null")) {
       return Status::Invalid("the directory '", directory,
                              "' means null to DuckDB and text to pyarrow; rename its value to ",
-                             kNullValue, " for null, or escape a letter for text, or ", kRemedy);
+                             kNullPartitionValue, " for null, or escape a letter for text, or ",
+                             kRemedy);
     }
     PartitionColumn column{.name = arrow::util::UriUnescape(directory.substr(0, separator))};
-    if (text != kNullValue) column.value = arrow::util::UriUnescape(text);
+    if (text != kNullPartitionValue) column.value = arrow::util::UriUnescape(text);
     const auto earlier = std::ranges::find(columns, column.name, &PartitionColumn::name);
     if (earlier == columns.end()) {
       columns.push_back(std::move(column));
@@ -161,39 +155,6 @@ Result<std::vector<PartitionColumn>> ParsePartitionColumns(const std::filesystem
     }
   }
   return columns;
-}
-
-Result<std::vector<std::string>> ListPartitionedFiles(
-    const std::filesystem::path& directory,
-    const std::function<bool(const std::filesystem::path&)>& has_own_listing) try {
-  std::vector<std::string> paths;
-  const auto is_partition = [](const std::filesystem::directory_entry& entry) {
-    return IsPartitionName(entry.path().filename().native()) && entry.is_directory();
-  };
-  if (!std::filesystem::is_directory(directory) ||
-      std::ranges::none_of(std::filesystem::directory_iterator(directory), is_partition)) {
-    return paths;
-  }
-  for (std::filesystem::recursive_directory_iterator entry(
-           directory, std::filesystem::directory_options::follow_directory_symlink);
-       entry != std::default_sentinel; ++entry) {
-    if (entry->path().filename() == "_delta_log" || entry->path().filename() == ".hoodie") {
-      return Status::Invalid("'", directory.string(),
-                             "' holds a Delta Lake or Hudi table, whose files include deleted "
-                             "rows; write its current rows to plain files first");
-    }
-    if (IsAuxiliary(*entry)) {
-      entry.disable_recursion_pending();
-    } else if (!entry->is_directory() || has_own_listing(entry->path())) {
-      entry.disable_recursion_pending();
-      paths.push_back(entry->path());
-    }
-  }
-  if (paths.empty()) return Status::Invalid("'", directory.string(), "' has no data files");
-  std::ranges::sort(paths);
-  return paths;
-} catch (const std::filesystem::filesystem_error& error) {
-  return Status::Invalid(error.what());
 }
 
 std::unique_ptr<BlockReader> AddPartitionColumns(std::unique_ptr<BlockReader> reader,

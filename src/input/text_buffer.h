@@ -13,8 +13,8 @@
 
 namespace buftree {
 
-// The unparsed part of a text stream. A newline is added at the end of the stream, so that the last
-// line is like any other.
+// The unparsed part of a text stream. A last line without a newline gets one, so that it is like
+// any other.
 class TextBuffer {
  public:
   // No row of a valid record is longer, even with every byte escaped.
@@ -29,7 +29,9 @@ class TextBuffer {
     text_.erase(0, std::exchange(consumed_size_, 0));
     ARROW_ASSIGN_OR_RAISE(const Bytes bytes, stream_->Read(kMiB));
     is_at_end_ = bytes->size() == 0;
-    text_.append(is_at_end_ ? "\n" : ViewBytes(bytes));
+    text_.append(ViewBytes(bytes));
+    if (!is_at_end_) last_byte_ = text_.back();
+    if (is_at_end_ && last_byte_ != '\n') text_ += '\n';
     return Status::OK();
   }
 
@@ -38,11 +40,15 @@ class TextBuffer {
   std::string_view text() const { return std::string_view(text_).substr(consumed_size_); }
   bool is_at_end() const { return is_at_end_; }
 
+  // Whether the stream has ended, and not with a line end.
+  bool EndsWithinLine() const { return is_at_end_ && last_byte_ != '\n' && last_byte_ != '\r'; }
+
  private:
   std::shared_ptr<arrow::io::InputStream> stream_;
   std::string text_;
   size_t consumed_size_ = 0;
   bool is_at_end_ = false;
+  char last_byte_ = 0;
 };
 
 }  // namespace buftree

@@ -50,32 +50,6 @@ arrow::csv::WriteOptions ChooseCsvOptions(const arrow::Schema& schema) {
   return options;
 }
 
-// Readers skip a line of only delimiters, or an empty one. So a row of only nulls gets "" in a
-// column that does not hold strings, where it means null too.
-Status WriteCsvRows(const arrow::RecordBatch& rows, arrow::ipc::RecordBatchWriter& writer,
-                    arrow::io::OutputStream& output) {
-  const arrow::ArrayVector& columns = rows.columns();
-  const auto quoted_column = std::ranges::find_if(
-      columns, [](const auto& column) { return !arrow::is_base_binary_like(column->type_id()); });
-  const auto has_nulls = [](const auto& column) { return column->null_count() > 0; };
-  if (quoted_column == columns.end() || !std::ranges::all_of(columns, has_nulls)) {
-    return writer.WriteRecordBatch(rows);
-  }
-  std::string null_line = std::string(columns.size() - 1, ',') + '\n';
-  null_line.insert(static_cast<size_t>(quoted_column - columns.begin()), R"("")");
-  int64_t first_row = 0;
-  for (int64_t row = 0; row < rows.num_rows(); ++row) {
-    const auto is_null = [&](const auto& column) { return column->IsNull(row); };
-    if (!std::ranges::all_of(columns, is_null)) continue;
-    if (row > first_row) {
-      ARROW_RETURN_NOT_OK(writer.WriteRecordBatch(*rows.Slice(first_row, row - first_row)));
-    }
-    ARROW_RETURN_NOT_OK(output.Write(null_line));
-    first_row = row + 1;
-  }
-  return writer.WriteRecordBatch(*rows.Slice(first_row));
-}
-
 }  // namespace
 
 Result<std::unique_ptr<PartWriter>> PartWriter::Create(const std::filesystem::path& path,
@@ -107,7 +81,7 @@ Status PartWriter::WriteRows(const arrow::RecordBatch& rows) {
   description_.row_count += rows.num_rows();
   if (path_.extension() != ".csv") return AddPathToError(writer_->WriteRecordBatch(rows));
   ARROW_ASSIGN_OR_RAISE(const auto csv_rows, PrepareCsvRows(rows));
-  return AddPathToError(WriteCsvRows(*csv_rows, *writer_, *output_));
+  return AddPathToError(writer_->WriteRecordBatch(*csv_rows));
 }
 
 Result<std::unique_ptr<AtomicFile>> PartWriter::Finish() {

@@ -1,17 +1,20 @@
 """`sort` keeps every value of its files and orders by value, or names what prevents that."""
 
 import bz2
+import gzip
 import io
 import itertools
 import json
-from datetime import UTC, datetime
+import subprocess
+from datetime import UTC, date, datetime
 from decimal import Decimal
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import run_buftree
+from local_cluster import BINARY, TIMEOUT_SECONDS, run_buftree
 
 import buftree
 
@@ -349,3 +352,77 @@ def test_nested_json_is_ignored_at_any_depth_or_refused(tmp_path):
 )
 def test_json_that_would_lose_a_value_is_refused(tmp_path, text, message):
     assert message in _get_error(tmp_path, [text], "--ignore-column", "x")
+
+
+def _sort_standard_input(directory, **options):
+    command = [BINARY, "sort", "-", "--key=k", "--no-cluster", "--overwrite", "--output", directory]
+    return subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS, **options)
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress])
+@pytest.mark.parametrize("row_count", [1, 500_000])
+def test_piped_csv_that_ends_within_a_line_is_refused(tmp_path, encode, row_count):
+    text, output_directory = b"k,v\n" + b"1,12345\n" * row_count, tmp_path / "sorted"
+    process = _sort_standard_input(output_directory, input=encode(text[:-3]))
+    assert process.returncode == 2
+    assert b"'1,123'" in process.stderr
+    assert _sort_standard_input(output_directory, input=encode(text)).returncode == 0
+    (tmp_path / "input").write_bytes(encode(text[:-1]))
+    with (tmp_path / "input").open() as file:
+        assert _sort_standard_input(output_directory, stdin=file).returncode == 0
+    assert pq.read_table(output_directory)["v"].to_pylist() == [12345] * row_count
+
+
+@pytest.mark.parametrize(
+    "footer",
+    [
+        {"org.apache.spark.version": "3.5.1", "org.apache.spark.legacyDateTime": ""},
+        {"org.apache.spark.version": "2.4.8"},
+        {"writer.date.proleptic": "false"},
+    ],
+)
+def test_times_that_differ_in_the_legacy_calendar_are_refused(tmp_path, footer):
+    for early_value, late_value in (
+        (date(1582, 10, 14), date(1582, 10, 15)),
+        ([{"day": date(1, 1, 1)}], [{"day": date(2024, 1, 31)}, None]),
+        (datetime(1899, 12, 31), datetime(1900, 1, 1)),
+    ):
+        early_rows, late_rows = _make_table(early_value), _make_table(late_value)
+        assert "CORRECTED" in _get_error(tmp_path, [early_rows.replace_schema_metadata(footer)])
+        rows = _sort_inputs(tmp_path, [early_rows, late_rows.replace_schema_metadata(footer)])
+        assert rows["v"].to_pylist() == [early_value, late_value]
+
+
+def test_error_for_32_bit_deltas_of_duckdb_names_the_option(tmp_path):
+    query = "SELECT k, (hash(k) >> 32)::UINTEGER AS address FROM range(5000) keys(k)"
+    duckdb.connect().execute(f"COPY ({query}) TO '{tmp_path}/in.parquet' (PARQUET_VERSION V2)")
+    assert "PARQUET_VERSION V2" in _get_error(tmp_path, [(tmp_path / "in.parquet").read_bytes()])
+
+
+def test_rounded_float_key_deletes_no_other_record(client, table):
+    rows = pa.table({"id": [2**53, 2**53 + 1]})
+    client.create_table(table, rows.schema, ["id"])
+    client.submit(table, rows)
+    with pytest.raises(buftree.InvalidInputError, match="may be a rounded integer"):
+        client.submit(table, pa.table({"op": ["delete"], "id": [float(2**53 + 1)]}))
+    assert client.execute(table, pa.table({"op": ["range"]}))["id"] == rows["id"]
+
+
+@pytest.mark.parametrize("url", ["nosuchscheme://bucket/output", "nosuchscheme:/output"])
+def test_url_does_not_become_a_local_directory(cluster, client, table, tmp_path, monkeypatch, url):
+    monkeypatch.chdir(tmp_path)
+    client.create_table(table, pa.schema({"k": pa.int64()}), ["k"])
+    (tmp_path / "input").write_text("k\n1\n")
+    for command in (
+        ("sort", "input", "--key=k", "--output"),
+        ("export", table, "--output"),
+        ("export", table, "--resume", "--output"),
+        ("submit", table, "input", "--results"),
+    ):
+        assert "is a URL" in cluster.run(*command, url, expected_exit_code=2).stderr
+    assert list(tmp_path.iterdir()) == [tmp_path / "input"]
+
+
+def test_line_end_between_two_chunks_adds_no_null(tmp_path):
+    rows = _sort_inputs(tmp_path, ["k\r\n" + "1\r\n" * 2_000_000])
+    assert (rows.num_rows, rows["k"].null_count) == (2_000_000, 0)

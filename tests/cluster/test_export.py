@@ -201,6 +201,7 @@ def test_submitting_an_export_restores_the_table(
 
     path = tmp_path / parts[0]["file"]
     path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"Parquet-cpp"))
+    client.drop_table(table)
     assert "is damaged" in cluster.run("submit", table, tmp_path, expected_exit_code=2).stderr
     (tmp_path / "_manifest.json").unlink()
     output = cluster.run("submit", table, tmp_path, expected_exit_code=2)

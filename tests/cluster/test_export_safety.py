@@ -307,7 +307,7 @@ def test_writers_of_an_empty_table_agree_on_its_part(
             wait_until(lambda: second.poll() is not None or _is_blocked(second), second.poll)
             first.send_signal(signal.SIGCONT)
             assert (_wait_for_error(first), _wait_for_error(second)) == ("", "")
-    cluster.run("submit", table, directory)
+    cluster.run("submit", f"{table}_restored", directory)
 
 
 @with_each_writer
@@ -429,6 +429,7 @@ def test_exports_in_partition_directories_are_checked(
     assert read_export(client, f"{table}_restored")["id"].to_pylist() == [1, 2]
     path = next(tmp_path.glob("id=2/part-*"))
     path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"Parquet-cpp"))
+    client.drop_table(f"{table}_restored")
     assert "is damaged" in cluster.run(*restore, expected_exit_code=2).stderr
 
 
@@ -438,10 +439,10 @@ def test_restore_needs_neither_the_lock_nor_a_descriptor_per_directory(
     _load_table(cluster, table, _ROWS[:1])
     cluster.run("export", table, "--output", tmp_path)
     with _lock_path(tmp_path, fcntl.LOCK_EX):
-        cluster.run("submit", table, tmp_path)
-    # The missing file ends the command once every directory is listed.
-    arguments = ["submit", table, tmp_path / "missing", *[tmp_path] * 600]
+        cluster.run("submit", f"{table}_restored", tmp_path)
+    # The repeated export ends the command once every directory is listed.
+    arguments = ["submit", table, *[tmp_path] * 600]
     command = ["prlimit", "--nofile=512", BINARY, *arguments, "--cluster", cluster.directory]
     process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-    assert "missing" in process.stderr
+    assert "would be merged" in process.stderr
     assert "Too many open files" not in process.stderr

@@ -130,11 +130,55 @@ def test_a_directory_has_a_decimal_point(tmp_path: Path, options: tuple[str, ...
     assert rows["amount"].to_pylist() == [2.5, 2.5]
 
 
-def test_a_transaction_log_is_refused(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("log_path", "format_name"),
+    [
+        ("_delta_log/0.json", "Delta Lake"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("_spark_metadata/0", "Spark Structured Streaming"),
+        ("metadata/v1.metadata.json", "Iceberg"),
+        ("manifest/manifest-list-1a-0", "Paimon"),
+    ],
+)
+def test_no_part_of_a_table_with_a_transaction_log_is_read(
+    cluster: LocalCluster, table: str, tmp_path: Path, log_path: str, format_name: str
+) -> None:
     dataset = _write_dataset(tmp_path / "dataset", "parquet")
-    (dataset / "_delta_log").mkdir()
-    options = ("--key=id", "--output", tmp_path / "out")
-    assert "Delta Lake" in run_buftree("sort", dataset, *options, expected_exit_code=2).stderr
+    (dataset / log_path).parent.mkdir()
+    (dataset / log_path).touch()
+    (tmp_path / "link").symlink_to(dataset / "country=DE")
+    for path in dataset, dataset / "country=DE", tmp_path / "link", next(dataset.rglob("part-*")):
+        for command in ("sort", "--key=id", "--output", tmp_path / "out"), ("submit", table):
+            assert format_name in cluster.run(*command, path, expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["hour=8/a", "hour=9/a", "hour=10/a", "hour=__HIVE_DEFAULT_PARTITION__/a"],
+        ["rate=-10/a", "rate=-2/a", "rate=1.25/a", "rate=1.5/a"],
+        ["day=2024-9-30/hour=9/a", "day=2024-9-30/hour=10/a", "day=2024-10-1/hour=0/a"],
+        ["day=31.12.2023/a", "day=30.01.2024/a"],
+        ["week=W9/a", "week=W10/data_2", "week=W10/data_10"],
+        ["log=1/0019", "log=1/001a", "log=1/0020"],
+    ],
+)
+def test_files_are_applied_in_the_order_of_their_values(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path, names: list[str]
+) -> None:
+    client.create_table(table, pa.schema({"id": pa.int64(), "version": pa.int64()}), ["id"])
+    for version, name in enumerate(names):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(f"id,version\n1,{version}\n")
+    lines = cluster.run("submit", table, tmp_path).stdout.splitlines()
+    assert [json.loads(line)["file"] for line in lines] == [str(tmp_path / name) for name in names]
+    assert read_export(client, table)["version"].to_pylist() == [len(names) - 1]
+
+
+def test_ambiguous_dates_give_no_order(cluster: LocalCluster, table: str, tmp_path: Path) -> None:
+    (tmp_path / "day=01%2F02%2F2024").mkdir()
+    (tmp_path / "day=01%2F02%2F2024" / "part.csv").write_text("id\n1\n")
+    assert "--date-order" in cluster.run("submit", table, tmp_path, expected_exit_code=2).stderr
 
 
 def test_submit_names_a_directory_that_is_no_column(

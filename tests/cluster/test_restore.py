@@ -107,3 +107,37 @@ def test_timestamp_that_parquet_cannot_store_is_not_inserted(client, table, name
     with pytest.raises(buftree.InvalidInputError, match=f"row 1, column '{name}'"):
         client.submit(table, rows)
     client.submit(table, rows.append_column("op", [["insert", "delete"]]))
+
+
+def test_restore_merges_with_no_other_records(cluster, client, table, tmp_path):
+    backup, copy = tmp_path / "backup" / "day=1", f"{table}_copy"
+    _export_rows(cluster, client, table, backup, pa.table({"id": [1]}), ["id"])
+    client.submit(table, pa.table({"op": ["delete", "insert"], "id": [1, 2]}))
+    cluster.run("export", table, "--output", backup.with_name("day=2"))
+    (tmp_path / "rows.csv").write_text("id\n3\n")
+    for arguments in (
+        (table, backup),
+        (copy, backup, backup.with_name("day=2")),
+        (copy, backup.parent),
+        (copy, tmp_path / "rows.csv", backup),
+    ):
+        assert "would be merged" in cluster.run("submit", *arguments, expected_exit_code=2).stderr
+    assert _read_table(cluster, table, tmp_path / "refused") == {"id": [2]}
+
+    for _ in range(2):
+        cluster.run("submit", copy, backup, tmp_path / "rows.csv", "--session", table)
+    assert _read_table(cluster, copy, tmp_path / "restored") == {"id": [1, 3]}
+    cluster.run("submit", table, *backup.glob("*.parquet"))
+    assert _read_table(cluster, table, tmp_path / "merged") == {"id": [1, 2]}
+
+
+def test_restore_of_a_range_needs_only_that_range_to_be_empty(cluster, client, table, tmp_path):
+    rows = pa.table({"shop": [1, 2], "id": [1, 1]})
+    client.create_table(table, rows.schema, ["shop", "id"])
+    client.submit(table, rows)
+    cluster.run("export", table, "--range=shop=1", "--output", tmp_path / "backup")
+    restore = ("submit", table, tmp_path / "backup")
+    assert "in its range" in cluster.run(*restore, expected_exit_code=2).stderr
+    client.submit(table, rows[:1].append_column("op", [["delete"]]))
+    cluster.run(*restore)
+    assert _read_table(cluster, table, tmp_path / "restored") == rows.to_pydict()

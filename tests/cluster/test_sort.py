@@ -12,7 +12,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from csv_round_trip import sort_through_csv
 from local_cluster import BINARY, LocalCluster, run_buftree, wait_until
 
 import buftree
@@ -257,14 +256,3 @@ def test_python_sort(client: buftree.Client, key: str) -> None:
     with pytest.raises(buftree.InvalidInputError, match="absent"):
         client.sort(rows, ["absent"])
     assert not _list_sort_tables(client)
-
-
-@pytest.mark.parametrize(
-    "columns",
-    [
-        {"id": [1, None, None]},
-        {"id": ["a", None, None, None, None], "count": [1, None, 3, None, 4]},
-    ],
-)
-def test_rows_of_only_nulls_are_read_back_from_csv(tmp_path: Path, columns: dict) -> None:
-    assert sort_through_csv(tmp_path, pa.table(columns)).to_pydict() == columns

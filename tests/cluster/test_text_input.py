@@ -127,8 +127,8 @@ def test_only_a_column_that_is_read_as_numbers_decides_the_separator(sorter, sub
     assert sorter.read(content)["amount"] == [Decimal("1.2"), 950]
     assert "is ambiguous" in sorter.get_error(content, "--text-column", "note")
     assert "is ambiguous" in submitter.get_error(content)
-    assert submitter.read(content, "--ignore-column", "note")["amount"] == [Decimal("1.2"), 950]
-    assert submitter.read("id;amount\n01.0;1.200\n")["amount"] == [Decimal("1.2"), 950]
+    assert "is ambiguous" in submitter.get_error(content, "--ignore-column", "note")
+    assert submitter.read("id;amount\n01.0;1.200\n2;950\n")["amount"] == [Decimal("1.2"), 950]
 
 
 def test_a_point_in_a_column_with_text_contradicts_the_comma_of_another_file(sorter):
@@ -237,10 +237,34 @@ def test_a_fraction_of_a_minute_is_not_read_as_seconds(sorter, time):
     assert "not a supported date" in sorter.get_error(f'id\n"{time}"\n')
 
 
-def test_rows_of_numbers_above_the_header_are_not_titles(command):
-    table = "id,note,amount\n3,a,4\n"
-    assert "rows above the header" in command.get_error("1,2.5\n2,-3\n" + table)
-    assert command.read("2024\nPage,1\n31.01.2024,12:00\n" + table)["id"] == [3]
+def test_rows_above_the_header_are_not_titles(command):
+    for rows in (
+        "1,2.5\n2,-3\n",
+        "1,2024-01-01\n",
+        "1,Ann\n\n",
+        "1;Ann\n",
+        "1\n2\n",
+        "A17,shop\n\n",
+        "Ann,shop\nBob,cafe\n",
+        "31.01.2024,12:00\n\n",
+    ):
+        assert "rows above the header" in command.get_error(rows + "id,note,amount\n3,a,4\n"), rows
+
+
+def test_titles_are_skipped(command):
+    for titles in (
+        "Report 2024\n",
+        "Payments, January 2024\n",
+        "# Exported: 2024-01-31,12:00\n",
+        "Page,1\nExported,31.01.2024\n\n",
+        "Payments,,\n,,\n",
+    ):
+        assert command.read(titles + "id,note,amount\n3,a,4\n")["id"] == [3], titles
+
+
+def test_an_ignored_column_does_not_decide_the_separator(command):
+    text = "id;amount;version\n1;1.200;3.5\n2;15.000;4.1\n"
+    assert "is ambiguous" in command.get_error(text, "--ignore-column=version")
 
 
 def test_rows_with_decimal_commas_above_the_header_are_not_titles(command):
@@ -249,7 +273,7 @@ def test_rows_with_decimal_commas_above_the_header_are_not_titles(command):
 
 def test_rows_of_quoted_blanks_are_kept(sorter):
     rows = sorter.read('"id","note"\n"b","x"\n" "," "\n,\n"",""\n')
-    assert rows == {"id": ["", " ", "b"], "note": ["", " ", "x"]}
+    assert rows == {"id": ["", " ", "b", None], "note": ["", " ", "x", None]}
 
 
 @pytest.mark.parametrize("keys", [["", "01", "a"], ["1", "2", "3"]])

@@ -37,7 +37,9 @@ def _decode_message(proto_path: str, type_name: str, message: bytes) -> str:
 def read_tree_checkpoint(node_directory: Path) -> str:
     records = _parse_records((node_directory / "tree-manifest").read_bytes())
     *_, record = (record for record in records if record.startswith(_CHECKPOINT_TAG))
-    return _decode_message("tree/storage/manifest.proto", "buftree.tree.stored.ManifestRecord", record)
+    return _decode_message(
+        "tree/storage/manifest.proto", "buftree.tree.stored.ManifestRecord", record
+    )
 
 
 def read_node_checkpoint(node_directory: Path) -> str:

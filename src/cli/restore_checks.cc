@@ -1,0 +1,99 @@
+#include "cli/restore_checks.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+#include <string_view>
+
+#include "input/column_names.h"
+#include "input/partition_columns.h"
+#include "input/restore_key.h"
+
+namespace buftree {
+namespace {
+
+constexpr std::string_view kRemedy = "; if that is intended, name its parts instead";
+
+Status CheckSchemas(const RestoredExport& restored, const TableDescription& table,
+                    const TableSchema& schema, const InputOptions& options) {
+  if (restored.selection.contains("columns") && restored.schema != table.schema) {
+    return Status::Invalid(
+        "'", restored.directory,
+        "' was exported with --columns, and would set the other columns of table '", table.name,
+        "' to null", kRemedy);
+  }
+  ARROW_ASSIGN_OR_RAISE(const auto exported_schema, TableSchema::Parse(restored.schema.dump()));
+  const Status status = CheckRestoreKeepsKeysDistinct(exported_schema, schema, options);
+  if (status.ok()) return status;
+  return Status::Invalid("records of '", restored.directory,
+                         "' could replace each other in table '", table.name, "', because ",
+                         status.message(), kRemedy);
+}
+
+// Whether the path of the export adds a key column, which sets its records apart from others.
+Result<bool> IsKeyedByPartition(const RestoredExport& restored, const TableSchema& schema,
+                                const InputOptions& options) {
+  if (!restored.is_partition || options.ignores_partitions) return false;
+  ARROW_ASSIGN_OR_RAISE(const auto columns,
+                        ParsePartitionColumns(std::filesystem::path(restored.directory) / ""));
+  return std::ranges::any_of(columns, [&](const PartitionColumn& column) {
+    const auto index = ResolveColumnName(column.name, options).and_then([&](const auto& name) {
+      return FindColumnName(name, schema.GetArrowSchema()->field_names());
+    });
+    return index && std::ranges::contains(schema.GetKeyIndices(), static_cast<int>(*index));
+  });
+}
+
+Result<bool> HasRecords(const Client& client, const std::string& table,
+                        const ExportSelection& selection) {
+  ARROW_ASSIGN_OR_RAISE(const auto snapshot,
+                        TableExport::Begin(client, table, std::nullopt, {}, selection));
+  bool has_records = false;
+  for (const std::string& ticket : snapshot->pin().tickets) {
+    const Status status = snapshot->ReadRows(ticket, [&](const auto&, const auto&) {
+      has_records = true;
+      return Status::Cancelled("one record suffices");
+    });
+    if (has_records) break;
+    ARROW_RETURN_NOT_OK(status);
+  }
+  return has_records;
+}
+
+}  // namespace
+
+Status CheckRestores(const Client& client, const TableDescription& table,
+                     const std::vector<RestoredExport>& exports, const InputOptions& options,
+                     size_t saved_file_count) {
+  ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema.dump()));
+  // Of the earlier exports. An empty selection stands for all keys.
+  std::set<ExportSelection> restored_ranges;
+  size_t restored_part_count = 0;
+  for (const RestoredExport& restored : exports) {
+    ARROW_RETURN_NOT_OK(CheckSchemas(restored, table, schema, options));
+    const bool follows_other_files = restored.first_file_index > restored_part_count;
+    restored_part_count += restored.part_count;
+    ARROW_ASSIGN_OR_RAISE(const bool is_keyed, IsKeyedByPartition(restored, schema, options));
+    if (is_keyed) continue;
+    ExportSelection range = restored.selection;
+    range.erase("columns");
+    const bool overlaps = (range.empty() && !restored_ranges.empty()) ||
+                          restored_ranges.contains({}) || !restored_ranges.insert(range).second;
+    if (follows_other_files || overlaps) {
+      return Status::Invalid("the export '", restored.directory,
+                             "' would be merged with the records of the files before it", kRemedy);
+    }
+    // The earlier run has made this check before it saved a file.
+    if (saved_file_count > 0) continue;
+    if (restored.schema["key"] != table.schema["key"]) range.clear();
+    ARROW_ASSIGN_OR_RAISE(const bool has_records, HasRecords(client, table.name, range));
+    if (!has_records) continue;
+    return Status::Invalid("the export '", restored.directory,
+                           "' would be merged with the records that table '", table.name, "' has",
+                           range.empty() ? "" : " in its range", kRemedy,
+                           ". To restore it, name a new table or drop this one");
+  }
+  return Status::OK();
+}
+
+}  // namespace buftree

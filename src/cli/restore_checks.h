@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "base/status.h"
+#include "client/client.h"
+#include "client/table_export.h"
+#include "input/input_options.h"
+
+namespace buftree {
+
+// An export among the arguments of `submit`.
+struct RestoredExport {
+  std::string directory;
+  nlohmann::json schema;
+  ExportSelection selection;
+  // Among the files of the command.
+  size_t first_file_index = 0;
+  size_t part_count = 0;
+  // Whether its path adds columns.
+  bool is_partition = false;
+};
+
+// Returns Invalid unless restoring `exports` leaves `table` with exactly their records in their key
+// ranges. An earlier run of the command has saved its first `saved_file_count` files.
+Status CheckRestores(const Client& client, const TableDescription& table,
+                     const std::vector<RestoredExport>& exports, const InputOptions& options,
+                     size_t saved_file_count);
+
+}  // namespace buftree

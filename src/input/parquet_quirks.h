@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include <arrow/type_fwd.h>
+#include <parquet/type_fwd.h>
+
+#include "base/status.h"
+
+namespace buftree {
+
+// Where the program that wrote a Parquet file departs from what Arrow's reader assumes.
+class ParquetWriterQuirks {
+ public:
+  explicit ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata);
+
+  // Returns `rows` of the file, or Invalid if one of their dates or timestamps means another one in
+  // the writer's calendar. Adds the likely cause to an error in `rows`.
+  Result<std::shared_ptr<arrow::RecordBatch>> CheckRows(
+      Result<std::shared_ptr<arrow::RecordBatch>> rows) const;
+
+ private:
+  bool HasAmbiguousTime(const arrow::ArrayData& values) const;
+
+  std::shared_ptr<parquet::FileMetaData> metadata_;
+  // Whether these are in the hybrid Julian and Gregorian calendar.
+  bool has_hybrid_dates_ = false;
+  bool has_hybrid_timestamps_ = false;
+};
+
+}  // namespace buftree

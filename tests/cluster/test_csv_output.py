@@ -1,0 +1,65 @@
+"""The CSV output of `sort` is read back with every row and value."""
+
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from local_cluster import run_buftree
+
+
+def _sort_file(path: Path, output_directory: Path, extension: str, key: str = "id") -> Path:
+    run_buftree("sort", path, "--key", key, "--output", output_directory, "--format", extension)
+    (part_path,) = output_directory.glob("part-*")
+    return part_path
+
+
+def _write_csv_part(directory: Path, rows: pa.Table) -> Path:
+    pq.write_table(rows, directory / "rows.parquet")
+    return _sort_file(directory / "rows.parquet", directory / "csv", "csv")
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"id": [1, 2, 3], "code": ["10", "NA", "1.50"], "flag": ["true", "TRUE", None]},
+        {"id": ["10", "9", "x"], "day": ["01/02/2024", "", " 2024-01-31"]},
+        {"id": [Decimal("1.200")], "price": ["0,5 €"], "day": [date(2024, 1, 31)]},
+        {"id": pa.array([1, 2], pa.int8()), "ratio": [0.1, float("inf")], "data": [b"1", None]},
+        {"id": [datetime(2024, 1, 31, tzinfo=UTC)], "ratio": pa.array([1e20], pa.float32())},
+    ],
+)
+def test_part_is_read_with_the_types_of_its_manifest(tmp_path: Path, columns: dict) -> None:
+    part_path = _write_csv_part(tmp_path, pa.table(columns))
+    assert _sort_file(part_path, tmp_path / "again", "csv").read_text() == part_path.read_text()
+    assert pq.read_table(_sort_file(part_path, tmp_path / "typed", "parquet")) == pa.table(columns)
+
+
+@pytest.mark.parametrize("has_manifest", [True, False])
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"id": [1, None, None]},
+        {"id": ["", "a", None, None]},
+        {"id": ["a", None, None], "note": ["", None, "b"]},
+        {"id": ["a", None], "count": pa.nulls(2, pa.int64())},
+        {"id": ["a", None, None, None, None], "count": [1, None, 3, None, 4]},
+    ],
+)
+def test_rows_of_only_nulls_are_read_back(
+    tmp_path: Path, columns: dict, has_manifest: bool
+) -> None:
+    path = _write_csv_part(tmp_path, pa.table(columns))
+    if not has_manifest:
+        path = path.rename(tmp_path / "rows.csv")
+    rows = pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet"))
+    assert rows.to_pydict() == pa.table(columns).to_pydict()
+
+
+def test_truncated_part_is_refused(tmp_path: Path) -> None:
+    path = _write_csv_part(tmp_path, pa.table({"id": [1, 2]}))
+    path.write_text(path.read_text().removesuffix("2\n"))
+    arguments = ("sort", path, "--key=id", "--output", tmp_path / "sorted")
+    assert "was written with" in run_buftree(*arguments, expected_exit_code=2).stderr
