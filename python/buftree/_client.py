@@ -48,10 +48,8 @@ class Client:
 
     def _call_fenced_action(self, action: str, **body: object) -> JsonObject:
         """Calls `action` with a revision, so that no copy of the request undoes a later one."""
-        # A gateway before 0.3.0 has no revisions. A denied token is denied again below.
-        with contextlib.suppress(InvalidInputError):
-            body["revision"] = self._gateways.call_action("get_revision")["revision"]
-        return self._gateways.call_action(action, **body)
+        revision = self._gateways.call_action("get_revision")["revision"]
+        return self._gateways.call_action(action, revision=revision, **body)
 
     def create_table(self, table: str, schema: pa.Schema, key: Sequence[str]) -> None:
         """Succeeds without a change if `table` exists with the same columns and key."""
@@ -314,7 +312,7 @@ class Client:
         return _export_directory.export_table(
             self._gateways,
             table,
-            Path(output_directory),
+            _export_directory.parse_output_directory(output_directory),
             sequence,
             format_export_selection(columns, key_range),
             resume,

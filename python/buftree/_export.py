@@ -1,7 +1,6 @@
 """Reads a pinned snapshot of a table."""
 
 import os
-from pathlib import Path
 from typing import Self
 
 import pyarrow as pa
@@ -40,7 +39,7 @@ class Export:
 
         `output_directory` must be empty or absent. Returns the manifest.
         """
-        directory = Path(output_directory)
+        directory = _export_directory.parse_output_directory(output_directory)
         return _export_directory.write_pinned_export(
             self._gateways, directory, self._table, self._pin, self.schema, thread_count
         )

@@ -3,6 +3,8 @@
 import contextlib
 import fcntl
 import functools
+import os
+import re
 import threading
 import uuid
 from collections.abc import Iterator
@@ -23,6 +25,15 @@ DEFAULT_PART_BYTES = 512 << 20
 DEFAULT_RESUME_TIMEOUT_SECONDS = 3600
 
 _MANIFEST_VERSION = 1
+# One slash suffices, because Path collapses two.
+_URL_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:/")
+
+
+def parse_output_directory(output_directory: str | os.PathLike[str]) -> Path:
+    text = os.fspath(output_directory)
+    if _URL_SCHEME.match(text):
+        raise InvalidInputError(f"output_directory {text!r} is a URL, not a local or mounted path")
+    return Path(text)
 
 
 def export_table(
@@ -142,7 +153,7 @@ def _check_is_of_cluster(gateways: GatewayPool, manifest: JsonObject) -> None:
     """Raises InvalidInputError if the table has other rows as of the manifest's sequence number."""
     table, table_id, lineage = manifest["table"], manifest.get("table_id"), manifest.get("lineage")
     try:
-        actual_id = gateways.call_action("describe_table", table=table).get("table_id")
+        actual_id = gateways.call_action("describe_table", table=table)["table_id"]
     except BuftreeError:
         # A complete export needs neither the cluster nor its table.
         return
@@ -151,13 +162,9 @@ def _check_is_of_cluster(gateways: GatewayPool, manifest: JsonObject) -> None:
         raise InvalidInputError(f"{message} another cluster, or from before it was created again")
     if not lineage:
         return
-    try:
-        reply = gateways.call_action(
-            "check_lineage", table=table, sequence=manifest["sequence"], lineage=lineage
-        )
-    except InvalidInputError:
-        # A gateway up to 0.3.1 lacks the action.
-        return
+    reply = gateways.call_action(
+        "check_lineage", table=table, sequence=manifest["sequence"], lineage=lineage
+    )
     if not reply["has_batches"]:
         raise InvalidInputError(
             f"{message} a copy of this cluster that may have taken other batches"

@@ -22,7 +22,7 @@ class ExportPin:
     selection: JsonObject
     # See TableInfo.id.
     table_id: str | None
-    # For check_lineage. Empty from a gateway up to 0.3.1.
+    # For check_lineage.
     lineage: str = ""
 
     @classmethod
@@ -46,13 +46,13 @@ class ExportPin:
             metadata["sequence"],
             tickets,
             selection,
-            metadata.get("table_id"),
-            metadata.get("lineage", ""),
+            metadata["table_id"],
+            metadata["lineage"],
         ), info.schema
 
     def is_of_table(self, description: JsonObject) -> bool:
         """`description` is a reply to describe_table."""
-        return not self.table_id or self.table_id == description.get("table_id")
+        return not self.table_id or self.table_id == description["table_id"]
 
     def is_live(self) -> bool:
         """False if the pin has ended, or if its id belongs to another snapshot than its tickets."""

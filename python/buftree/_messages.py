@@ -16,6 +16,8 @@ _MESSAGE_BYTES = 1 << 20
 _DECODED_SLICE_ROW_COUNT = 1 << 14
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 _PLAIN_REPLACEMENTS = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
+# By bit width. From this magnitude on, several integers round to one float.
+_EXACT_INTEGER_LIMITS = {16: 2.0**11, 32: 2.0**24, 64: 2.0**53}
 
 
 def open_reader(data: ArrowData) -> pa.RecordBatchReader:
@@ -90,10 +92,28 @@ def _has_values_of_text(converted: pa.Array, text: pa.Array) -> bool:
     )
 
 
+def _check_floats_are_exact(column: pa.Array, field: pa.Field) -> None:
+    """Applies the gateway's rule for floats, which it cannot see after a conversion here."""
+    column = _get_storage(column)
+    if pa.types.is_dictionary(column.type):
+        column = column.dictionary_decode()
+    if not pa.types.is_floating(column.type):
+        return
+    values = column.cast(pa.float64())
+    limit = _EXACT_INTEGER_LIMITS[column.type.bit_width]
+    if large_values := values.filter(pc.greater_equal(pc.abs(values), limit)):
+        raise InvalidInputError(
+            f"column {field.name!r} has the {column.type} {large_values[0]}, which may be a "
+            f"rounded integer, but the type {field.type} in the reader's schema"
+        )
+
+
 def _convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
     """A reader of Python may yield other types than its schema has, and a safe cast may round."""
     if column.type == field.type or pa.types.is_null(column.type):
         return column
+    if pa.types.is_integer(field.type) or pa.types.is_decimal(field.type):
+        _check_floats_are_exact(column, field)
     with contextlib.suppress(pa.ArrowException, decimal.InvalidOperation):
         converted = column.cast(field.type)
         # Text has many spellings for one value.

@@ -34,7 +34,7 @@ class TableInfo:
     name: str
     schema: pa.Schema
     key: tuple[str, ...]
-    # Differs for each table that is created, in any cluster. None from a gateway before 0.3.0.
+    # Differs for each table that is created, in any cluster.
     id: str | None = dataclasses.field(default=None, compare=False, repr=False, kw_only=True)
 
 
@@ -95,10 +95,16 @@ def find_range_index_name(schema: pa.Schema) -> str | None:
     return None
 
 
-def parse_table_info(description: JsonObject) -> TableInfo:
-    key = tuple(description["schema"]["key"])
-    fields = [
+def parse_schema(schema: JsonObject) -> pa.Schema:
+    key = schema["key"]
+    return pa.schema(
         pa.field(column["name"], _parse_type(column["type"]), nullable=column["name"] not in key)
-        for column in description["schema"]["columns"]
-    ]
-    return TableInfo(description["table"], pa.schema(fields), key, id=description.get("table_id"))
+        for column in schema["columns"]
+    )
+
+
+def parse_table_info(description: JsonObject) -> TableInfo:
+    schema = description["schema"]
+    return TableInfo(
+        description["table"], parse_schema(schema), tuple(schema["key"]), id=description["table_id"]
+    )

@@ -12,7 +12,7 @@ from buftree._errors import BuftreeError, InvalidInputError
 from buftree._export_reader import StickyErrorIterator
 from buftree._messages import copy_messages, open_reader
 from buftree._parts import collect_tables
-from buftree._schema import format_schema, parse_table_info
+from buftree._schema import format_schema, parse_schema
 
 if TYPE_CHECKING:
     from buftree._client import Client
@@ -28,7 +28,7 @@ def open_sort(
     key = [key] if isinstance(key, str) else key
     if not key or any(rows.schema.get_field_index(name) < 0 for name in key):
         raise InvalidInputError(f"key {key!r} must name columns among {rows.schema.names}")
-    stored = parse_table_info({"table": "", "schema": format_schema(rows.schema, [])}).schema
+    stored = parse_schema(format_schema(rows.schema, []))
     output_schema = pa.schema(
         field if pa.types.is_timestamp(field.type) else stored_field
         for field, stored_field in zip(rows.schema, stored, strict=True)

@@ -67,6 +67,9 @@ def _generate_values(
             yield take_value()
 
     iterator = iter(batches)
+    # While both can run, the source and the consumer get equal time. So a slow consumer does not
+    # leave the cluster idle, and a slow source builds no backlog of values.
+    read_credit_seconds = 0.0
     while True:
         start_time = time.monotonic()
         try:
@@ -81,18 +84,15 @@ def _generate_values(
             with contextlib.suppress(GeneratorExit):
                 yield from deliver_pending_values()
             raise
+        read_credit_seconds = max(read_credit_seconds, 0) - (time.monotonic() - start_time)
         if batch is None:
             yield from deliver_pending_values()
         del batch
-        # While both can run, the consumer gets as much time as the last read took. So a slow
-        # consumer does not leave the cluster idle, and a slow source builds no backlog of values.
-        read_seconds = time.monotonic() - start_time
-        next_read_time = time.monotonic() + read_seconds
         while True:
             queue.wait_until(lambda: can_deliver() or can_read())
-            if not can_deliver():
+            if not can_deliver() or (can_read() and read_credit_seconds > 0):
                 break
+            start_time = time.monotonic()
             yield take_value()
-            if can_read() and time.monotonic() >= next_read_time:
-                break
+            read_credit_seconds = min(read_credit_seconds, 0) + time.monotonic() - start_time
     yield from deliver_pending_values()

@@ -21,11 +21,8 @@ class RecordingProxy(flight.FlightServerBase):
         self.address = f"127.0.0.1:{self.port}"
         self._gateway = flight.connect(f"grpc://{gateway_address}")
         self._bodies = {}
-        self.unknown_action = None
 
     def do_action(self, context, action):
-        if action.type == self.unknown_action:
-            raise pa.ArrowInvalid(f"invalid: unknown action '{action.type}'")
         self._bodies[action.type] = action.body.to_pybytes()
         return self._send_action(action.type)
 
@@ -91,13 +88,6 @@ def test_late_release_keeps_a_later_result(client, proxy, table, uses_python):
     proxy.repeat_action("release_pins")
     assert client.read_result(table, sequence)["id"].to_pylist() == [1]
     client.confirm_results([sequence])
-
-
-def test_python_creates_a_table_through_a_gateway_without_revisions(client, proxy, table):
-    proxy.unknown_action = "get_revision"
-    with buftree.connect(proxy.address) as proxied_client:
-        bulk_data.create_table(proxied_client, table)
-    assert client.describe_table(table).key == ("id",)
 
 
 def test_late_drain_does_not_undo_its_cancellation(private_cluster: LocalCluster):

@@ -54,7 +54,8 @@ class ScriptedGateway(flight.FlightServerBase):
         schema = {"columns": [{"name": "name", "type": "string"}], "key": ["name"]}
         replies = {
             "open_session": {"attempt": self._attempt, "next_counter": self.saved_count},
-            "describe_table": {"table": "names", "schema": schema},
+            "get_revision": {"revision": 1},
+            "describe_table": {"table": "names", "table_id": "1", "schema": schema},
         }
         return [json.dumps(replies.get(action.type, {})).encode()]
 
@@ -77,7 +78,7 @@ class ScriptedGateway(flight.FlightServerBase):
 
     def get_flight_info(self, context: object, descriptor: Any) -> flight.FlightInfo:
         endpoints = [flight.FlightEndpoint(b'{"from": "a"}', [])]
-        metadata = b'{"export": "1", "sequence": 5}'
+        metadata = b'{"export": "1", "sequence": 5, "table_id": "1", "lineage": "1"}'
         return flight.FlightInfo(_SCHEMA, descriptor, endpoints, app_metadata=metadata)
 
     def do_get(self, context: object, ticket: flight.Ticket) -> flight.GeneratorStream:

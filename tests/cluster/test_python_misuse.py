@@ -110,6 +110,46 @@ def test_reader_text_is_not_saved_as_another_number(
     assert read_export(client, table)["value"].to_pylist() == [7, None]
 
 
+@pytest.mark.parametrize(("float_type", "limit"), [(pa.float32(), 2**24), (pa.float64(), 2**53)])
+@pytest.mark.parametrize("declared_type", [pa.int64(), pa.decimal128(20, 0)])
+def test_reader_float_that_may_be_a_rounded_key_is_refused(
+    client: buftree.Client,
+    scores: str,
+    float_type: pa.DataType,
+    limit: int,
+    declared_type: pa.DataType,
+) -> None:
+    def submit_id(value: int) -> None:
+        chunk = pa.record_batch({"id": pa.array([float(value)], float_type)})
+        schema = pa.schema({"id": declared_type})
+        client.submit(scores, pa.RecordBatchReader.from_batches(schema, [chunk]))
+
+    submit_id(limit - 1)
+    for value in (limit + 1, -limit - 1):
+        with pytest.raises(buftree.InvalidInputError, match="rounded integer"):
+            submit_id(value)
+    assert read_export(client, scores)["id"].to_pylist() == [limit - 1]
+
+
+@pytest.mark.parametrize("url", ["nosuchscheme://bucket/out", Path("nosuchscheme://bucket/out")])
+def test_url_does_not_become_a_local_directory(
+    client: buftree.Client,
+    scores: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    url: str | Path,
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(buftree.InvalidInputError, match="is a URL"):
+        client.export_parquet(scores, url)
+    with (
+        client.open_export(scores) as export,
+        pytest.raises(buftree.InvalidInputError, match="URL"),
+    ):
+        export.write_parquet(url)
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_dictionaries_of_views_are_accepted(client: buftree.Client, scores: str) -> None:
     def encode_values(value: str, indices: list[int | None]) -> pa.Array:
         return pa.DictionaryArray.from_arrays(indices, pa.array([value], pa.string_view()))
