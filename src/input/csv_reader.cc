@@ -90,8 +90,11 @@ class RowParser {
     has_escapes_ = text.contains('\0');
     const std::string escaped_text = has_escapes_ ? EscapeNulBytes(text) : "";
     if (has_escapes_) text = escaped_text;
-    const auto error = FindQuotingError(text, header_.delimiter, header_.names.size(),
-                                        header_.required_field_count);
+    // A part of `sort` has no stray quotes.
+    const auto error = !stated_types_.empty()
+                           ? std::nullopt
+                           : FindQuotingError(text, header_.delimiter, header_.names.size(),
+                                              header_.required_field_count);
     std::string_view valid_text = error ? text.substr(0, error->row_offset) : text;
     std::vector<FileBlock> blocks;
     while (blocks.empty() || !valid_text.empty()) {

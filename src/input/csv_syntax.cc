@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "input/column_names.h"
@@ -12,6 +13,10 @@ namespace buftree {
 namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
+
+constexpr std::string_view kStrayQuotesProblem =
+    "has a quoted value whose lines each have the fields of a whole row; quote the values that "
+    "contain a quote, or use Parquet or JSON Lines if this is one value";
 
 bool IsLineEnd(char c) { return c == '\n' || c == '\r'; }
 
@@ -72,6 +77,26 @@ bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_
   return line_count > kMaxAddressLineCount || line_count - address_line_count >= min_line_count;
 }
 
+// Whether each of `lines`, which hold the quoted `value`, has exactly `field_count` fields if
+// quotes are ordinary characters. Prose has a space or a line end after each delimiter.
+bool SplitsIntoExactRows(std::string_view lines, std::string_view value, char delimiter,
+                         size_t field_count) {
+  const auto is_bare_delimiter = [&](const auto& characters) {
+    const auto [first, second] = characters;
+    return first == delimiter && second != ' ' && !IsLineEnd(second);
+  };
+  if (std::ranges::count_if(std::views::pairwise(value), is_bare_delimiter) < 2) return false;
+  while (!lines.empty()) {
+    const std::string_view line = TakeWhile(lines, std::not_fn(IsLineEnd));
+    TakeWhile(lines, IsLineEnd);
+    if (line.starts_with(delimiter) ||
+        std::cmp_not_equal(std::ranges::count(line, delimiter) + 1, field_count)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 arrow::csv::ParseOptions MakeParseOptions(char delimiter) {
@@ -91,6 +116,9 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
   size_t row_offset = 0;
   size_t offset = 0;
   bool row_has_line_break = false;
+  // The quoted values that cannot be rows. Any of them shows that the writer quotes.
+  size_t certain_value_count = 0;
+  std::optional<QuotingError> ambiguity;
   for (size_t opening = text.find('"'); opening != kNotFound; opening = text.find('"', offset)) {
     if (const size_t start = FindLineStart(text, offset, opening); start > offset) {
       row_offset = start;
@@ -107,18 +135,21 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
                           "has text after the closing quote of a value; enclose a value that "
                           "starts with a quote in quotes, and write each quote within it twice"};
     }
+    ++certain_value_count;
     if (row_has_line_break || FindLineStart(text, opening, closing) == opening) continue;
     row_has_line_break = true;
     const std::string_view lines =
         text.substr(row_offset, text.find_first_of("\r\n", closing) - row_offset);
     if (ResemblesUnquotedRows(lines, delimiter, field_count, required_field_count)) {
-      return QuotingError{row_offset,
-                          "has a quoted value whose lines each have the fields of a whole row; "
-                          "quote the values that contain a quote, or use Parquet or JSON Lines "
-                          "if this is one value"};
+      return QuotingError{row_offset, kStrayQuotesProblem};
+    }
+    if (SplitsIntoExactRows(lines, text.substr(opening, closing - opening), delimiter,
+                            field_count)) {
+      --certain_value_count;
+      if (!ambiguity) ambiguity = QuotingError{row_offset, kStrayQuotesProblem};
     }
   }
-  return std::nullopt;
+  return certain_value_count == 0 ? ambiguity : std::nullopt;
 }
 
 }  // namespace buftree

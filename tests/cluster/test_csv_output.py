@@ -25,6 +25,7 @@ def _write_csv_part(directory: Path, rows: pa.Table) -> Path:
     "columns",
     [
         {"id": [1, 2, 3], "code": ["10", "NA", "1.50"], "flag": ["true", "TRUE", None]},
+        {"id": [1], "note": ["a\n2,b\n3,c\n4,d"]},
         {"id": ["10", "9", "x"], "day": ["01/02/2024", "", " 2024-01-31"]},
         {"id": [Decimal("1.200")], "price": ["0,5 €"], "day": [date(2024, 1, 31)]},
         {"id": pa.array([1, 2], pa.int8()), "ratio": [0.1, float("inf")], "data": [b"1", None]},

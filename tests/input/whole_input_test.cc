@@ -75,6 +75,18 @@ TEST_F(WholeInputTest, RefusesStrayQuotesInEveryLayoutOfLines) {
   }
 }
 
+TEST_F(WholeInputTest, RefusesStrayQuotesOnNearbyLinesUnlessTheFileHasQuotedValues) {
+  for (const std::string rows :
+       {"1,\"Cafe,3\n2,Pizza 12\",4\n", "1,\"Cafe,3\n2,a,4\n3,Pizza 12\",5\n"}) {
+    EXPECT_THAT(ReadTable("id,name,cents\n0,a,1\n" + rows),
+                IsInvalidWith("row 1 has a quoted value whose lines"));
+    EXPECT_EQ(CountRows("id,name,cents\n" + rows + "7,\"a,b\",1\n"), 2);
+  }
+  EXPECT_THAT(ReadTable("id,name\n1,\"a\n2,b\n3,c\"\n4,d\n"), IsInvalidWith("row 0 has a quoted"));
+  EXPECT_EQ(CountRows("id,name,cents\n1,\"5, Main St\nBerlin, DE\",4\n"), 1);
+  EXPECT_EQ(CountRows("id,name\n1,\"a\nb,c\"\n"), 1);
+}
+
 TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
   EXPECT_EQ(CountRows("id\tname\n1\t\"Error\n\tat a\n\tat b\n\tat c\"\n\"2\"\t\"a\nb\tc\"\n"), 2);
   EXPECT_EQ(CountRows("id,name\n1,12\" pizza\n2,a \"b\" c\n3,\"a\" \r\n4,\"\"\"\"\n5,\"\""), 5);
