@@ -7,6 +7,7 @@
 #include <format>
 #include <iostream>
 #include <optional>
+#include <regex>
 #include <span>
 #include <utility>
 
@@ -38,6 +39,21 @@ std::optional<uint64_t> ParseQuantity(std::string_view text, std::span<const Uni
   return std::nullopt;
 }
 
+// A URL is also a relative path, whose first directory would be created with the scheme's name.
+Status CheckDirectoriesAreNotUrls(const CLI::App& command) {
+  const std::regex scheme("^[A-Za-z][A-Za-z0-9+.-]*:/");
+  for (const CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with("DIR")) continue;
+    for (const std::string& value : option->results()) {
+      if (!std::regex_search(value, scheme)) continue;
+      return Status::Invalid(option->get_name(), " '", value,
+                             "' is a URL, which is not supported; pass the path of a directory in "
+                             "a mounted file system");
+    }
+  }
+  return Status::OK();
+}
+
 }  // namespace
 
 CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
@@ -48,8 +64,9 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
   }
   CLI::App& command = *parent.add_subcommand(name, description)->footer(footer);
   command.get_formatter()->enable_footer_formatting(false);
-  command.callback([action = std::move(action)] {
-    const Status status = action();
+  command.callback([&command, action = std::move(action)] {
+    Status status = CheckDirectoriesAreNotUrls(command);
+    if (status.ok()) status = action();
     if (status.ok()) return;
     std::cerr << "error: " << status.message() << '\n';
     throw CLI::RuntimeError(GetExitCode(status));

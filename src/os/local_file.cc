@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <format>
 #include <random>
-#include <regex>
 #include <string>
 
 #include "os/files.h"
@@ -16,11 +15,6 @@
 namespace buftree {
 
 Status PrepareOutputDirectory(const std::filesystem::path& directory) {
-  if (std::regex_search(directory.native(), std::regex("^[A-Za-z][A-Za-z0-9+.-]*:/"))) {
-    return Status::Invalid("'", directory.string(),
-                           "' is a URL, which is not supported; pass the path of a directory in a "
-                           "mounted file system");
-  }
   Status status = CreateDirectory(directory, std::filesystem::perms::all);
   if (status.ok() && access(directory.c_str(), W_OK | X_OK) != 0) {
     status = MakeSystemError("write to directory", directory);

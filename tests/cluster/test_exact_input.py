@@ -418,6 +418,8 @@ def test_url_does_not_become_a_local_directory(cluster, client, table, tmp_path,
         ("export", table, "--output"),
         ("export", table, "--resume", "--output"),
         ("submit", table, "input", "--results"),
+        ("sort", "input", "--key=k", "--output=sorted", "--temp-dir"),
+        ("cluster", "stop", "--dir"),
     ):
         assert "is a URL" in cluster.run(*command, url, expected_exit_code=2).stderr
     assert list(tmp_path.iterdir()) == [tmp_path / "input"]
