@@ -37,12 +37,23 @@ bool IsTableRoot(const fs::path& directory, const TableFormat& format) {
          });
 }
 
+Status MakeTableFormatError(const std::string& path, const char* format_name,
+                            const std::string& log_name) {
+  return Status::Invalid("'", path, "' belongs to a table of ", format_name,
+                         ", whose files include deleted or uncommitted rows that only its ",
+                         log_name, " identifies; write its current rows to plain files first");
+}
+
 }  // namespace
 
 Status CheckAreOutsideTableFormats(const std::vector<std::string>& paths) {
   std::set<fs::path> checked_paths;
   for (const std::string& path : paths) {
     if (path == "-") continue;
+    // Its log is a database anywhere else.
+    if (fnmatch("ducklake-*.parquet", fs::path(path).filename().c_str(), 0) == 0) {
+      return MakeTableFormatError(path, "DuckLake", "catalog");
+    }
     // Opening the file reports the error.
     std::error_code ignored_error;
     for (fs::path ancestor = fs::canonical(path, ignored_error);
@@ -50,11 +61,8 @@ Status CheckAreOutsideTableFormats(const std::vector<std::string>& paths) {
          ancestor = ancestor.parent_path()) {
       for (const TableFormat& format : kTableFormats) {
         if (!IsTableRoot(ancestor, format)) continue;
-        return Status::Invalid(
-            "'", path, "' belongs to a table of ", format.name,
-            ", whose files include deleted or uncommitted rows that only its log '",
-            (ancestor / format.log_directory).string(),
-            "' identifies; write its current rows to plain files first");
+        return MakeTableFormatError(path, format.name,
+                                    "log '" + (ancestor / format.log_directory).string() + "'");
       }
     }
   }

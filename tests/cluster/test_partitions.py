@@ -175,6 +175,12 @@ def test_files_are_applied_in_the_order_of_their_values(
     assert read_export(client, table)["version"].to_pylist() == [len(names) - 1]
 
 
+def test_files_of_ducklake_are_refused(tmp_path: Path) -> None:
+    pq.write_to_dataset(_ROWS, tmp_path / "data", ["day"], basename_template="ducklake-{i}.parquet")
+    arguments = ("sort", tmp_path / "data", "--key=id", "--output", tmp_path / "out")
+    assert "DuckLake" in run_buftree(*arguments, expected_exit_code=2).stderr
+
+
 def test_ambiguous_dates_give_no_order(cluster: LocalCluster, table: str, tmp_path: Path) -> None:
     (tmp_path / "day=01%2F02%2F2024").mkdir()
     (tmp_path / "day=01%2F02%2F2024" / "part.csv").write_text("id\n1\n")
