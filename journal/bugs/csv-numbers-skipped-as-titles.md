@@ -7,3 +7,4 @@
 - **Second fix.** A test of that fix found `1;2,5` still dropped. Every spelling of a number now counts.
 - **Limit.** A narrower line with text cannot be told from a title.
 - **Tests.** `test_rows_of_numbers_above_the_header_are_not_titles` and `test_rows_with_decimal_commas_above_the_header_are_not_titles`.
+- **Superseded** by a stricter rule and its test; see [exact-input.md](../exact-input.md).

@@ -3,8 +3,10 @@
 - **Found by** an independent test of `sort`.
 - **Symptom.** `sort --format csv` wrote such a row as an empty line, or as delimiters only. A second `sort` of that part had one row fewer.
 - **Cause.** The reader skips those lines, which spreadsheets leave. No other command writes CSV.
-- **Fix.** The row gets `""` in its first column that does not hold strings, where that is null too.
-- **Cost.** A reader that takes `""` only for a string, as PostgreSQL's `COPY` does by default, needs an option for that column.
-- **Still open** if all columns hold strings. There `""` is an empty string, so no line means such a row. Reading those lines as rows would
-  add rows to other files, and refusing the output would fail sorts that work today. `test_known_issues_clients.py` has the expected failure.
-- **Test.** `test_rows_of_only_nulls_are_read_back_from_csv`.
+- **First attempt.** The row got `""` in its first column that does not hold strings. With only string columns no line could mean such a row,
+  and where that column had no other value, `""` was read back as an empty string.
+- **Fix.** The writer was right, and the reader wrong. In `sort`, a line with the header's field count is a row. The special line is no longer written.
+  `submit` still skips such rows, which are never valid operations.
+- **Trap.** In a file of one column an empty line is then a row. A chunk that ended between `\r` and `\n` added one, so chunks no longer end there.
+- **Cost.** `sort` keeps the empty rows of spreadsheets, as rows of nulls at the end.
+- **Tests.** `test_rows_of_only_nulls_are_read_back` and `test_line_end_between_two_chunks_adds_no_null`.

@@ -5,5 +5,5 @@
   pyarrow fails alike, and Polars reads it.
 - **Cause.** Arrow's decoder of `DELTA_BINARY_PACKED`, which both of our readers use, rejects the pages. The likely reason, not verified, is that DuckDB
   computes the deltas in 64 bits.
-- **Open.** No fix was tried. It needs a decoder of our own, also for nested columns. Nothing is stored, and DuckDB's default version is read.
-- **Test.** The expected failure `test_32_bit_deltas_of_duckdb_are_read`.
+- **Resolution.** The error names the option. Reading these files needs a decoder of our own, also for nested columns. Nothing is stored, and DuckDB's default version is read.
+- **Test.** `test_error_for_32_bit_deltas_of_duckdb_names_the_option`.

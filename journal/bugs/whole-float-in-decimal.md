@@ -7,3 +7,4 @@
 - **Cost.** The `float64` nearest to 1e23 is now 99999999999999991611392. A key that was saved from such a float by 0.2.0 is not found by
   the same float, and a session that is repeated across the upgrade sees other operations.
 - **Test.** `ConversionTest.AWholeFloatBecomesTheSameDecimal`.
+- **Superseded** by a stricter rule and its test; see [exact-input.md](../exact-input.md).
