@@ -10,6 +10,7 @@
 #include <vector>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "coordinator/balancing/table_placer.h"
@@ -65,6 +66,27 @@ class PlacementTest : public PlacementFixture {
     return MakeBatch(table_id, record_count, {std::from_range, keys | std::views::stride(stride)});
   }
 
+  // Its samples are spread evenly over its records.
+  wire::Propose MakeSampledBatch(uint32_t table_id, uint64_t record_count, size_t sample_count) {
+    std::vector<std::string> keys(sample_count);
+    std::ranges::generate(keys, [&] { return MakeZipfKey(table_id, record_count / sample_count); });
+    return MakeBatch(table_id, record_count, keys);
+  }
+
+  // Returns whether the entry had commands.
+  bool ApplyNextEntry(Duration delay) {
+    wire::ControlEntry entry;
+    placer_.AddCommands(entry, now_ += delay);
+    EXPECT_LE(entry.commands_size(), TablePlacer::kShardsPerEntry);
+    for (const wire::Command& command : entry.commands()) ApplyCommand(command);
+    return !entry.commands().empty();
+  }
+
+  void AddCommittedBytes(uint32_t table_id, uint64_t byte_count) {
+    wire::TableRecord& table = state_.tables.at(state_.FindTable(table_id)->name());
+    table.set_committed_bytes(table.committed_bytes() + byte_count);
+  }
+
   // Applies the batch's placement, and commits it. Returns the number of entries with commands.
   int CommitBatch(const wire::Propose& request) {
     const wire::CommitBatch& commit = request.command().client_request().commit_batch();
@@ -73,17 +95,9 @@ class PlacementTest : public PlacementFixture {
       // A gateway repeats a commit that is deferred.
       if (entry_count == 0 || placer_.DelaysCommits(commit.table_id()))
         placer_.AddBatch(request, now_);
-      now_ += std::chrono::seconds(1);
-      wire::ControlEntry entry;
-      placer_.AddCommands(entry, now_);
-      if (entry.commands().empty()) break;
-      EXPECT_LE(entry.commands_size(), TablePlacer::kShardsPerEntry);
-      for (const wire::Command& command : entry.commands()) ApplyCommand(command);
+      if (!ApplyNextEntry(std::chrono::seconds(1))) break;
     }
-    for (wire::TableRecord& table : std::views::values(state_.tables)) {
-      if (table.id() != commit.table_id()) continue;
-      table.set_committed_bytes(table.committed_bytes() + CountUpdateBytes(commit.segments()));
-    }
+    AddCommittedBytes(commit.table_id(), CountUpdateBytes(commit.segments()));
     return entry_count;
   }
 
@@ -159,6 +173,34 @@ TEST_F(PlacementTest, ThousandNodesArePlacedFromTheFirstBatchesOfManyClients) {
   EXPECT_THAT(ChooseStripes(*striping, prefix + EncodeNumber(1000 * time_),
                             prefix + EncodeNumber(1000 * (time_ + 1300))),
               testing::Optional(testing::SizeIs(testing::Le(3))));
+}
+
+TEST_F(PlacementTest, ThousandNodesArePlacedFromBatchesThatArriveDuringAPlacement) {
+  AddNodes(1000, 25);
+  const uint32_t table_id = AddTable();
+  const auto propose_batches = [&](int batch_count) {
+    for (int count = 0; count < batch_count; ++count) {
+      placer_.AddBatch(MakeSampledBatch(table_id, 100'000, 3000),
+                       now_ += std::chrono::milliseconds(1));
+    }
+  };
+  propose_batches(6);
+  ASSERT_TRUE(ApplyNextEntry(std::chrono::seconds(1)));
+  propose_batches(250);
+  while (placer_.DelaysCommits(table_id)) ApplyNextEntry(std::chrono::milliseconds(50));
+  const Imbalance imbalance = RouteKeys(1000, [&] { return MakeZipfKey(table_id, 100); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.stored, 1.2), "imbalance");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.queried, 1.3), "imbalance");
+}
+
+TEST_F(PlacementTest, TableOfSmallBatchesIsLevelForALaterFlood) {
+  AddNodes(64);
+  const uint32_t table_id = AddTable();
+  for (int count = 0; count < 100; ++count) CommitBatch(MakeZipfBatch(table_id, 200));
+  for (int count = 0; count < 8; ++count) CommitBatch(MakeSampledBatch(table_id, 100'000, 6000));
+  const Imbalance imbalance = RouteKeys(10'000, [&] { return MakeZipfKey(table_id, 10); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.stored, 1.1), "imbalance");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.queried, 1.15), "imbalance");
 }
 
 TEST_F(PlacementTest, PlacementFromFewSamplesIsRepeated) {

@@ -57,6 +57,58 @@ constexpr double kCoordinatorCoreCount = 3;
 
 }  // namespace
 
+// Each direction serves its requests in order of arrival, whatever their priorities.
+class CostModel::CappedDiskRuntime final : public Runtime {
+ public:
+  CappedDiskRuntime(const CostModel& model, Runtime& runtime, const FileSystem& disk)
+      : model_(model), runtime_(runtime), disk_(disk) {}
+
+  Time GetTime() const override { return runtime_.GetTime(); }
+  uint64_t GenerateRandom() override { return runtime_.GenerateRandom(); }
+  void Post(Callback callback) override { runtime_.Post(std::move(callback)); }
+  void Schedule(Duration delay, Callback callback) override {
+    runtime_.Schedule(delay, std::move(callback));
+  }
+  void Crash(const Status& reason) override { runtime_.Crash(reason); }
+
+  void RunBlocking(Callback work, Callback completion) override {
+    const auto end_time = std::make_shared<Time>();
+    runtime_.RunBlocking(
+        [this, end_time, work = std::move(work)]() mutable {
+          const IoCounters before = disk_.GetCounters();
+          work();
+          const IoCounters after = disk_.GetCounters();
+          *end_time =
+              std::max(QueueRequests(after.read_bytes - before.read_bytes,
+                                     after.read_count - before.read_count, read_end_time_),
+                       QueueRequests(after.written_bytes - before.written_bytes,
+                                     after.write_count - before.write_count, write_end_time_));
+        },
+        [this, end_time, completion = std::move(completion)]() mutable {
+          Schedule(std::max(*end_time - GetTime(), Duration::zero()), std::move(completion));
+        });
+  }
+
+ private:
+  // Returns the time at which the requests are complete.
+  Time QueueRequests(uint64_t byte_count, uint64_t request_count, Time& queue_end_time) const {
+    if (byte_count == 0 || !model_.is_charging_) return GetTime();
+    // A request's padding to whole pages is no larger in the modelled cluster.
+    const uint64_t padding_bytes = std::min(byte_count, request_count * kIoAlignment);
+    const uint64_t modelled_bytes =
+        ((byte_count - padding_bytes) * model_.options_.data_scale) + padding_bytes;
+    queue_end_time = std::max(queue_end_time, GetTime()) +
+                     Duration(1'000'000 * modelled_bytes / model_.options_.disk_bytes_per_second);
+    return queue_end_time;
+  }
+
+  const CostModel& model_;
+  Runtime& runtime_;
+  const FileSystem& disk_;
+  Time read_end_time_{};
+  Time write_end_time_{};
+};
+
 class CostModel::MeteredTransport final : public Transport {
  public:
   MeteredTransport(CostModel& model, ProcessUsage& usage, std::unique_ptr<Transport> transport)
@@ -133,6 +185,7 @@ CostModel::CostModel(Simulator& simulator, const CostModelOptions& options, uint
 CostModel::~CostModel() { data_scale_divisor = 1; }
 
 void CostModel::StartCharging() {
+  is_charging_ = true;
   coordinator_machine_.SetSpeed(options_.speed);
   const double spread = options_.speed_spread - 1;
   for (size_t index = 0; index < host_machines_.size(); ++index) {
@@ -169,6 +222,13 @@ std::unique_ptr<Transport> CostModel::MeterTransport(const std::string& process,
                                                      std::unique_ptr<Transport> transport) {
   return std::make_unique<MeteredTransport>(*this, usage_by_process_[process],
                                             std::move(transport));
+}
+
+Runtime& CostModel::CapDisk(const std::string& process, Runtime& runtime, const FileSystem& disk) {
+  if (options_.disk_bytes_per_second == 0) return runtime;
+  std::unique_ptr<Runtime>& capped_runtime = capped_runtimes_by_process_[process];
+  capped_runtime = std::make_unique<CappedDiskRuntime>(*this, runtime, disk);
+  return *capped_runtime;
 }
 
 std::map<std::string, ProcessUsage> CostModel::TakeUsage() {

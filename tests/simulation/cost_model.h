@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/work_counters.h"
+#include "io/file_system.h"
 #include "net/transport.h"
 #include "sim_runtime/simulated_machine.h"
 #include "sim_runtime/simulator.h"
@@ -33,6 +34,8 @@ struct CostModelOptions {
   double speed = 1;
   // The speed of the fastest host over that of the slowest.
   double speed_spread = 1;
+  // Of each node's disk, each way. 0 is no cap.
+  uint64_t disk_bytes_per_second = 0;
 };
 
 // What one process has done. Bytes of data are as simulated, not as modelled.
@@ -66,6 +69,9 @@ class CostModel {
   SimulatedCpu GetCpu(const std::string& process, std::optional<uint32_t> host);
   std::unique_ptr<Transport> MeterTransport(const std::string& process,
                                             std::unique_ptr<Transport> transport);
+  // Returns a view of `runtime` whose blocking work completes only when the capped `disk` has
+  // served its reads and writes. It is valid until the next call for `process`.
+  Runtime& CapDisk(const std::string& process, Runtime& runtime, const FileSystem& disk);
 
   // Returns the CPU time that the process has taken at the speed of its machine.
   uint64_t GetCpuMicroseconds(const std::string& process) const;
@@ -75,6 +81,7 @@ class CostModel {
   std::vector<Duration> GetBusyTimes();
 
  private:
+  class CappedDiskRuntime;
   class MeteredTransport;
 
   double TakeCost(ProcessUsage& usage);
@@ -86,6 +93,8 @@ class CostModel {
   SimulatedMachine coordinator_machine_;
   std::map<std::string, ProcessUsage> usage_by_process_;
   std::map<std::string, double> cpu_nanoseconds_by_process_;
+  std::map<std::string, std::unique_ptr<Runtime>> capped_runtimes_by_process_;
+  bool is_charging_ = false;
   const ProcessUsage* exempt_usage_ = nullptr;
   // Of the running callback.
   double frame_nanoseconds_ = 0;

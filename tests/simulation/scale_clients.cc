@@ -1,8 +1,6 @@
 #include "simulation/scale_clients.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <chrono>
 #include <cmath>
 #include <cstring>
@@ -17,7 +15,7 @@ namespace {
 using Role = SimulatedCluster::Role;
 
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
-constexpr double kMerchantCount = 1e6;
+constexpr size_t kKeyBytes = 28;
 constexpr size_t kValueBytes = 104;
 // A lookup returns as many bytes as a query of the benchmark does on average, with its ranges.
 constexpr size_t kLookedUpValueBytes = 450;
@@ -29,18 +27,6 @@ constexpr size_t kConcurrentBurstSegments = 48;
 
 uint64_t ComputeHash(uint64_t value) { return SeededRandom(value).Generate(); }
 double ToFraction(uint64_t hash) { return static_cast<double>(hash >> 11) * 0x1p-53; }
-
-std::string MakeKey(uint32_t table_id, uint32_t client_id, uint64_t record_index,
-                    double hot_fraction = 0) {
-  const uint64_t time = record_index * kMaxClientCount + client_id;
-  const uint64_t transaction = ComputeHash(time);
-  const bool is_hot = ToFraction(ComputeHash(transaction)) < hot_fraction;
-  const auto merchant_rank =
-      is_hot ? 0 : static_cast<uint64_t>(std::pow(kMerchantCount, ToFraction(transaction)));
-  const auto fields = std::bit_cast<std::array<char, 24>>(
-      std::array{ComputeHash(~merchant_rank), std::byteswap(time), transaction});
-  return GetTableRange(table_id).lower.append(fields.data(), fields.size());
-}
 
 std::string MakeValue(std::string_view key, bool is_looked_up = false) {
   uint64_t transaction = 0;
@@ -64,12 +50,13 @@ Task<> RunAndCount(Task<> task, size_t& finished_count) {
 }  // namespace
 
 size_t ScaleClients::GetRecordBytes() {
-  const std::string key = MakeKey(1, 0, 0);
+  const std::string key(kKeyBytes, 'k');
   return GetPackedSize({key, MakeValue(key), 0, EntryKind::kInsert});
 }
 
-ScaleClients::ScaleClients(SimulatedCluster& cluster, uint32_t client_count, uint32_t gateway_count)
-    : cluster_(cluster) {
+ScaleClients::ScaleClients(SimulatedCluster& cluster, uint32_t client_count, uint32_t gateway_count,
+                           ScaleKeys keys)
+    : cluster_(cluster), keys_(std::move(keys)) {
   BUFTREE_CHECK(client_count <= kMaxClientCount);
   for (uint32_t id = 0; id < client_count; ++id) {
     clients_.push_back({id, &cluster.GetProcess(Role::kGateway, id % gateway_count)});
@@ -100,16 +87,38 @@ Task<> ScaleClients::CreateTableInGateway(Client& client, std::string name) {
   }
 }
 
-void ScaleClients::InsertFirstBatches(uint64_t batch_size) {
-  first_batch_record_count_ = std::max<uint64_t>(ScaleDataBytes(batch_size), 1);
-  const BatchShape shape{.insert_count = first_batch_record_count_,
+void ScaleClients::InsertSerially(uint64_t record_count, uint64_t batch_size,
+                                  bool is_in_key_order) {
+  std::vector<std::string> keys;
+  while (keys.size() < ScaleDataBytes(record_count)) {
+    for (Client& client : clients_) {
+      keys.push_back(keys_.MakeZipfKey(client.id, client.next_record_index++));
+    }
+  }
+  if (is_in_key_order) std::ranges::sort(keys);
+  Client uploader{.process = clients_[0].process};
+  while (uploader.next_record_index < keys.size()) {
+    const BatchShape shape{
+        .insert_count = std::clamp<uint64_t>(ScaleDataBytes(batch_size), 1,
+                                             keys.size() - uploader.next_record_index),
+        .make_key = [&keys](uint64_t index) { return keys[index]; }};
+    RunInGateway(uploader, [&] { return UploadUntilSaved(uploader, shape); });
+  }
+}
+
+void ScaleClients::InsertFirstBatches(uint64_t batch_size,
+                                      const std::function<bool()>& may_others_start) {
+  const BatchShape shape{.insert_count = std::max<uint64_t>(ScaleDataBytes(batch_size), 1),
                          .is_looked_up = true,
                          .concurrent_segment_count = kConcurrentBurstSegments};
+  const uint64_t first_index = clients_[0].next_record_index;
+  looked_up_indexes_ = {first_index, first_index + shape.insert_count};
   size_t saved_count = 0;
   for (Client& client : clients_) {
     SpawnInGateway(client, [this, &client, &saved_count, shape] {
       return RunAndCount(UploadUntilSaved(client, shape), saved_count);
     });
+    if (client.id == 0) cluster_.simulator().RunUntil(may_others_start);
   }
   const bool finished_before_timeout =
       cluster_.simulator().RunUntil([&] { return saved_count == clients_.size(); });
@@ -142,11 +151,19 @@ void ScaleClients::StartFlood(double operations_per_second, uint64_t batch_size,
   }
 }
 
-void ScaleClients::StartBurst(uint32_t gateway_id, uint64_t record_count) {
+void ScaleClients::StartBurst(uint32_t gateway_id, uint64_t record_count, BurstTarget target) {
   burst_client_.process = &cluster_.GetProcess(Role::kGateway, gateway_id);
-  const BatchShape shape{.table = kBurstTable,
-                         .insert_count = std::max<uint64_t>(ScaleDataBytes(record_count), 1),
-                         .concurrent_segment_count = kConcurrentBurstSegments};
+  BatchShape shape{.insert_count = 1, .concurrent_segment_count = kConcurrentBurstSegments};
+  if (target == BurstTarget::kRange) {
+    shape.make_key = [this](uint64_t index) { return keys_.MakeRangeBurstKey(index); };
+  } else {
+    shape.table = kBurstTable;
+    CreateTable(shape.table);
+  }
+  if (target == BurstTarget::kTinyTable) {
+    RunInGateway(burst_client_, [&] { return UploadUntilSaved(burst_client_, shape); });
+  }
+  shape.insert_count = std::max<uint64_t>(ScaleDataBytes(record_count), 1);
   SpawnInGateway(burst_client_, [this, shape] { return UploadUntilSaved(burst_client_, shape); });
 }
 
@@ -161,23 +178,33 @@ ScaleClients::Statistics ScaleClients::TakeStatistics() {
   return std::exchange(statistics_, {});
 }
 
+std::string ScaleClients::MakeUpdatedKey(const BatchShape& shape, uint32_t client_id,
+                                         uint64_t record_index) const {
+  if (shape.make_key) return shape.make_key(record_index);
+  return ToFraction(ComputeHash(record_index * kMaxClientCount + client_id)) < shape.hot_fraction
+             ? keys_.MakeHotKey(client_id, record_index)
+             : keys_.MakeZipfKey(client_id, record_index);
+}
+
 Segment ScaleClients::BuildNextSegment(const UploadInfo& upload, const BatchShape& shape,
                                        uint32_t client_id, uint64_t first_record_index,
                                        uint64_t& op_index) const {
   const bool holds_lookups = op_index >= shape.CountUpdates();
   const uint64_t end_index = shape.CountUpdates() + (holds_lookups ? shape.lookup_count : 0);
+  const std::string table_prefix = GetTableRange(upload.table.id).lower;
   std::string packed;
   for (; op_index < end_index && packed.size() < upload.segment_bytes; ++op_index) {
     const uint64_t record_index = first_record_index + op_index;
     if (holds_lookups) {
       const uint64_t hash = ComputeHash(record_index * kMaxClientCount + client_id);
-      AppendEntry({MakeKey(upload.table.id, (hash >> 32) % clients_.size(),
-                           hash % first_batch_record_count_),
-                   "", op_index, EntryKind::kLookup},
-                  packed);
+      const uint64_t looked_up_index = looked_up_indexes_.begin + hash % looked_up_indexes_.size();
+      AppendEntry(
+          {table_prefix + keys_.MakeZipfKey((hash >> 32) % clients_.size(), looked_up_index), "",
+           op_index, EntryKind::kLookup},
+          packed);
       continue;
     }
-    const std::string key = MakeKey(upload.table.id, client_id, record_index, shape.hot_fraction);
+    const std::string key = table_prefix + MakeUpdatedKey(shape, client_id, record_index);
     if (op_index < shape.insert_count) {
       AppendEntry({key, MakeValue(key, shape.is_looked_up), op_index, EntryKind::kInsert}, packed);
     } else {

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <format>
 #include <iostream>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,19 @@ void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
   app.add_option("--speed", costs.speed, "Of the mean core")->check(CLI::PositiveNumber);
   app.add_option("--speed-spread", costs.speed_spread, "The fastest host over the slowest")
       ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--disk-bandwidth", costs.disk_bytes_per_second,
+                 "A node's bytes per second, each way; 0 is no cap")
+      ->transform(CLI::AsSizeValue(false));
+  app.add_flag("--shared-merchants", options.shares_merchants,
+               "All clients write to the same merchants, unlike those of `bench flood`");
+  const std::map<std::string, TableStart> table_starts = {{"together", TableStart::kTogether},
+                                                          {"uneven", TableStart::kUneven},
+                                                          {"trickle", TableStart::kTrickle},
+                                                          {"key-order", TableStart::kKeyOrder}};
+  app.add_option("--table-start", options.table_start, "How the table gets its first records")
+      ->transform(CLI::CheckedTransformer(table_starts));
+  app.add_option("--sorted-records-per-node", options.sorted_records_per_node,
+                 "Of --table-start key-order");
   app.add_option("--load-batch-size", options.load_batch_size,
                  "Also of each client's first batch, which places the table");
   app.add_option("--batch-size", options.flood_batch_size, "Of the flood")
@@ -63,6 +77,12 @@ void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
   app.add_option("--hot-fraction", options.hot_fraction,
                  "Of the flood's inserts, which append to one merchant");
   app.add_option("--burst-records-per-node", options.burst_records_per_node);
+  const std::map<std::string, BurstTarget> burst_targets = {{"empty", BurstTarget::kEmptyTable},
+                                                            {"tiny", BurstTarget::kTinyTable},
+                                                            {"range", BurstTarget::kRange}};
+  app.add_option("--burst-target", options.burst_target,
+                 "An empty table, one with a few records, or one merchant of the flood's table")
+      ->transform(CLI::CheckedTransformer(burst_targets));
 }
 
 // Returns the number of wrong results.

@@ -27,17 +27,17 @@ std::string FormatScaleReport(const ScaleReport& report) {
     text += std::format(" {}={:.1f}", method, count);
   }
   text += std::format(
-      "\n  control   takeovers={} false_down={} moves={} entries={} shards={} batches={} "
-      "new_segments={} "
+      "\n  control   takeovers={} false_down={} moves={} layout_changes={} entries={} shards={} "
+      "batches={} new_segments={} "
       "scanned_shards/entry={:.1f} scanned_segments/entry={:.1f}\n",
-      report.takeover_count, report.false_down_count, report.move_count, report.entry_count,
-      report.shard_count, report.batch_count, report.new_segment_count,
+      report.takeover_count, report.false_down_count, report.move_count, report.layout_change_count,
+      report.entry_count, report.shard_count, report.batch_count, report.new_segment_count,
       report.scanned_shards_per_entry, report.scanned_segments_per_entry);
   text += std::format(
-      "  load      fullest/mean={:.2f} utilization={:.2f} max_utilization={:.2f} cores/node={:.3f} "
-      "coordinator_cores={:.3f}\n",
-      report.fullest_node_ratio, report.mean_utilization, report.max_utilization,
-      report.node_core_count, report.busiest_coordinator_core_count);
+      "  load      fullest/mean={:.2f} most_queried/mean={:.2f} utilization={:.2f} "
+      "max_utilization={:.2f} cores/node={:.3f} coordinator_cores={:.3f}\n",
+      report.fullest_node_ratio, report.most_queried_node_ratio, report.mean_utilization,
+      report.max_utilization, report.node_core_count, report.busiest_coordinator_core_count);
   return text;
 }
 

@@ -30,6 +30,8 @@ struct ScaleReport {
   double cross_group_shard_fraction = 0;
   // The most update bytes that one node has applied, over the mean.
   double fullest_node_ratio = 0;
+  // The same for query bytes.
+  double most_queried_node_ratio = 0;
 
   double frames_per_node_second = 0;
   double parts_per_node_round = 0;
@@ -44,6 +46,7 @@ struct ScaleReport {
   // Times that a node which was never killed was declared down.
   uint64_t false_down_count = 0;
   uint64_t move_count = 0;
+  uint64_t layout_change_count = 0;
   uint64_t entry_count = 0;
   uint64_t shard_count = 0;
   uint64_t batch_count = 0;

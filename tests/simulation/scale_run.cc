@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "control/control_client.h"
 #include "control/transitions.h"
 
@@ -16,10 +17,16 @@ using std::chrono::seconds;
 using Role = SimulatedCluster::Role;
 
 constexpr Duration kSetupTimeout = seconds(120);
+constexpr uint64_t kTrickleBytesPerNode = kMiB / 2;
+constexpr uint64_t kTrickleBatchCount = 200;
 
 uint32_t GetGroupSize(const ScaleRunOptions& options) {
   return options.group_size.value_or(
       static_cast<uint32_t>(std::ceil(std::sqrt(options.node_count))));
+}
+
+uint32_t CountClients(const ScaleRunOptions& options) {
+  return std::max(options.node_count / options.nodes_per_client, 1U);
 }
 
 // One more gateway, whose id is this count, uploads the burst.
@@ -75,8 +82,8 @@ double ComputeCrossGroupShardFraction(const ControlState& state) {
 ScaleRun::ScaleRun(const ScaleRunOptions& options)
     : options_(options),
       cluster_(std::make_unique<SimulatedCluster>(options.seed, MakeShape(options))),
-      clients_(*cluster_, std::max(options.node_count / options.nodes_per_client, 1U),
-               CountClientGateways(options)) {
+      clients_(*cluster_, CountClients(options), CountClientGateways(options),
+               ScaleKeys(options.seed, CountClients(options), options.shares_merchants)) {
   cluster_->store().SetObserver([this](const std::string& entry) { ApplyLogEntry(entry); });
   const auto are_all_up = [&] {
     return std::ranges::all_of(std::views::iota(0U, options.node_count),
@@ -86,8 +93,7 @@ ScaleRun::ScaleRun(const ScaleRunOptions& options)
   BUFTREE_CHECK(has_started);
   // Lets the coordinator receive every node's counters before it places the table.
   cluster_->simulator().RunFor(seconds(1));
-  clients_.CreateTable(ScaleClients::kFloodTable);
-  clients_.InsertFirstBatches(options.load_batch_size);
+  FillFloodTable();
   const bool has_applied_batch = RunUntil(
       [&] { return HasClosedRoundsUpTo(state_.cluster.committed_bytes()); }, kSetupTimeout);
   BUFTREE_CHECK(has_applied_batch);
@@ -98,6 +104,23 @@ ScaleRun::ScaleRun(const ScaleRunOptions& options)
 
 // The clients' tasks end with their gateways.
 ScaleRun::~ScaleRun() { cluster_.reset(); }
+
+void ScaleRun::FillFloodTable() {
+  clients_.CreateTable(ScaleClients::kFloodTable);
+  if (options_.table_start == TableStart::kTrickle) {
+    const uint64_t record_count =
+        kTrickleBytesPerNode * options_.node_count / ScaleClients::GetRecordBytes();
+    clients_.InsertSerially(record_count, record_count / kTrickleBatchCount,
+                            /*is_in_key_order=*/false);
+  } else if (options_.table_start == TableStart::kKeyOrder) {
+    clients_.InsertSerially(options_.sorted_records_per_node * options_.node_count,
+                            options_.load_batch_size, /*is_in_key_order=*/true);
+  }
+  const size_t shard_count = state_.directory->size();
+  clients_.InsertFirstBatches(options_.load_batch_size, [&] {
+    return options_.table_start != TableStart::kUneven || state_.directory->size() > shard_count;
+  });
+}
 
 void ScaleRun::StartFlood() {
   clients_.StartFlood(options_.flood_operations_per_node_second * options_.node_count,
@@ -122,10 +145,11 @@ ScaleReport ScaleRun::RunBurst(Duration timeout) {
   cluster_->cost_model()->SetExemptProcess(
       cluster_->GetProcess(Role::kGateway, gateway_id).address);
   StartPhase();
-  clients_.CreateTable(ScaleClients::kBurstTable);
-  clients_.StartBurst(gateway_id, options_.burst_records_per_node * options_.node_count);
+  const uint64_t record_count = options_.burst_records_per_node * options_.node_count;
+  clients_.StartBurst(gateway_id, record_count, options_.burst_target);
   const bool is_committed = RunUntil(
-      [&] { return state_.tables.at(ScaleClients::kBurstTable).committed_bytes() > 0; }, timeout);
+      [&] { return log_counts_.max_batch_operation_count >= ScaleDataBytes(record_count); },
+      timeout);
   cluster_->cost_model()->SetExemptProcess("");
   if (!is_committed) return FinishPhase(false);
 
@@ -187,7 +211,11 @@ void ScaleRun::ApplyLogEntry(const std::string& entry) {
   ++log_counts_.entry_count;
   for (const wire::Command& command : parsed.commands()) {
     if (command.has_start_term()) ++log_counts_.takeover_count;
-    log_counts_.new_segment_count += command.client_request().commit_batch().segments_size();
+    const wire::CommitBatch& commit = command.client_request().commit_batch();
+    log_counts_.new_segment_count += commit.segments_size();
+    log_counts_.max_batch_operation_count =
+        std::max(log_counts_.max_batch_operation_count, commit.operation_count());
+    if (command.has_change_layout()) ++log_counts_.layout_change_count;
     if (command.has_complete_backfill()) ++log_counts_.move_count;
     if (command.has_set_node_state() && command.set_node_state().state() == wire::NODE_STATE_DOWN &&
         !killed_nodes_.contains(command.set_node_state().node())) {
@@ -238,6 +266,7 @@ ScaleReport ScaleRun::FinishPhase(bool is_finished) {
       .takeover_count = log_counts_.takeover_count,
       .false_down_count = log_counts_.false_down_count,
       .move_count = log_counts_.move_count,
+      .layout_change_count = log_counts_.layout_change_count,
       .entry_count = log_counts_.entry_count,
       .shard_count = state_.directory->size(),
       .batch_count = state_.batches.size(),
@@ -263,6 +292,7 @@ void ScaleRun::AddUsage(ScaleReport& report) {
   const uint64_t node_rounds = node_count * std::max<uint64_t>(report.closed_round_count, 1);
   ProcessUsage followers;
   uint64_t max_update_bytes = 0;
+  uint64_t max_query_bytes = 0;
   for (const auto& process : cluster_->processes()) {
     const ProcessUsage& usage = usage_by_process.at(process->address);
     if (process->role == Role::kCoordinator) {
@@ -274,6 +304,7 @@ void ScaleRun::AddUsage(ScaleReport& report) {
     std::ranges::transform(followers.work, usage.work, followers.work.begin(), std::plus());
     if (process->role != Role::kNode) continue;
     max_update_bytes = std::max(max_update_bytes, usage.GetCount(Work::kAppliedUpdateBytes));
+    max_query_bytes = std::max(max_query_bytes, usage.GetCount(Work::kAppliedQueryBytes));
     report.node_core_count += Divide(usage.cpu_nanoseconds / 1e9, node_seconds);
     report.frames_per_node_second += Divide(usage.sent_frame_count, node_seconds);
     for (const auto& [method, count] : usage.call_counts_by_method) {
@@ -295,6 +326,8 @@ void ScaleRun::AddUsage(ScaleReport& report) {
   report.decoded_ratio =
       Divide(followers.GetCount(Work::kDecodedBytes), std::max<uint64_t>(applied_bytes, 1));
   report.fullest_node_ratio = Divide(max_update_bytes * node_count, replica_bytes);
+  report.most_queried_node_ratio =
+      Divide(max_query_bytes * node_count, followers.GetCount(Work::kAppliedQueryBytes));
   report.parts_per_node_round = Divide(followers.GetCount(Work::kAppliedParts), node_rounds);
   const uint64_t follower_entries =
       (node_count + cluster_->shape().gateway_count) * report.entry_count;

@@ -30,11 +30,16 @@ struct ScaleRunOptions {
   Duration result_deadline = std::chrono::seconds(10);
   CostModelOptions cost_model;
 
+  bool shares_merchants = false;
+  TableStart table_start = TableStart::kTogether;
+  // For TableStart::kKeyOrder.
+  uint64_t sorted_records_per_node = 200'000;
   uint64_t load_batch_size = 100'000;
   uint64_t flood_batch_size = 50'000;
   double flood_operations_per_node_second = 5000;
   double hot_fraction = 0;
   uint64_t burst_records_per_node = 50'000;
+  BurstTarget burst_target = BurstTarget::kEmptyTable;
 };
 
 // A simulated cluster under the cost model. Each Run method runs one phase and returns its counts.
@@ -58,8 +63,8 @@ class ScaleRun {
   ScaleReport RunLoadDrain(Duration timeout);
 
   ScaleReport RunFor(Duration duration);
-  // Uploads one batch into a new table, through a gateway that pays no costs. The phase lasts from
-  // its commit until a closed round includes all of it, or until `timeout`.
+  // Uploads one batch through a gateway that pays no costs. The phase lasts from its commit until
+  // a closed round includes all of it, or until `timeout`.
   ScaleReport RunBurst(Duration timeout);
   // Pauses one process for `pause`, and runs until `recovery` after that.
   ScaleReport RunPause(PauseTarget target, Duration pause, Duration recovery);
@@ -73,11 +78,14 @@ class ScaleRun {
     uint64_t takeover_count = 0;
     uint64_t false_down_count = 0;
     uint64_t move_count = 0;
+    uint64_t layout_change_count = 0;
+    uint64_t max_batch_operation_count = 0;
     uint64_t new_segment_count = 0;
     uint64_t closed_round_count = 0;
     Duration longest_round_gap{0};
   };
 
+  void FillFloodTable();
   void ApplyLogEntry(const std::string& entry);
   void StartPhase();
   // Returns whether `is_done()` held before `timeout`.

@@ -109,7 +109,10 @@ void SimulatedCluster::StartProcess(Process& process) {
                                    cost_model_->GetCpuMicroseconds(process.address)};
         };
       }
-      auto node = Node::Start(runtime, *process.transport, process.disk,
+      Runtime& node_runtime = cost_model_ == nullptr
+                                  ? runtime
+                                  : cost_model_->CapDisk(process.address, runtime, process.disk);
+      auto node = Node::Start(node_runtime, *process.transport, process.disk,
                               {.process = options,
                                .tree = shape_.tree,
                                .salvages_set_aside_copies = process.salvages_set_aside_copies});
