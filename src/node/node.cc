@@ -163,15 +163,19 @@ class NodeProcess final : public Node {
     }
   }
 
-  // Registers at the start, and again whenever the coordinator has taken this node to be down and
-  // its disk works.
+  bool IsRegistrationObsolete() const {
+    return state_.IsDown(options_.id) || local_->applied().round() < state_.cluster.durable_round();
+  }
+
+  // Registers at the start, and again whenever the coordinator has taken this node to be down, or
+  // has truncated its next round, and its disk works.
   Task<> Register() {
     for (bool has_other_copies = false;;) {
       co_await local_->changed().WaitUntil([this] {
         CheckRegistration();
         return state_.cluster.index() != 0 &&
                (local_->incarnation() == 0 ||
-                (state_.IsDown(options_.id) && disk_monitor_.fault() == wire::DISK_FAULT_NONE));
+                (IsRegistrationObsolete() && disk_monitor_.fault() == wire::DISK_FAULT_NONE));
       });
       wire::Command command;
       wire::RegisterNode* registration = command.mutable_register_node();

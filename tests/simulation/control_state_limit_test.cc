@@ -2,8 +2,6 @@
 
 #include <chrono>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -14,8 +12,9 @@ class ControlStateLimitTest : public ClusterFixture {
   static constexpr uint64_t kLimitBytes = 32 * kKiB;
   static constexpr int kBatchCount = 200;
 
-  void StartLimitedCluster(Duration repair_delay = std::chrono::hours(1)) {
+  void StartLimitedCluster(Duration repair_delay = std::chrono::hours(1), uint32_t node_count = 4) {
     ClusterShape shape = MakeShape();
+    shape.node_count = node_count;
     shape.coordinator.control_state_limit_bytes = kLimitBytes;
     shape.coordinator.repair_delay = repair_delay;
     StartCluster(shape);
@@ -50,13 +49,26 @@ class ControlStateLimitTest : public ClusterFixture {
     }
   }
 
-  // Known issue; see journal/bugs/node-without-checkpoints-stops-commits.md.
-  void ExpectCommitsToWaitUntilNodeStops(Process& node) {
+  void IsolateNode(uint32_t id) {
+    for (uint32_t other_id = 0; other_id < cluster_->shape().node_count; ++other_id) {
+      if (other_id == id) continue;
+      cluster_->network().Partition({GetNode(id).address}, {GetNode(other_id).address});
+    }
+  }
+
+  void ExpectCommitsAndTruncation() {
     RunFor(std::chrono::minutes(3));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_count_, kBatchCount), "saved_count_");
-    EXPECT_EQ(GetStatus()["commit_wait_reason"], "control_state");
-    cluster_->KillProcess(node);
-    WaitForStatus([&](const Json&) { return saved_count_ == kBatchCount; });
+    EXPECT_EQ(saved_count_, kBatchCount);
+    const Json status = GetStatus();
+    EXPECT_EQ(status["durable_round"], status["planned_round"]);
+    EXPECT_EQ(status["underreplicated_shard_count"], 0);
+  }
+
+  void ExpectNodeToReturn(uint32_t id) {
+    WaitForStatus([&](const Json& status) {
+      return status["is_ready"] == true && GetNodeCounter(status, id, "stored_bytes") > 0;
+    });
+    ReadEveryCopy();
   }
 
   std::optional<SimulatedClient> writer_;
@@ -83,16 +95,54 @@ TEST_F(ControlStateLimitTest, NodeWithAFullDiskDoesNotStopCommits) {
   WaitForRepair();
   GetNode(1).disk.SetCapacity(0);
   cluster_->Spawn(RunLookups());
-  ExpectCommitsToWaitUntilNodeStops(GetNode(1));
+  ExpectCommitsAndTruncation();
+  EXPECT_TRUE(Submit(MakeInserts(0, 100)));
+  GetNode(1).disk.SetCapacity(kGiB);
+  ExpectNodeToReturn(1);
 }
 
 TEST_F(ControlStateLimitTest, NodeThatReachesNoOtherNodeDoesNotStopCommits) {
   StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10));
   WaitForRepair();
-  cluster_->network().Partition({GetNode(1).address},
-                                {GetNode(0).address, GetNode(2).address, GetNode(3).address});
+  IsolateNode(1);
   cluster_->Spawn(SubmitInserts());
-  ExpectCommitsToWaitUntilNodeStops(GetNode(1));
+  ExpectCommitsAndTruncation();
+  cluster_->network().Heal();
+  ExpectNodeToReturn(1);
+}
+
+TEST_F(ControlStateLimitTest, TwoIsolatedNodesDoNotStopCommits) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10), /*node_count=*/5);
+  WaitForRepair();
+  // They share a host.
+  IsolateNode(0);
+  IsolateNode(4);
+  cluster_->Spawn(SubmitInserts());
+  ExpectCommitsAndTruncation();
+  ReadTable();
+}
+
+TEST_F(ControlStateLimitTest, NodeThatIsIsolatedDuringItsRefillDoesNotStopCommits) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10));
+  WaitForRepair();
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.Wipe();
+  IsolateNode(1);
+  cluster_->StartProcess(GetNode(1));
+  cluster_->Spawn(SubmitInserts());
+  ExpectCommitsAndTruncation();
+  ReadTable();
+}
+
+TEST_F(ControlStateLimitTest, StalledNodeKeepsItsReplicasDuringTheRepairDelay) {
+  StartLimitedCluster();
+  WaitForRepair();
+  IsolateNode(1);
+  SubmitUntilSaved(MakeInserts(0, kKeyCount));
+  RunFor(std::chrono::minutes(1));
+  const Json status = GetStatus();
+  EXPECT_EQ(CountNodes(status, "joining"), 1);
+  EXPECT_GT(GetNodeCounter(status, 1, "stored_bytes"), 0);
 }
 
 TEST_F(ControlStateLimitTest, QueriedRangesOfUnconfirmedBatchesDoNotStopCommits) {

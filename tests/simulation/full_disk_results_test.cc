@@ -87,11 +87,19 @@ TEST_F(FullDiskResultsTest, RowsOfAPausedReaderCannotBeSpooled) {
   ExpectJoiningUntilSpaceReturns();
 }
 
-// Known issue: no replica with space can take over. See journal/bugs/full-disk-stalls-results.md.
 TEST_F(FullDiskResultsTest, QueriesAreAnsweredWhileBothReplicasAreFull) {
   ASSERT_TRUE(Submit(InsertLongKeys()));
   FillDisk(0);
   FillDisk(1);
+  cluster_->Spawn(client_->FetchResults());
+  RunFor(seconds(40));
+  EXPECT_FALSE(client_->HasOutstandingResults());
+}
+
+// Known issue: no node with space can take over. See journal/bugs/full-disk-stalls-results.md.
+TEST_F(FullDiskResultsTest, QueriesAreAnsweredWhileAllDisksAreFull) {
+  ASSERT_TRUE(Submit(InsertLongKeys()));
+  for (const uint32_t id : {0, 1, 2}) FillDisk(id);
   const auto state_time = proposer_->state().nodes.at(0).state_time();
   cluster_->Spawn(client_->FetchResults());
   RunFor(seconds(40));

@@ -98,6 +98,7 @@ std::vector<Move> RepairPlanner::FindRepairs(const wire::Shard& shard) const {
   std::vector<Move> moves;
   for (const wire::Replica& replica : shard.replicas()) {
     const bool is_leaving = IsLost(state_, options_, replica.node()) || IsSuspended(replica) ||
+                            loads_.at(replica.node()).needs_replacement ||
                             state_.nodes.at(replica.node()).mode() != wire::NODE_MODE_ACTIVE;
     if (replica.is_retiring() || !is_leaving) continue;
     std::vector<NodeId> sources = GetCopySources(shard);
@@ -114,7 +115,8 @@ std::optional<NodeId> RepairPlanner::ChooseTarget(const wire::Shard& shard, Move
   // A retiring replica needs no copy.
   std::set<TargetRank> replicas;
   for (const wire::Replica& replica : shard.replicas()) {
-    if (!IsSuspended(replica)) replicas.insert(GetRank(replica.node()));
+    if (IsSuspended(replica) || loads_.at(replica.node()).needs_replacement) continue;
+    replicas.insert(GetRank(replica.node()));
   }
   const auto group = targets_by_group_.find(GetGroupId(state_, move.source));
   for (const auto* targets :

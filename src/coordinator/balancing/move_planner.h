@@ -18,7 +18,7 @@ namespace buftree {
 // Gives `to` a role of `from` in about `byte_count` bytes of `candidates`, as measured by `source`.
 struct Move {
   enum class Kind : uint8_t {
-    kRepair,   // Replaces a replica that is lost or draining.
+    kRepair,   // Replaces a replica that is lost, stalled or draining.
     kReplica,  // Replaces a replica.
     kTraffic,  // Replaces a replica, however few bytes it has.
     kQueries,  // Exchanges the order of two replicas, which copies nothing.
@@ -51,8 +51,9 @@ std::vector<KeyRange> FindCandidates(const ControlState& state, const NodeLoad& 
                                      const Move& move,
                                      const std::function<bool(const wire::Shard&)>& is_eligible);
 
-// Chooses the moves that replace lost, suspended and draining replicas. The shards that lack a copy
-// come first, and do not wait for the copies of others. Valid until the control state changes.
+// Chooses the moves that replace lost, stalled, suspended and draining replicas. The shards that
+// lack a copy come first, and do not wait for the copies of others. Valid until the control state
+// changes.
 class RepairPlanner {
  public:
   RepairPlanner(const ControlState& state, NodeLoads loads, const CoordinatorOptions& options);

@@ -55,6 +55,7 @@ NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& moni
     load.capacity = std::min(monitor.GetDiskCapacity(node), monitor.GetCpuCapacity(node));
     if (report == nullptr) continue;
     load.is_disk_space_low = report->is_disk_space_low();
+    load.needs_replacement = monitor.NeedsReplacement(node);
     load.is_target = state.CanTakeData(node) && !load.is_disk_space_low;
     load.usage = report->usage();
     load.durable_round = report->durable_round();
@@ -73,7 +74,10 @@ NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& moni
       const uint64_t seed = (replica.is_retiring() ? 2 : 0) + (is_query_node ? 1 : 0);
       load.replica_role_hash ^= XXH3_64bits_withSeed(range.lower.data(), range.lower.size(), seed) ^
                                 XXH3_64bits_withSeed(range.upper.data(), range.upper.size(), seed);
-      if (IsComplete(replica) || IsSuspended(replica) || state.IsDown(replica.node())) continue;
+      if (IsComplete(replica) || IsSuspended(replica) || state.IsDown(replica.node()) ||
+          load.needs_replacement) {
+        continue;
+      }
       ++load.incoming_count;
       const std::optional<NodeId> source = FindCopySource(state, shard);
       if (!source) continue;

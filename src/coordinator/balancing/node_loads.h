@@ -21,6 +21,8 @@ struct NodeLoad {
   // Whether it has reported, is up and active, and has disk space.
   bool is_target = false;
   bool is_disk_space_low = false;
+  // See ProcessMonitor::NeedsReplacement.
+  bool needs_replacement = false;
   wire::NodeUsage usage;
   uint64_t durable_round = 0;
   // Shards that it is copying, and that are being copied from it.

@@ -63,6 +63,8 @@ void ProcessMonitor::RecordReport(wire::ProcessReport report, Time now) {
   const wire::ProcessReport& previous = process.report;
   if (previous.incarnation() != report.incarnation()) {
     process = {.progress_time = now,
+               .apply_time = now,
+               .checkpoint_time = now,
                .lag_allowance_bytes = GetLagBytes(report.applied_round()),
                .target_round = state_.cluster.closed_round()};
   } else if (report.report_number() <= previous.report_number()) {
@@ -73,8 +75,9 @@ void ProcessMonitor::RecordReport(wire::ProcessReport report, Time now) {
                                    state_.GetPlannedBytes(previous.applied_round());
     process.lag_allowance_bytes -=
         std::min(process.lag_allowance_bytes, applied_bytes / kCatchUpDivisor);
-    process.progress_time = now;
+    process.progress_time = process.apply_time = now;
   }
+  if (report.durable_round() > previous.durable_round()) process.checkpoint_time = now;
   failure_detector_.RecordReport(report.role(), report.id());
   if (report.counters().empty()) {
     report.mutable_counters()->Swap(process.report.mutable_counters());
@@ -115,6 +118,34 @@ bool ProcessMonitor::NeedsInboundProbe(NodeId node) const {
   }
   const auto probed = probed_incarnations_.find(node);
   return probed == probed_incarnations_.end() || probed->second != record.incarnation();
+}
+
+bool ProcessMonitor::IsStalledSince(Time time, Duration min_duration) const {
+  return last_detection_time_ - std::max(time, start_time_) >
+         std::max(kStallTimeouts * failure_detector_.GetNodeTimeout(), min_duration);
+}
+
+void ProcessMonitor::RestartIdleTimeouts(Process& process, Time now) const {
+  const wire::ProcessReport& report = process.report;
+  if (report.applied_round() >= state_.cluster.closed_round()) process.progress_time = now;
+  if (report.applied_round() >= state_.cluster.planned_round()) process.apply_time = now;
+  if (report.durable_round() >= report.applied_round() || !HasFullDisk(report)) {
+    process.checkpoint_time = now;
+  }
+}
+
+NodeStall ProcessMonitor::GetStall(NodeId node) const {
+  const Process* process = FindProcess(wire::ROLE_NODE, node);
+  if (process == nullptr || state_.IsDown(node)) return NodeStall::kNone;
+  if (IsStalledSince(process->apply_time)) return NodeStall::kRounds;
+  return IsStalledSince(process->checkpoint_time) ? NodeStall::kCheckpoints : NodeStall::kNone;
+}
+
+bool ProcessMonitor::NeedsReplacement(NodeId node) const {
+  const Process* process = FindProcess(wire::ROLE_NODE, node);
+  return process != nullptr && !state_.IsDown(node) &&
+         IsStalledSince(std::min(process->progress_time, process->checkpoint_time),
+                        options_.repair_delay);
 }
 
 uint64_t ProcessMonitor::GetIncarnation(wire::Role role, uint32_t id) const {
@@ -193,6 +224,11 @@ bool ProcessMonitor::IsFullWithoutReplicas(const wire::ProcessReport& report) co
          (report.reserve_usage().writable_bytes() == 0 && !state_.tables.empty());
 }
 
+bool ProcessMonitor::IsStalledWithoutReplicas(NodeId node) const {
+  return !state_.IsUp(node) && !state_.directory->HasReplicas(node) &&
+         IsStalledSince(processes_.at({wire::ROLE_NODE, node}).progress_time);
+}
+
 uint64_t ProcessMonitor::ComputeDurableRound() const {
   uint64_t durable_round = state_.cluster.planned_round();
   for (const auto& [node, record] : state_.nodes) {
@@ -205,6 +241,8 @@ uint64_t ProcessMonitor::ComputeDurableRound() const {
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
     if (report == nullptr) {
       durable_round = 0;
+    } else if (IsStalledWithoutReplicas(node)) {
+      continue;
     } else if (!state_.IsUp(node) && IsFullWithoutReplicas(*report)) {
       // It may never write a checkpoint, and a restart without one loses no replica. It must still
       // find the rounds that it has not applied.
@@ -271,18 +309,16 @@ bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {
 
 wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit, Time now) {
   if (FindProcess(wire::ROLE_NODE, node) == nullptr) return state_.nodes.at(node).state();
+  Process& process = processes_.at({wire::ROLE_NODE, node});
+  RestartIdleTimeouts(process, now);
   // A node with the last copy of some keys may still serve them from memory, until it stalls.
   if (GetDiskFault(node) != wire::DISK_FAULT_NONE &&
       (!state_.IsUp(node) || HasAvailableReplicas(node))) {
     return wire::NODE_STATE_DOWN;
   }
   if (IsPausedTooLong(node) && HasAvailableReplicas(node)) return wire::NODE_STATE_JOINING;
-  Process& process = processes_.at({wire::ROLE_NODE, node});
   const uint64_t applied_round = process.report.applied_round();
-  if (applied_round >= state_.cluster.closed_round()) process.progress_time = now;
-
-  if (now - std::max(process.progress_time, start_time_) >
-      kStallTimeouts * failure_detector_.GetNodeTimeout()) {
+  if (IsStalledSince(process.progress_time)) {
     process.target_round = state_.cluster.closed_round();
     process.lag_allowance_bytes = GetLagBytes(applied_round);
     return wire::NODE_STATE_JOINING;

@@ -18,6 +18,13 @@
 
 namespace buftree {
 
+// What a node that still reports has not done for several node timeouts.
+enum class NodeStall : uint8_t {
+  kNone,
+  kRounds,       // It has applied no part of its next round.
+  kCheckpoints,  // Its disk is full, and it has made none of its applied rounds durable.
+};
+
 // What the active coordinator knows from reports, and the decisions that follow: the barrier, the
 // durable and answered rounds, and failure detection. It does no I/O, and time is an input.
 class ProcessMonitor {
@@ -43,6 +50,11 @@ class ProcessMonitor {
   void RecordInboundProbe(NodeId node, uint64_t incarnation) {
     probed_incarnations_[node] = incarnation;
   }
+
+  NodeStall GetStall(NodeId node) const;
+  // Returns whether a stall of `node` has kept the log from being truncated for the repair delay.
+  // Its replicas are then moved, like those of a node that is down.
+  bool NeedsReplacement(NodeId node) const;
 
   // Returns the round through which `node` has answered its queries and delivered the results.
   uint64_t GetDeliveredRound(NodeId node) const;
@@ -73,6 +85,10 @@ class ProcessMonitor {
     Time report_time{};
     // When the node last advanced, or was not behind the closed round.
     Time progress_time{};
+    // The same for the planned round, which all nodes may be waiting for.
+    Time apply_time{};
+    // When its durable round last advanced, was its applied round, or its disk was not full.
+    Time checkpoint_time{};
     // Lag that is tolerated above the limit while the node catches up.
     uint64_t lag_allowance_bytes = 0;
     // A joining node is up once it has applied this round.
@@ -87,7 +103,14 @@ class ProcessMonitor {
   uint64_t ComputeClosedRound() const;
   // Such a node is kept joining, and the log is then truncated without its checkpoints.
   bool IsFullWithoutReplicas(const wire::ProcessReport& report) const;
+  // The same, and the log is also truncated beyond its applied round. The node then resets itself.
+  bool IsStalledWithoutReplicas(NodeId node) const;
   uint64_t ComputeDurableRound() const;
+  // Returns whether the stall timeout, and `min_duration`, had passed since `time` at the last call
+  // of DetectStateChanges.
+  bool IsStalledSince(Time time, Duration min_duration = {}) const;
+  // Restarts the stall timeouts of the work that `process` does not have to do.
+  void RestartIdleTimeouts(Process& process, Time now) const;
   // For a node that has not been silent for the node timeout.
   wire::NodeState ChooseNodeState(NodeId node, uint64_t lag_limit, Time now);
   // Returns the round that a node must have applied not to limit the cluster.
