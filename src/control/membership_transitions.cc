@@ -68,6 +68,26 @@ DirectoryStatus ClassifyDirectory(const ControlState& state, const wire::Registe
   return {};
 }
 
+// Returns an error if a new process whose directory is not the current one would evict a running
+// node, or discard the copies of a replacement machine.
+Status CheckSuccession(const wire::NodeRecord& record, const wire::RegisterNode& command,
+                       const DirectoryStatus& status) {
+  if (status.is_current || command.nonce() == record.nonce()) return Status::OK();
+  const wire::ProcessInfo& process = record.process();
+  if (status.IsReset() && command.has_checkpoint() &&
+      command.directory_id() != record.directory_id() &&
+      command.process().host() != process.host()) {
+    return Status::Invalid("host ", process.host(), " has replaced this machine as node ",
+                           process.id(),
+                           ", and this data directory is outdated; to use this "
+                           "machine again, stop that node and start on an empty directory");
+  }
+  if (record.state() == wire::NODE_STATE_DOWN) return Status::OK();
+  return Status::Invalid("the data directory of node ", process.id(),
+                         " is not its current one, and is admitted only once process ",
+                         process.pid(), " on host ", process.host(), " is down");
+}
+
 // Returns an error if giving up the node's replica of `shard` may leave no copy.
 Status CheckOtherCopy(const ControlState& state, const wire::Shard& shard, NodeId node,
                       bool is_reset) {
@@ -239,6 +259,9 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
     return Status::OK();
   }
   const DirectoryStatus status = ClassifyDirectory(state, command);
+  if (state.entry_version >= 4 && previous != nullptr) {
+    ARROW_RETURN_NOT_OK(CheckSuccession(*previous, command, status));
+  }
   ARROW_RETURN_NOT_OK(CheckPlacement(state, command.process(), status));
   if (status.IsReset() && command.forbids_reset()) {
     return MakeRefusal("the tree in the data directory of node ", node, " is outdated or damaged");
@@ -312,9 +335,14 @@ void ReplaceHolder(ControlState& state, NodeId node) {
   }
 }
 
-void RegisterGateway(ControlState& state, const wire::RegisterGateway& command) {
+Status RegisterGateway(ControlState& state, const wire::RegisterGateway& command) {
   wire::GatewayRecord& record = state.gateways[command.process().id()];
-  if (record.incarnation() != command.previous_incarnation()) return;
+  if (record.incarnation() != command.previous_incarnation()) return Status::OK();
+  if (state.entry_version >= 4 && record.is_up() &&
+      record.process().host() != command.process().host()) {
+    return Status::Invalid("gateway ", command.process().id(), " is registered on host ",
+                           record.process().host(), ", and has not expired");
+  }
   state.gateway_ids_by_incarnation.erase(record.incarnation());
   record.Clear();
   *record.mutable_process() = command.process();
@@ -323,6 +351,7 @@ void RegisterGateway(ControlState& state, const wire::RegisterGateway& command) 
   record.set_nonce(command.nonce());
   record.set_is_up(true);
   EraseFencedOutcomes(state, command.previous_incarnation());
+  return Status::OK();
 }
 
 void ExpireGateway(ControlState& state, const wire::ExpireGateway& command) {

@@ -137,8 +137,7 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
       SetNodeState(state, command.set_node_state(), lost_answers);
       break;
     case Command::kRegisterGateway:
-      RegisterGateway(state, command.register_gateway());
-      break;
+      return MakeOutcome(RegisterGateway(state, command.register_gateway()));
     case Command::kExpireGateway:
       ExpireGateway(state, command.expire_gateway());
       break;

@@ -37,7 +37,7 @@ void SetNodeState(ControlState& state, const wire::SetNodeState& command,
                   RangesToRequery& lost_answers);
 Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command);
 void ReplaceHolder(ControlState& state, NodeId node);
-void RegisterGateway(ControlState& state, const wire::RegisterGateway& command);
+Status RegisterGateway(ControlState& state, const wire::RegisterGateway& command);
 void ExpireGateway(ControlState& state, const wire::ExpireGateway& command);
 void ReleaseRequests(ControlState& state, const wire::ReleaseRequests& command);
 

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "control/process_report.h"
 #include "control/recovery_transitions.h"
 
@@ -165,6 +167,7 @@ Task<> ClusterLink::FollowLog() {
 }
 
 Task<> ClusterLink::Register() {
+  std::string last_error;
   while (true) {
     co_await changed().WaitUntil(
         [this] { return state().cluster.index() != 0 && !IsRegistered(); });
@@ -190,7 +193,11 @@ Task<> ClusterLink::Register() {
     registration->set_previous_incarnation(record.incarnation());
     registration->set_nonce(nonce_);
     const auto outcome = co_await client_.Propose(std::move(command));
-    if (outcome.ok() && outcome->error_code() != 0) co_await Sleep(rpc_.runtime(), kFenceInterval);
+    if (!outcome.ok() || outcome->error_code() == 0) continue;
+    if (std::exchange(last_error, outcome->error_message()) != outcome->error_message()) {
+      spdlog::error("registration failed: {}", last_error);
+    }
+    co_await Sleep(rpc_.runtime(), kFenceInterval);
   }
 }
 

@@ -30,6 +30,13 @@ Task<> CopyVerifier::FetchIncarnation(NodeId node, std::set<uint64_t>& incarnati
   if (response.ok()) incarnations.insert(response->body.incarnation());
 }
 
+Task<bool> CopyVerifier::IsReplacementRunning() {
+  std::set<uint64_t> incarnations;
+  co_await FetchIncarnation(local_.id(), incarnations);
+  const wire::NodeRecord* record = state_.FindNode(local_.id());
+  co_return record != nullptr&& incarnations.contains(record->incarnation());
+}
+
 Task<RangeSet> CopyVerifier::FindUnconfirmedRanges(RangeSet ranges) {
   std::set<NodeId> nodes;
   for (const KeyRange& range : ranges) {

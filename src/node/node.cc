@@ -198,10 +198,18 @@ class NodeProcess final : public Node {
           backup.cluster_id == state_.cluster.cluster_id()) {
         RaiseSeenPosition(backup.position, command);
       }
+      const bool is_replaced = registration->has_checkpoint() && record != nullptr &&
+                               registration->directory_id() != record->directory_id();
       const bool has_data = registration->has_checkpoint() || local_->has_damaged_tree();
       registration->set_forbids_reset(has_data && !std::exchange(has_other_copies, false));
       const auto outcome = co_await links_->client.Propose(std::move(command));
       if (!outcome.ok() || outcome->error_code() == 0) continue;
+      // A further attempt could succeed during the next restart of the replacement.
+      if (is_replaced && co_await verifier_.IsReplacementRunning()) {
+        spdlog::error("another process has replaced node {}; this one does not register",
+                      options_.id);
+        co_return;
+      }
       const bool needs_reset = IsRefusal(GetStatus(*outcome));
       if (needs_reset) {
         has_other_copies = (co_await verifier_.FindUnconfirmedRanges(GetStoredRanges())).IsEmpty();

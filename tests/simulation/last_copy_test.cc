@@ -108,6 +108,8 @@ TEST_F(LastCopyTest, EmptyDirectoryIsNotAdmittedWhileTheOtherCopyIsDown) {
 
 TEST_F(LastCopyTest, DirectoryReturnsAfterAnAdmissionThatPrecededTheDetectionOfTheLoss) {
   ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kDelete, 0, kKeyCount / 2)));
+  cluster_->KillProcess(GetNode(1));
+  WaitForState(1, "down");
   cluster_->KillProcess(GetNode(0));
   const auto directory = RestartOn(1, {});
   RunFor(seconds(30));
@@ -172,6 +174,7 @@ TEST_F(LastCopyTest, DamagedTreeIsKeptUntilItsReplacementIsComplete) {
   for (int count = 0; count < 2; ++count) {
     cluster_->KillProcess(GetNode(1));
     GetNode(1).disk.FlipBit("tree-manifest", 0);
+    WaitForState(1, "down");
     cluster_->StartProcess(GetNode(1));
     RunFor(seconds(3));
     ASSERT_GT(GetStatus()["backfilling_shard_count"], 0);

@@ -94,6 +94,8 @@ class SimulatedCluster {
   void StartProcess(Process& process);
   void KillProcess(Process& process);
   Process& AddNode();
+  // Does not start it. GetProcess returns the first process with an id.
+  Process& AddProcess(Role role, uint32_t id);
 
   void Spawn(Task<> task) { scope_->Spawn(std::move(task)); }
   template <typename T>
@@ -117,7 +119,6 @@ class SimulatedCluster {
     result->emplace(co_await call(gateway));
   }
 
-  Process& AddProcess(Role role, uint32_t id);
   SimulatedCpu GetCpu(const Process& process);
 
   ClusterShape shape_;
