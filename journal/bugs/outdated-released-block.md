@@ -16,9 +16,24 @@
   more hash per read of one. Speed was not measured.
 - **No fix is possible within the directory** for a file that was replaced before the migration ended and in which no valid block
   contradicts the index. An earlier leaf whose values alone differ then passes: both histories give the same manifest, as the test's fixture
-  asserts, and missing pages look like any other damage. Such a leaf can also be read until a contradiction has been met. A comparison
-  of the replicas' records could show a difference, but not which is right; it was not attempted.
-- **Expected failure.** `UnnumberedExtentTest.OneMissingExtentMakesAllOthersDamagedUntilTheCurrentFileReturns` has such a file: an earlier one with one
-  zeroed extent. With the two histories exchanged, it is the current file with zeroed pages, which must be served. The migration
-  stores its checksums, so the current file is then refused.
+  asserts, and missing pages look like any other damage.
 - **Tests.** `UnnumberedExtentTest`, and `test_released_block_at_another_offset_is_not_served` in `tests/cluster/test_upgrade.py`.
+
+## Comparing the replicas
+
+Only another replica can reveal such a leaf, and it cannot tell which of the two is current.
+
+- **Fix.** The keys that old extents span are *uncompared*. The manifest lists them, so merges and restarts change nothing. Their queries wait as for damage,
+  and exports and backfills are refused. `ReplicaComparer` asks another replica for a digest of each 16 MiB, and releases the keys if its own is equal.
+- **The digest** covers what any reader between the horizon and the applied stamp sees. Replicas merge at different times, so their blocks and histories differ.
+  One snapshot is not enough: an unconfirmed query can read a version that has since been overwritten. The caller's horizon is held while its keys are
+  uncompared, and the other node's during its scan.
+- **The operator's choice** needs no new command. A replica that is the only complete one is released, so it suffices to empty the outdated node's directory,
+  or to drain that node while it is down. An option to trust one node was rejected: given to both, it would serve two different copies.
+- **Rejected.** Serving during the comparison, or once the other node has timed out: both can answer wrongly. Discarding a copy that differs from one
+  without old extents: 0.3.x may have merged outdated blocks into the latter.
+- **Cost.** Once, each replica is read for its own digest and for the other node's, and queries wait until their keys are reached; updates do not. That is the delay
+  rejected above, accepted now that it prevents a wrong answer. Speed was not measured.
+- **Limit.** Nothing can detect it if no other replica is left, if two replicas are outdated alike, or for keys that a version 0.3.x has copied from the outdated
+  replica. Keys outside the remaining old extents are not compared.
+- **Tests.** `test_differing_replicas_are_not_served_until_one_is_removed` and `test_export_of_differing_replicas_fails`.

@@ -85,6 +85,18 @@ std::string FindOldCopyWarning(const json& process) {
              : "";
 }
 
+std::string FindReplicaDifference(const json& process) {
+  if (process.at("state") == "down" || !HasNonzeroCounter(process, "differing_bytes")) return "";
+  return "replicas differ after the upgrade, so their keys are not served; stop the node whose "
+         "tree-data is outdated, and drain it or start it with an empty directory. It is one of";
+}
+
+std::string FindComparisonWarning(const json& process) {
+  if (process.at("state") == "down" || !HasNonzeroCounter(process, "uncompared_bytes")) return "";
+  return "keys from before version 0.3.0 wait for a comparison with their other replica; if its "
+         "node is down, start it or drain it";
+}
+
 std::string FindCertificateWarning(const json& process) {
   const std::chrono::seconds lifetime(
       process.value("counters", json::object())
@@ -143,6 +155,7 @@ std::vector<std::string> ListOutages(const json& status) {
   }
   AddCountPhrase(status, "unreachable_shard_count", "unreachable shards", problems);
   AddCountPhrase(status, "damaged_shard_count", "shards whose last copy is damaged", problems);
+  AddProcessPhrases(status, FindReplicaDifference, problems);
   return problems;
 }
 
@@ -170,6 +183,7 @@ std::vector<std::string> ListWarnings(const json& status) {
   AddProcessPhrases(status, FindWarning, warnings);
   AddProcessPhrases(status, FindDiskWarning, warnings);
   AddProcessPhrases(status, FindOldCopyWarning, warnings);
+  AddProcessPhrases(status, FindComparisonWarning, warnings);
   AddProcessPhrases(status, FindCertificateWarning, warnings);
   return warnings;
 }

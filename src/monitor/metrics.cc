@@ -122,6 +122,8 @@ constexpr auto kProcessMetrics = std::to_array<MetricDefinition>({
     {"missing_segment_count", "node_missing_segments", "Log segments that the node has to copy"},
     {"damage_count", "node_damage_total", "Findings of corrupt or unreadable data on the disk"},
     {"set_aside_bytes", "node_set_aside_bytes", "Bytes of old copies that await their replacement"},
+    {"uncompared_bytes", "node_uncompared_bytes", "Upgraded bytes that await a replica's digest"},
+    {"differing_bytes", "node_differing_bytes", "Upgraded bytes that differ from another replica"},
     {"has_damaged_tree", "node_has_damaged_tree", "Whether the node keeps damaged-* files"},
     {"is_backfill_suspended", "node_backfill_suspended", "Whether copies wait for disk space"},
     {"unrepaired_bytes", "node_unrepaired_bytes", "Bytes that a repair has to copy from the node"},

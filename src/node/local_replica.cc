@@ -379,8 +379,14 @@ Horizon LocalReplica::ComputeHorizon() const {
     if (durable_.round() < change.last_round()) horizon = std::min(horizon, change.first_stamp());
   }
   // A salvage needs the stamps and the tombstones that hide the versions which are set aside.
-  const RangeSet held_ranges =
-      GetIncompleteRanges().Intersect(FromWire(applied_.salvageable_ranges()));
+  RangeSet held_ranges = GetIncompleteRanges().Intersect(FromWire(applied_.salvageable_ranges()));
+  // A comparison reads at the other replica's horizon. Each step of the horizon splits a tree node,
+  // so whole shards are held.
+  for (const KeyRange& range : tree_->GetUncomparedRanges().Intersect(GetCompleteRanges())) {
+    for (const size_t index : state().directory->FindShards(range)) {
+      held_ranges.Add(state().directory->GetRange(index));
+    }
+  }
   std::vector<RangeHorizon> exceptions;
   for (const KeyRange& range : held_ranges) exceptions.push_back({range, 0});
   for (const wire::TableHorizon& table : state().cluster.table_horizons()) {
@@ -405,7 +411,7 @@ Task<> LocalReplica::WatchControlState() {
   while (true) {
     co_await control_.changed().Wait();
     if (HasCheckpoint()) {
-      tree_->AdvanceHorizon(ComputeHorizon());
+      if (horizon_pin_.use_count() == 1) tree_->AdvanceHorizon(ComputeHorizon());
       tree_->SetCompleteStamp(ComputeCompleteStamp(), GetIncompleteRanges());
     }
     changed_.NotifyAll();

@@ -95,6 +95,14 @@ class LocalReplica {
   // Records that the old copy of `ranges` is deleted before this node has a new one.
   void RemoveSalvageableRanges(const RangeSet& ranges);
 
+  // Returns the uncompared keys on which another replica is known to differ; see ReplicaComparer.
+  RangeSet GetDifferingRanges() const {
+    return differing_ranges_.Intersect(tree_->GetUncomparedRanges());
+  }
+  void AddDifferingRange(const KeyRange& range) { differing_ranges_.Add(range); }
+  // The tree's horizon does not advance while a returned pointer exists.
+  std::shared_ptr<const void> PinHorizon() const { return horizon_pin_; }
+
   // See node/damaged_tree.h.
   bool has_damaged_tree() const { return has_damaged_tree_; }
   Task<> RemoveDamagedTree();
@@ -133,6 +141,8 @@ class LocalReplica {
   bool lacks_space_for_copies_ = false;
   // As of this process's last update of the salvageable ranges.
   std::optional<RangeSet> unfilled_ranges_;
+  RangeSet differing_ranges_;
+  const std::shared_ptr<const void> horizon_pin_ = std::make_shared<char>();
   wire::NodeCheckpoint applied_;
   wire::NodeCheckpoint durable_;
   TaskScope scope_;

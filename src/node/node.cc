@@ -23,6 +23,7 @@
 #include "node/local_replica.h"
 #include "node/query_repeater.h"
 #include "node/range_server.h"
+#include "node/replica_comparer.h"
 #include "node/result_outbox.h"
 #include "node/round_applier.h"
 #include "node/segment_holder.h"
@@ -111,6 +112,7 @@ class NodeProcess final : public Node {
         range_server_(rpc_, *local_, [this] { return applier_.CheckProgress(); }),
         backfiller_(rpc_, links_->client, *local_, applier_),
         verifier_(rpc_, *local_),
+        comparer_(rpc_, *local_),
         damage_repairer_(rpc_.runtime(), links_->client, *local_, applier_, verifier_),
         set_aside_copies_(rpc_.runtime(), links_->client, *local_,
                           options.salvages_set_aside_copies),
@@ -361,6 +363,8 @@ class NodeProcess final : public Node {
     AddCounter(report, "log_disk_bytes", holder_.log().GetDiskBytes());
     AddCounter(report, "missing_segment_count", holder_.missing_count());
     AddCounter(report, "set_aside_bytes", local_->tree().EstimateSetAsideBytes({}));
+    AddCounter(report, "uncompared_bytes", comparer_.EstimateUncomparedBytes());
+    AddCounter(report, "differing_bytes", comparer_.EstimateDifferingBytes());
     AddCounter(report, "has_damaged_tree", local_->has_damaged_tree() ? 1 : 0);
     AddCounter(report, "damage_count", CountDamage());
     AddCounter(report, "is_backfill_suspended", local_->lacks_space_for_copies() ? 1 : 0);
@@ -404,6 +408,7 @@ class NodeProcess final : public Node {
   RangeServer range_server_;
   Backfiller backfiller_;
   CopyVerifier verifier_;
+  ReplicaComparer comparer_;
   DamageRepairer damage_repairer_;
   SetAsideCopies set_aside_copies_;
   DiskMonitor disk_monitor_;

@@ -74,7 +74,16 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
     return local_.incarnation() != 0 && has_applied_rounds() &&
            RangeSet(range).Subtract(local_.GetCompleteRanges()).IsEmpty();
   };
-  if (!co_await local_.changed().WaitUntil(is_covered, kCatchUpTimeout)) {
+  const auto is_readable = [&] {
+    return is_covered() && !local_.tree().GetUncomparedRanges().Overlaps(range.lower, range.upper);
+  };
+  if (!co_await local_.changed().WaitUntil(is_readable, kCatchUpTimeout)) {
+    if (local_.GetDifferingRanges().Overlaps(range.lower, range.upper)) {
+      co_return MakeCorruption("the replicas of the range differ; see `buftree status`");
+    }
+    if (is_covered()) {
+      co_return MakeRefusal("node ", local_.id(), " has not compared the range with a replica yet");
+    }
     if (!has_applied_rounds()) BUFTREE_CO_RETURN_NOT_OK(check_progress_());
     co_return MakeRefusal("node ", local_.id(), " does not hold every update of the range yet");
   }

@@ -40,11 +40,12 @@ class BufferTreeImpl final : public BufferTree {
       : context_(runtime, file_system, options, std::move(contents.data_file), std::move(on_change),
                  limits),
         store_(context_, std::move(contents.runs), contents.checkpoint.horizon,
-               std::move(contents.generations), std::move(contents.set_aside_runs)),
+               std::move(contents.generations), std::move(contents.set_aside_runs),
+               contents.checkpoint.uncompared_ranges),
         memory_divider_(context_, store_),
         checkpointer_(context_, store_, std::move(manifest), std::move(contents.checkpoint.state)),
         merger_(context_, store_),
-        queries_(context_, store_.damaged_ranges()),
+        queries_(context_, store_.blocked_ranges()),
         sweeper_(context_, store_, merger_, queries_,
                  [this](const KeyRange& range) { return dispatcher_.BeginPassMerge(range); }),
         urgent_passes_(context_, store_, queries_),
@@ -184,6 +185,15 @@ class BufferTreeImpl final : public BufferTree {
     return (request.is_repair ? repair_scanner_ : scanner_).OpenScan(std::move(request));
   }
 
+  const RangeSet& GetUncomparedRanges() const override { return store_.uncompared_ranges(); }
+
+  void MarkCompared(const KeyRange& range) override {
+    store_.MarkCompared(range);
+    checkpointer_.RecordUpdates();
+    if (store_.uncompared_ranges().IsEmpty()) checkpointer_.RequestCheckpoint();
+  }
+
+  const Horizon& GetHorizon() const override { return store_.horizon(); }
   const RangeSet& GetDamagedRanges() const override { return store_.damaged_ranges(); }
   uint64_t GetManifestDamageCount() const override { return checkpointer_.manifest_damage_count(); }
 

@@ -276,7 +276,15 @@ class BufferTree {
   // Reads fail once the horizon of a remaining key exceeds `end_stamp`.
   virtual std::unique_ptr<TreeScan> OpenScan(ScanRequest request) = 0;
 
+  // Blocks that 0.1.0 or 0.2.0 wrote may be outdated, although they pass every verification. The
+  // queries of their keys wait, as for damage, until those are marked or dropped; scans do not.
+  virtual const RangeSet& GetUncomparedRanges() const = 0;
+  // Becomes durable within about flush_interval, or at once for the last range.
+  virtual void MarkCompared(const KeyRange& range) = 0;
+
   // Inspection.
+
+  virtual const Horizon& GetHorizon() const = 0;
 
   // Returns the keys of blocks that are unreadable or failed verification. Queries that need them
   // stay unanswered and merges avoid them until DropRange covers them or they are readable again;

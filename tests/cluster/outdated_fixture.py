@@ -4,7 +4,10 @@ A later release has recorded an `outdated_granule_offset` in that node's manifes
 killed. Add an archive as release_fixture.py describes.
 """
 
+import ctypes
 import struct
+import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from local_cluster import LocalCluster, wait_until
@@ -12,21 +15,47 @@ from release_fixture import NODE_COUNT, extract_archive, write_archive
 from tree_manifest import PAGE_BYTES, read_tree_checkpoint
 
 
-def replace_blocks(path: Path) -> int:
-    """Overwrites blocks with other valid ones of equal size, as a reused page can hold them."""
-    contents = bytearray(path.read_bytes())
-    first_blocks: dict[tuple[int, int], bytearray] = {}
-    offset = replaced_count = 0
+def _find_blocks(contents: bytearray) -> Iterator[tuple[int, int, int]]:
+    """Yields the offset, size and entry count of each block of format version 1."""
+    offset = 0
     while offset + 12 <= len(contents):
         version, size, entry_count = struct.unpack_from("<III", contents, offset)
         if version != 1:
             offset += PAGE_BYTES - offset % PAGE_BYTES
             continue
+        yield offset, size, entry_count
+        offset += size
+
+
+def replace_blocks(path: Path) -> int:
+    """Overwrites blocks with other valid ones of equal size, as a reused page can hold them."""
+    contents = bytearray(path.read_bytes())
+    first_blocks: dict[tuple[int, int], bytearray] = {}
+    replaced_count = 0
+    for offset, size, entry_count in _find_blocks(contents):
         block = contents[offset : offset + size]
         replacement = first_blocks.setdefault((size, entry_count), block)
         replaced_count += replacement != block
         contents[offset : offset + size] = replacement
-        offset += size
+    path.write_bytes(contents)
+    return replaced_count
+
+
+def replace_values(path: Path) -> int:
+    """Changes the payments' notes. The blocks stay valid, with the same sizes, keys and stamps."""
+    compute_checksum = ctypes.CDLL(f"{sys.prefix}/lib/libxxhash.so").XXH3_64bits
+    compute_checksum.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
+    compute_checksum.restype = ctypes.c_uint64
+    contents = bytearray(path.read_bytes())
+    replaced_count = 0
+    for offset, size, _ in _find_blocks(contents):
+        # A constant byte plane is stored as a bit width of 0 and the byte.
+        body = bytes(contents[offset : offset + size - 8]).replace(b"\0c\0a\0t", b"\0C\0A\0T")
+        if not contents.startswith(body, offset):
+            replaced_count += 1
+            contents[offset : offset + size] = body + struct.pack(
+                "<Q", compute_checksum(body, len(body))
+            )
     path.write_bytes(contents)
     return replaced_count
 

@@ -8,14 +8,16 @@ import re
 import shutil
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import loaded_fixture
+import pyarrow as pa
 import pytest
 import release_fixture
-from local_cluster import BINARY, LocalCluster
+from local_cluster import BINARY, LocalCluster, wait_until
 from model import Model, assert_rows_equal, convert_to_rows, read_export
-from outdated_fixture import replace_blocks
+from outdated_fixture import replace_blocks, replace_values
 from tree_manifest import read_node_checkpoint, read_tree_checkpoint
 
 import buftree
@@ -147,6 +149,65 @@ def test_released_block_at_another_offset_is_not_served(
     cluster.start(release_fixture.NODE_COUNT)
     with buftree.connect(cluster.directory) as client:
         _check_exports(client, _create_final_models())
+
+
+def _read_payments(client: buftree.Client, model: Model) -> pa.Table:
+    return client.execute("payments", model.create_batch([{"op": "range"}]))
+
+
+def _wait_for_counter(cluster: LocalCluster, name: str, node_count: int) -> None:
+    cluster.wait_for_status(
+        lambda status: (
+            sum(bool(process["counters"].get(name)) for process in status["processes"])
+            == node_count
+        )
+    )
+
+
+@pytest.mark.parametrize("choice", ["empty directory", "drain"])
+def test_differing_replicas_are_not_served_until_one_is_removed(
+    port_lock: None, private_cluster: LocalCluster, choice: str
+) -> None:
+    cluster, models = private_cluster, _create_final_models()
+    node_count, payments = release_fixture.NODE_COUNT, models["payments"]
+    release_fixture.extract_archive("cluster-0.2.0", cluster)
+    assert replace_values(cluster.directory / "node0" / "tree-data") > 0
+    # The first start stores the checksums of the outdated blocks.
+    for _ in range(2):
+        cluster.stop()
+        cluster.start(node_count, "--flush-interval=200ms")
+        with buftree.connect(cluster.directory) as client:
+            _check_exports(client, {"cards": models["cards"]})
+        _wait_for_counter(cluster, "differing_bytes", node_count)
+        _wait_for_checkpoints(cluster)
+    assert "replicas differ" in cluster.run("status").stdout
+
+    with ThreadPoolExecutor() as pool, buftree.connect(cluster.directory) as client:
+        result = pool.submit(_read_payments, client, payments)
+        wait_until(lambda: any(cluster.get_node_counters("waiting_query_count")), client.get_status)
+        cluster.kill_processes(cluster.find_pids("node0"))
+        cluster.wait_for_status(lambda status: status["processes"][0]["state"] == "down")
+        assert not result.done()
+        if choice == "drain":
+            cluster.run("drain-node", 0, "--no-wait")
+        else:
+            shutil.rmtree(cluster.directory / "node0")
+            cluster.start(node_count)
+        assert_rows_equal(result.result(), payments.apply_batch([{"op": "range"}]))
+        _check_exports(client, models)
+    cluster.wait_for_status(lambda status: status["underreplicated_shard_count"] == 0)
+
+
+def test_export_of_differing_replicas_fails(port_lock: None, private_cluster: LocalCluster) -> None:
+    cluster = private_cluster
+    release_fixture.extract_archive("cluster-0.2.0", cluster)
+    assert replace_values(cluster.directory / "node0" / "tree-data") > 0
+    cluster.start(release_fixture.NODE_COUNT)
+    with (
+        buftree.connect(cluster.directory, retry_timeout=1) as client,
+        pytest.raises(buftree.RefusedError, match="replicas of the range differ"),
+    ):
+        read_export(client, "payments")
 
 
 def test_released_manifest_with_an_outdated_granule_opens_whole(

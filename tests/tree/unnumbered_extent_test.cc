@@ -5,7 +5,6 @@
 #include <string>
 #include <utility>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tree/storage/manifest.h"
@@ -145,22 +144,46 @@ TEST_F(UnnumberedExtentTest, OneForeignExtentMakesAllOthersDamagedUntilTheCurren
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
 }
 
-// Known issue: this input cannot be told from that of
-// ZeroedAndTruncatedPagesDamageOnlyTheirGranules, so the outdated values are served. See
-// journal/bugs/outdated-released-block.md.
-TEST_F(UnnumberedExtentTest, OneMissingExtentMakesAllOthersDamagedUntilTheCurrentFileReturns) {
+// The tree cannot tell this input from that of ZeroedAndTruncatedPagesDamageOnlyTheirGranules.
+TEST_F(UnnumberedExtentTest, OutdatedFileWithOneMissingExtentAnswersNoQuery) {
   WriteData(0, old_contents_);
   WriteData(contents_.size() / kExtentBytes / 2 * kExtentBytes, std::string(kExtentBytes, '\0'));
-  OpenAndMigrate();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsReadRefused(0)), "IsReadRefused");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsReadRefused(kRecordCount - 1)), "IsReadRefused");
-  harness_.Checkpoint("refused");
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    OpenAndMigrate();
+    harness_.Lookup(MakeKey(0));
+    harness_.SendUrgentRound();
+    harness_.Lookup(MakeKey(kRecordCount - 1));
+    harness_.ReadRange({MakeKey(0)});
+    harness_.SendRound();
+    harness_.Settle();
+    EXPECT_EQ(harness_.GetOpenQueryCount(), 3);
+    EXPECT_EQ(harness_.row_count, 0);
+    Kill();
+  }
+}
 
-  Kill();
-  WriteData(0, contents_);
+TEST_F(UnnumberedExtentTest, RewrittenKeysWaitUntilTheyAreMarkedAsCompared) {
   OpenAndMigrate();
-  // The stored checksums are those of the outdated file.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsReadRefused(0)), "IsReadRefused");
+  const RangeSet ranges = harness_.tree().GetUncomparedRanges();
+  harness_.WriteRecords(1, kRecordCount, kValueBytes);
+  harness_.Settle();
+  EXPECT_EQ(harness_.tree().GetStatistics().buffered_bytes, 0);
+  Kill();
+  OpenAndMigrate();
+  EXPECT_EQ(harness_.tree().GetUncomparedRanges(), ranges);
+
+  harness_.Lookup(MakeKey(0));
+  harness_.Lookup(MakeKey(100));
+  harness_.SendRound();
+  harness_.tree().MarkCompared({"", MakeKey(100)});
+  harness_.Settle();
+  EXPECT_EQ(harness_.GetOpenQueryCount(), 1);
+  harness_.tree().MarkCompared({});
+  harness_.AwaitResults();
+  harness_.Settle();
+  Kill();
+  OpenAndMigrate();
+  EXPECT_TRUE(harness_.tree().GetUncomparedRanges().IsEmpty());
 }
 
 TEST_F(UnnumberedExtentTest, OutdatedFileIsRefusedImmediatelyAfterARestart) {

@@ -156,10 +156,10 @@ Task<> Sweeper::RunPass(KeyRange range) {
 }
 
 KeyRange Sweeper::FindPassRange(const std::string& key) const {
-  const RangeSet& damaged = store_.damaged_ranges();
+  const RangeSet& blocked = store_.blocked_ranges();
   const RangeSet ranges =
-      damaged.Contains(key) ? damaged
-                            : RangeSet(store_.nodes().FindLeafParent(key).range).Subtract(damaged);
+      blocked.Contains(key) ? blocked
+                            : RangeSet(store_.nodes().FindLeafParent(key).range).Subtract(blocked);
   return *std::ranges::find_if(ranges, [&](const KeyRange& range) { return range.Contains(key); });
 }
 
@@ -167,7 +167,7 @@ Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_
                                                      SweepMeter::PassRecord& record) {
   QueryBatch batch = queries_.TakeQueries(range, takes_only_returned);
   Pass& pass = passes_.emplace_back(batch.min_round, batch.arrival_time, batch.query_count,
-                                    RangeSet(), store_.damaged_ranges().Contains(range.lower));
+                                    RangeSet(), store_.blocked_ranges().Contains(range.lower));
   context_.NotifyChange();
   Run data = FindLargestRun(store_, range);
   // Any query is dense in a few extents, which says nothing about the keys that follow.
@@ -180,7 +180,7 @@ Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_
   if (!plan.ok()) {
     RecordQueryLoss(pass, plan.status());
   } else if (plan->has_queries) {
-    if (pass.is_damaged) plan->dense_ranges = {};
+    if (pass.is_blocked) plan->dense_ranges = {};
     if (!takes_only_returned) {
       for (const KeyRange& dense : plan->dense_ranges)
         record.dense_bytes += store_.EstimateBytes(dense);
@@ -206,11 +206,11 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
   const size_t read_bytes = context_.GetPassReadBytes();
   const Stamp horizon = store_.GetHorizon(range);
   const uint64_t drop_count = store_.GetDropCount();
-  // A pass over damage reads no versions. It only sets aside the queries that start there.
-  const bool is_damaged = pass.is_damaged;
+  // A pass over blocked keys reads no versions. It only sets aside the queries that start there.
+  const bool is_blocked = pass.is_blocked;
   const Stamp read_stamp = std::clamp(batch.min_stamp, horizon,
                                       merge != nullptr ? merge->GetReadStamp(horizon) : kMaxStamp);
-  RangeSnapshot snapshot = is_damaged ? RangeSnapshot() : store_.TakeSnapshot(range, read_stamp);
+  RangeSnapshot snapshot = is_blocked ? RangeSnapshot() : store_.TakeSnapshot(range, read_stamp);
   std::optional<MergeOutput> output;
   if (merge != nullptr) output.emplace(context_, store_, merger_, *merge, range, snapshot);
 
@@ -228,7 +228,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);
       }
       join->SetFilter(filter);
-      return is_damaged ? !join->FinishQueries(false) : RunStep(*versions, *join, active_output);
+      return is_blocked ? !join->FinishQueries(false) : RunStep(*versions, *join, active_output);
     });
     PublishOutput(pass, join->TakeOutput());
     if (output) {
@@ -264,7 +264,7 @@ void Sweeper::PublishOutput(const Pass& pass, QueryJoin::Output output) {
     }
   }
   queries_.ReturnQueries(output.deferred_queries, pass.arrival_time, pass.dropped_ranges,
-                         pass.is_damaged);
+                         pass.is_blocked);
   if (results_.size() != previous_count) context_.NotifyChange();
 }
 

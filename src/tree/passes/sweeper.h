@@ -55,7 +55,7 @@ class Sweeper {
     Time arrival_time;
     uint64_t query_count;
     RangeSet dropped_ranges;  // Since the pass began.
-    bool is_damaged = false;
+    bool is_blocked = false;
     bool is_discarded = false;
   };
 

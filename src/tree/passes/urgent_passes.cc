@@ -255,8 +255,8 @@ std::shared_ptr<UrgentPasses::Job> UrgentPasses::ChooseJob() const {
 std::pair<std::string, KeyRange> UrgentPasses::TakePassQueries(Job& job) const {
   KeyRange bounds{std::string(kGetKey(job.queries.back()))};
   bounds.upper = store_.nodes().FindLeafParent(bounds.lower).range.upper;
-  const RangeSet damaged_ranges = store_.damaged_ranges().Intersect(RangeSet(bounds));
-  if (!damaged_ranges.IsEmpty()) bounds.upper = damaged_ranges.begin()->lower;
+  const RangeSet blocked_ranges = store_.blocked_ranges().Intersect(RangeSet(bounds));
+  if (!blocked_ranges.IsEmpty()) bounds.upper = blocked_ranges.begin()->lower;
 
   const double max_count = static_cast<double>(job.query_count) * (kPassCost / job.estimated_cost);
   std::string packed;

@@ -73,7 +73,7 @@ class UrgentPasses {
   void LeaveFilteredJobsToSweep();
   std::shared_ptr<Job> ChooseJob() const;
   // Removes the queries of the next pass from `job`, and returns them with the keys to read.
-  // Returns no queries if the first one starts in damaged keys.
+  // Returns no queries if the first one starts in blocked keys.
   std::pair<std::string, KeyRange> TakePassQueries(Job& job) const;
   Task<> RunPass(std::shared_ptr<Job> job);
   void LeaveToSweep(const std::shared_ptr<Job>& job);

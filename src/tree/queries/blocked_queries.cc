@@ -39,12 +39,12 @@ KeyRange GetHull(const KeyRange& left, const KeyRange& right) {
 
 }  // namespace
 
-void BlockedQueries::AddQueries(std::string_view packed, const RangeSet& damaged_ranges) {
+void BlockedQueries::AddQueries(std::string_view packed, const RangeSet& blocked_ranges) {
   KeyRange range{std::string(kEndKey), {}};
   for (const Entry entry : EntryRange(packed)) {
     range = GetHull(range, {std::string(entry.key), GetSuccessor(entry.key)});
   }
-  for (const KeyRange& damaged : damaged_ranges) {
+  for (const KeyRange& damaged : blocked_ranges) {
     if (damaged.Overlaps(range)) range = GetHull(range, damaged);
   }
   auto group = std::ranges::find_if(

@@ -15,8 +15,8 @@ namespace buftree::tree {
 // batches, so the cluster can complete all other batches.
 class BlockedQueries {
  public:
-  // Takes stored queries. `damaged_ranges` groups them, so that one repair releases only its own.
-  void AddQueries(std::string_view packed, const RangeSet& damaged_ranges);
+  // Takes stored queries. `blocked_ranges` groups them, so that one repair releases only its own.
+  void AddQueries(std::string_view packed, const RangeSet& blocked_ranges);
 
   // Forgets each group of queries whose keys `has_queries` rejects.
   void RemoveGroups(const std::function<bool(const KeyRange&)>& has_queries);

@@ -12,8 +12,8 @@
 
 namespace buftree::tree {
 
-QueryBuffer::QueryBuffer(TreeContext& context, const RangeSet& damaged_ranges)
-    : context_(context), damaged_ranges_(damaged_ranges), scope_(context.runtime) {
+QueryBuffer::QueryBuffer(TreeContext& context, const RangeSet& blocked_ranges)
+    : context_(context), blocked_ranges_(blocked_ranges), scope_(context.runtime) {
   scope_.Spawn(RunSpills());
 }
 
@@ -71,7 +71,7 @@ void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time, Rang
   item.dropped_ranges = std::move(dropped_ranges);
   item.is_returned = true;
   item.is_blocked = is_blocked;
-  if (is_blocked) blocked_queries_.AddQueries(packed, damaged_ranges_);
+  if (is_blocked) blocked_queries_.AddQueries(packed, blocked_ranges_);
   context_.NotifyChange();
 }
 
@@ -172,7 +172,7 @@ void QueryBuffer::DiscardQueries() {
 std::optional<std::string> QueryBuffer::FindNextKey(const QueryRun& item,
                                                     std::string_view position) const {
   RangeSet ranges({std::string(position)});
-  if (item.is_blocked) ranges = ranges.Subtract(damaged_ranges_);
+  if (item.is_blocked) ranges = ranges.Subtract(blocked_ranges_);
   for (const KeyRange& range : ranges) {
     const std::span<const ExtentPtr> extents = item.run.Select(range);
     if (!extents.empty()) return std::max(extents.front()->range().lower, range.lower);
@@ -198,9 +198,9 @@ bool QueryBuffer::HasReturnedQueries(std::string_view key) const {
 
 QueryBatch QueryBuffer::TakeQueries(const KeyRange& range, bool takes_only_returned) {
   QueryBatch batch{.range = range};
-  const bool is_damaged = damaged_ranges_.Contains(range.lower);
+  const bool is_range_blocked = blocked_ranges_.Contains(range.lower);
   const auto is_taken = [&](const QueryRun& item) {
-    return !(item.is_blocked && is_damaged) && (item.is_returned || !takes_only_returned);
+    return !(item.is_blocked && is_range_blocked) && (item.is_returned || !takes_only_returned);
   };
   for (QueryRun& item : runs_) {
     if (!is_taken(item)) continue;

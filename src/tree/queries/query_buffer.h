@@ -33,8 +33,8 @@ struct QueryBatch {
 // onto the disk when they exceed their budget.
 class QueryBuffer {
  public:
-  // `damaged_ranges` is where no query can be answered; the reference is kept.
-  QueryBuffer(TreeContext& context, const RangeSet& damaged_ranges);
+  // `blocked_ranges` is where no query can be answered; the reference is kept.
+  QueryBuffer(TreeContext& context, const RangeSet& blocked_ranges);
 
   bool CanAddQueries() const;
   // ReturnQueries may exceed the limit of AddQueries, so that new queries cannot stall the sweep.
@@ -45,7 +45,7 @@ class QueryBuffer {
   void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed, Duration age);
 
   // Takes back stored queries that a sweep could not finish. `dropped_ranges` applies to them.
-  // Blocked queries are not offered again while their keys are damaged.
+  // Blocked queries are not offered again while their keys are in `blocked_ranges`.
   void ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges,
                      bool is_blocked);
 
@@ -59,7 +59,7 @@ class QueryBuffer {
   std::optional<std::string> FindNextKey(std::string_view position);
   // Returns whether a query that ReturnQueries took back may start at `key`.
   bool HasReturnedQueries(std::string_view key) const;
-  // REQUIRES: `range` is damaged as a whole or not at all.
+  // REQUIRES: `range` is blocked as a whole or not at all.
   QueryBatch TakeQueries(const KeyRange& range, bool takes_only_returned);
 
   // Returns a lower bound of the stamps of the sealed queries that start in `range`.
@@ -119,7 +119,7 @@ class QueryBuffer {
   Task<> SpillRuns();
 
   TreeContext& context_;
-  const RangeSet& damaged_ranges_;
+  const RangeSet& blocked_ranges_;
   std::list<QueryRun> runs_;
   std::optional<Spill> spill_;
   // Covers the queries of the blocked runs.

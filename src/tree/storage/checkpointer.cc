@@ -57,9 +57,9 @@ void Checkpointer::RequestSnapshot() {
 }
 
 Status Checkpointer::CommitInitialDamage() {
-  const Status status =
-      manifest_.Append({}, {durable_state_, store_.horizon(), /*needs_verification=*/true,
-                            context_.data_file->GetOutdatedGranuleOffset()});
+  const Status status = manifest_.Append(
+      {}, {durable_state_, store_.horizon(), /*needs_verification=*/true,
+           context_.data_file->GetOutdatedGranuleOffset(), store_.uncompared_ranges()});
   manifest_bytes_ = manifest_.GetSize();
   // Extents leave room for the manifest, so none is written on such a disk before it has space.
   return IsDiskFull(status) ? Status::OK() : status;
@@ -261,7 +261,8 @@ Task<> Checkpointer::CommitEdits() {
   const UncommittedEdits uncommitted = store_.TakeUncommittedEdits();
   const Checkpoint checkpoint{flushed_state_, store_.horizon(),
                               context_.has_unverified_blocks || !store_.damaged_ranges().IsEmpty(),
-                              context_.data_file->GetOutdatedGranuleOffset()};
+                              context_.data_file->GetOutdatedGranuleOffset(),
+                              store_.uncompared_ranges()};
   // The index in memory is somewhat larger than a snapshot of it.
   std::optional<std::tuple<RunMap, Generations, SetAsideRuns>> snapshot;
   if (std::exchange(is_snapshot_requested_, false) ||

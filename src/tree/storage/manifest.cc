@@ -120,6 +120,12 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
     if (record.checkpoint().has_outdated_granule_offset()) {
       contents.checkpoint.outdated_granule_offset = record.checkpoint().outdated_granule_offset();
     }
+    if (record.checkpoint().has_uncompared()) {
+      RangeSet& ranges = contents.checkpoint.uncompared_ranges.emplace();
+      for (const auto& input : record.checkpoint().uncompared().ranges()) {
+        ranges.Add(KeyRange{input.lower(), input.upper()});
+      }
+    }
     contents.generations.Expire(contents.checkpoint.horizon);
     return Status::OK();
   }
@@ -264,6 +270,14 @@ class CommitWriter {
     record.mutable_checkpoint()->set_needs_verification(checkpoint.needs_verification);
     if (checkpoint.outdated_granule_offset) {
       record.mutable_checkpoint()->set_outdated_granule_offset(*checkpoint.outdated_granule_offset);
+    }
+    if (checkpoint.uncompared_ranges) {
+      stored::KeyRanges& ranges = *record.mutable_checkpoint()->mutable_uncompared();
+      for (const KeyRange& range : *checkpoint.uncompared_ranges) {
+        stored::KeyRanges::Range& output = *ranges.add_ranges();
+        output.set_lower(range.lower);
+        output.set_upper(range.upper);
+      }
     }
     record.mutable_checkpoint()->set_horizon(checkpoint.horizon.GetMaxStamp({}));
     for (const RangeHorizon& step : checkpoint.horizon.SelectSteps()) {

@@ -22,6 +22,8 @@ struct Checkpoint {
   bool needs_verification = false;
   // See DataFile::GetOutdatedGranuleOffset.
   std::optional<uint64_t> outdated_granule_offset;
+  // See BufferTree::GetUncomparedRanges. Unset in a checkpoint from before version 0.4.0.
+  std::optional<RangeSet> uncompared_ranges;
 };
 
 // Turns a disk-full error into a plain one. After a failed sync, a retry proves nothing.

@@ -24,6 +24,17 @@ KeyRange GetHull(const RangeSet& ranges) {
   return {ranges.begin()->lower, std::prev(ranges.end())->upper};
 }
 
+RangeSet FindUnnumberedRanges(const RunMap& runs) {
+  RangeSet ranges;
+  for (const Run& run : runs | std::views::values) {
+    for (const ExtentPtr& extent : run.extents()) {
+      if (extent->index().write_number == 0) ranges.Add(extent->range());
+    }
+  }
+  // Without the gaps between the extents, the checkpoint stays small.
+  return ranges.IsEmpty() ? ranges : RangeSet(GetHull(ranges));
+}
+
 }  // namespace
 
 std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
@@ -35,13 +46,17 @@ std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
 }
 
 VersionStore::VersionStore(TreeContext& context, RunMap runs, Horizon horizon,
-                           Generations generations, SetAsideRuns set_aside_runs)
+                           Generations generations, SetAsideRuns set_aside_runs,
+                           std::optional<RangeSet> uncompared_ranges)
     : context_(context),
       memory_(context),
       runs_(std::move(runs)),
       generations_(std::move(generations)),
       set_aside_runs_(std::move(set_aside_runs)),
       last_run_id_(runs_.empty() ? kLeafRunId : runs_.rbegin()->first),
+      uncompared_ranges_(uncompared_ranges ? *std::move(uncompared_ranges)
+                                           : FindUnnumberedRanges(runs_)),
+      blocked_ranges_(uncompared_ranges_),
       horizon_(std::move(horizon)),
       nodes_(runs_, damaged_ranges_, swept_ranges_, horizon_, context.limits) {
   nodes_.Refresh({});
@@ -129,6 +144,8 @@ void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
   if (recent_drops_.size() == kMaxRecentDropCount) recent_drops_.pop_front();
   recent_drops_.push_back(range);
   damaged_ranges_ = damaged_ranges_.Subtract(RangeSet(range));
+  uncompared_ranges_.Remove(range);
+  UpdateBlockedRanges();
   incomplete_ranges_.Add(range);
   InstallEdit({.range = range,
                .source_ids = {std::from_range, runs_ | std::views::keys},
@@ -149,6 +166,17 @@ void VersionStore::RestoreSetAsideVersions(const KeyRange& range) {
   }
 }
 
+void VersionStore::MarkCompared(const KeyRange& range) {
+  uncompared_ranges_.Remove(range);
+  UpdateBlockedRanges();
+  RecordChange();
+}
+
+void VersionStore::UpdateBlockedRanges() {
+  blocked_ranges_ = damaged_ranges_;
+  blocked_ranges_.Add(uncompared_ranges_);
+}
+
 void VersionStore::AddDamage(const RangeSet& failed_ranges, const Status& reason,
                              uint64_t drop_count) {
   // The block may have been dropped meanwhile. If not, the next reader finds it again.
@@ -161,6 +189,7 @@ void VersionStore::AddDamage(const RangeSet& failed_ranges, const Status& reason
   if (ranges.IsEmpty()) return;
   spdlog::error("a block of the tree is unreadable: {}", reason.message());
   damaged_ranges_.Add(ranges);
+  blocked_ranges_.Add(ranges);
   damaged_key_ = failed_ranges.begin()->lower;
   nodes_.Refresh(GetHull(failed_ranges));
   RecordChange();
@@ -170,6 +199,7 @@ void VersionStore::RemoveDamage(const RangeSet& ranges) {
   if (ranges.Intersect(damaged_ranges_).IsEmpty()) return;
   spdlog::info("damaged blocks of the tree are readable again");
   damaged_ranges_ = damaged_ranges_.Subtract(ranges);
+  UpdateBlockedRanges();
   nodes_.Refresh(GetHull(ranges));
   RecordChange();
 }

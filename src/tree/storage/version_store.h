@@ -41,7 +41,8 @@ struct UncommittedEdits {
 class VersionStore {
  public:
   VersionStore(TreeContext& context, RunMap runs, Horizon horizon, Generations generations = {},
-               SetAsideRuns set_aside_runs = {});
+               SetAsideRuns set_aside_runs = {},
+               std::optional<RangeSet> uncompared_ranges = RangeSet());
 
   MemoryBuffer& memory() { return memory_; }
   const MemoryBuffer& memory() const { return memory_; }
@@ -50,6 +51,9 @@ class VersionStore {
   const SetAsideRuns& set_aside_runs() const { return set_aside_runs_; }
   const TreeNodes& nodes() const { return nodes_; }
   const RangeSet& damaged_ranges() const { return damaged_ranges_; }
+  const RangeSet& uncompared_ranges() const { return uncompared_ranges_; }
+  // The damaged and the uncompared keys, where no query is answered.
+  const RangeSet& blocked_ranges() const { return blocked_ranges_; }
   // The keys that the sweep is expected to read in any case.
   const RangeSet& swept_ranges() const { return swept_ranges_; }
   const Horizon& horizon() const { return horizon_; }
@@ -67,6 +71,7 @@ class VersionStore {
   void QuarantineRange(const KeyRange& range);
   void ReleaseSetAsideVersions(const KeyRange& range);
   void RestoreSetAsideVersions(const KeyRange& range);
+  void MarkCompared(const KeyRange& range);
 
   // Returns the highest stamp below which a leaf merge of `range` may combine versions. That is at
   // least the horizon. A merge above it must keep its inputs, with KeepGeneration.
@@ -121,6 +126,7 @@ class VersionStore {
 
  private:
   void RecordChange();
+  void UpdateBlockedRanges();
   void RemoveFromRuns(const KeyRange& range, bool sets_aside);
   void AddSlice(const Run& run, const KeyRange& range);
   void SetSweptRanges(RangeSet ranges, const KeyRange& changed_range);
@@ -133,6 +139,8 @@ class VersionStore {
   RunId last_run_id_;
   std::set<RunId> open_run_ids_;
   RangeSet damaged_ranges_;
+  RangeSet uncompared_ranges_;
+  RangeSet blocked_ranges_;
   RangeSet swept_ranges_;
   RangeSet recently_swept_ranges_;
   Horizon horizon_;
