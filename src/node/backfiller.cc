@@ -118,7 +118,7 @@ Task<KeyRange> Backfiller::CopyRange(const Job& job) {
   request.set_min_round(job.round - 1);
   request.set_includes_history(true);
   request.set_credit_bytes(local_.memory().credit_bytes);
-  for (CopyPosition position; IsCurrent(job);) {
+  for (tree::VersionResolver resolver; IsCurrent(job);) {
     const auto response = co_await rpc_.CallAny(GetSources(job), request, kReadTimeouts);
     if (!response.ok() || response->payloads.size() != 1 ||
         !ValidateEntries(ViewBytes(response->payloads.front())).ok()) {
@@ -128,10 +128,10 @@ Task<KeyRange> Backfiller::CopyRange(const Job& job) {
       continue;
     }
     if (!co_await WaitForSpace(response->payloads.front()->size())) {
-      // The key at `position` may have further versions.
-      co_return KeyRange{job.range.lower, position.key};
+      // The last key may have further versions.
+      co_return KeyRange{job.range.lower, std::string(resolver.GetLastKey())};
     }
-    co_await AddVersions(job, ViewBytes(response->payloads.front()), position);
+    co_await AddVersions(job, ViewBytes(response->payloads.front()), resolver);
     backfilled_bytes_ += response->payloads.front()->size();
     if (!response->body.has_next_request()) co_return job.range;
     request = response->body.next_request();
@@ -172,14 +172,14 @@ Task<> Backfiller::YieldToRounds(const Job& job, size_t byte_count) {
       kMaxYieldDuration);
 }
 
-Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosition& position) {
+Task<> Backfiller::AddVersions(const Job& job, std::string_view packed,
+                               tree::VersionResolver& resolver) {
   while (!packed.empty()) {
     co_await YieldToRounds(job, std::min(packed.size(), local_.memory().credit_bytes));
     co_await local_.changed().WaitUntil(
         [&] { return local_.tree().CanAddCopies() || !IsCurrent(job); });
     if (!IsCurrent(job)) co_return;
     std::string versions;
-    Entry previous{.key = position.key, .stamp = position.stamp};
     while (!packed.empty()) {
       const Entry entry = ReadEntry(packed.data());
       if (!versions.empty() &&
@@ -188,14 +188,13 @@ Task<> Backfiller::AddVersions(const Job& job, std::string_view packed, CopyPosi
       }
       // A version behind one that the horizon has passed is invisible. The tree may already have
       // purged the newer one, if it was a tombstone, so adding the older one would revive it.
-      if (entry.key != previous.key ||
-          previous.stamp >= GetTableHorizon(state_, GetTableId(entry.key))) {
+      if (const tree::Visibility visibility = resolver.ResolveVersion(entry);
+          !visibility.IsOverwritten() ||
+          visibility.IsVisibleFrom(GetTableHorizon(state_, GetTableId(entry.key)))) {
         AppendEntry(entry, versions);
       }
-      previous = entry;
       packed.remove_prefix(GetPackedSize(entry));
     }
-    position = {std::string(previous.key), previous.stamp};
     if (!versions.empty()) local_.tree().AddCopies(versions);
   }
 }

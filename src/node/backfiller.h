@@ -12,6 +12,7 @@
 #include "net/rpc.h"
 #include "node/local_replica.h"
 #include "node/round_applier.h"
+#include "tree/version_resolver.h"
 
 namespace buftree {
 
@@ -40,12 +41,6 @@ class Backfiller {
     bool is_repair = false;
   };
 
-  // The last version that a job has received.
-  struct CopyPosition {
-    std::string key;
-    Stamp stamp = 0;
-  };
-
   std::optional<Job> FindJob() const;
   // Returns whether the directory still asks for `job`.
   bool IsCurrent(const Job& job) const;
@@ -57,7 +52,7 @@ class Backfiller {
   // Returns false if the disk has no space for `byte_count` more.
   Task<bool> WaitForSpace(uint64_t byte_count);
   Task<> YieldToRounds(const Job& job, size_t byte_count);
-  Task<> AddVersions(const Job& job, std::string_view packed, CopyPosition& position);
+  Task<> AddVersions(const Job& job, std::string_view packed, tree::VersionResolver& resolver);
   Task<> ReportCompletion(const Job& job);
   Task<> UpdateSuspensions();
   bool MustSuspend(const wire::Shard& shard) const;

@@ -11,6 +11,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/unfilled_ranges.h"
+#include "tree/version_resolver.h"
 
 namespace buftree {
 namespace {
@@ -29,10 +30,9 @@ class HistoryHasher {
   // Takes the consecutive chunks of a history scan.
   void AddVersions(std::string_view packed) {
     for (Entry entry : EntryRange(packed)) {
+      if (!resolver_.ResolveVersion(entry).IsVisibleFrom(horizon_)) continue;
       if (entry.stamp < horizon_) {
-        if (entry.key == settled_key_) continue;
-        settled_key_ = entry.key;
-        if (entry.kind == EntryKind::kDelete) continue;
+        if (!tree::VersionResolver::IsRecord(entry)) continue;
         entry.stamp = 0;
       }
       buffer_.clear();
@@ -45,8 +45,7 @@ class HistoryHasher {
 
  private:
   const Stamp horizon_;
-  // The last key that had a version below the horizon.
-  std::string settled_key_;
+  tree::VersionResolver resolver_;
   std::string buffer_;
   uint64_t digest_ = 0;
 };

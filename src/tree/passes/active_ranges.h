@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "tree/queries/stored_query.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 
@@ -50,7 +51,8 @@ class ActiveRanges {
   }
   // Returns whether an unmatched range sees a version with `stamp`. The first one then does.
   bool HasReader(Stamp stamp) const {
-    return first_unmatched_ != ranges_.end() && first_unmatched_->first.first > stamp;
+    return first_unmatched_ != ranges_.end() &&
+           VersionResolver::PrecedesReader(stamp, first_unmatched_->first.first);
   }
   // Marks the first unmatched range as matched, and returns it.
   Iterator MatchNextRange() { return first_unmatched_++; }

@@ -177,7 +177,7 @@ void QueryJoin::AdvanceQuery() {
 
 bool QueryJoin::MatchQueries(MergingCursor& versions) {
   const Entry version = versions.entry();
-  const bool is_record = !versions.IsPlaceholder() && version.kind == EntryKind::kInsert;
+  const bool is_record = !versions.IsPlaceholder() && VersionResolver::IsRecord(version);
   if (!active_ranges_.IsEmpty() && !current_key_.Equals(version.key)) {
     current_key_.Assign(version.key);
     active_ranges_.StartKey(version.key);
@@ -198,7 +198,7 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
       active_ranges_.AddRange(query);
     } else if (versions.IsPlaceholder()) {
       break;
-    } else if (!is_record && version.stamp < min_stamp_) {
+    } else if (!is_record && VersionResolver::PrecedesReader(version.stamp, min_stamp_)) {
       // No query of the batch sees a record here, so the unread ones need no memory to pass it.
       deleted_key_ = version.key;
       break;
@@ -241,8 +241,8 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
   const Entry version = versions.entry();
   std::string next_key(version.key);
   if (!overflow_key_) overflow_key_ = next_key;
-  if (query.stamp > version.stamp) {
-    if (version.kind == EntryKind::kInsert) {
+  if (VersionResolver::PrecedesReader(version.stamp, query.stamp)) {
+    if (VersionResolver::IsRecord(version)) {
       if (!versions.LoadValue()) return false;
       AppendRow(version, query.stamp, query.origin.stream_id, query.limits.limit);
       --query.limits.remaining_count;

@@ -15,6 +15,7 @@
 #include "tree/queries/query_buffer.h"
 #include "tree/queries/query_suspension_policy.h"
 #include "tree/queries/stored_query.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 
@@ -83,8 +84,9 @@ class QueryJoin {
   bool IsQueryBefore(const MergingCursor& versions) const {
     if (!has_query_) return false;
     const int order = queries_.CompareKeys(versions);
-    return order < 0 || (order == 0 && !versions.IsPlaceholder() &&
-                         queries_.entry().stamp > versions.entry().stamp);
+    return order < 0 ||
+           (order == 0 && !versions.IsPlaceholder() &&
+            VersionResolver::PrecedesReader(versions.entry().stamp, queries_.entry().stamp));
   }
 
   bool IsOutputFull() const { return output_bytes_ >= max_output_bytes_; }

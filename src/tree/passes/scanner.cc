@@ -9,6 +9,7 @@
 
 #include "tree/passes/merging_cursor.h"
 #include "tree/passes/version_writer.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 namespace {
@@ -23,23 +24,31 @@ constexpr size_t kTurnLengthFactor = 32;
 // Appends versions to `packed` and advances `request` past them. Returns false at the cursor's end.
 bool ReadVersions(MergingCursor& cursor, ScanRequest& request, size_t byte_limit,
                   std::string& packed) {
-  for (size_t count = 0; cursor.IsValid(); ++count) {
-    if (packed.size() >= byte_limit || count == kMaxStepEntryCount) return true;
+  VersionResolver resolver;
+  std::optional<Stamp> resume_stamp = request.resume_stamp;
+  for (size_t count = 0;
+       cursor.IsValid() && packed.size() < byte_limit && count < kMaxStepEntryCount;
+       ++count, cursor.Next()) {
     const Entry entry = cursor.entry();
-    if (!cursor.IsPlaceholder() && entry.stamp < request.end_stamp) {
-      const bool is_new_key = entry.key != request.range.lower;
-      if (is_new_key || entry.stamp < request.resume_stamp.value_or(kMaxStamp)) {
-        if (request.includes_history || entry.kind == EntryKind::kInsert) {
-          if (!cursor.LoadValue()) break;
-          AppendEntry(entry, packed);
-        }
-        if (is_new_key) request.range.lower = entry.key;
-        request.resume_stamp = request.includes_history ? entry.stamp : 0;
-      }
+    if (cursor.IsPlaceholder() ||
+        !VersionResolver::PrecedesReader(entry.stamp, request.end_stamp) ||
+        (resume_stamp && entry.stamp >= *resume_stamp && entry.key == request.range.lower)) {
+      continue;
     }
-    cursor.Next();
+    resume_stamp.reset();
+    const Visibility visibility = resolver.ResolveVersion(entry, cursor.GetKeyPrefix());
+    if (request.includes_history
+            ? visibility.IsVisibleFrom(0)
+            : visibility.IsVisibleFrom(request.end_stamp) && VersionResolver::IsRecord(entry)) {
+      if (!cursor.LoadValue()) break;
+      AppendEntry(entry, packed);
+    }
   }
-  return false;
+  if (!resolver.GetLastKey().empty() && cursor.status().ok()) {
+    request.range.lower = resolver.GetLastKey();
+    request.resume_stamp = request.includes_history ? resolver.GetLastStamp() : 0;
+  }
+  return cursor.IsValid();
 }
 
 // Leaves out the extents that have no version below `end_stamp`.

@@ -4,6 +4,7 @@
 
 #include "tree/passes/merging_cursor.h"
 #include "tree/storage/run_writer.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 
@@ -24,21 +25,14 @@ class VersionWriter : public RunWriter {
   // Takes the cursor's entry, without moving it. REQUIRES: it is valid and at no placeholder.
   void AddVersion(MergingCursor& cursor) {
     Entry entry = cursor.entry();
-    const bool is_overwritten =
-        cursor.GetKeyPrefix() == previous_prefix_ && previous_key_.Equals(entry.key);
-    if (is_overwritten) {
-      if (previous_stamp_ < end_stamp_ || previous_stamp_ == entry.stamp) return;
-    } else {
-      previous_key_.Assign(entry.key);
-      previous_prefix_ = cursor.GetKeyPrefix();
-    }
-    previous_stamp_ = entry.stamp;
-    const bool is_tombstone = entry.kind == EntryKind::kDelete;
+    const Visibility visibility = resolver_.ResolveVersion(entry, cursor.GetKeyPrefix());
+    if (!visibility.IsVisibleFrom(end_stamp_)) return;
+    const bool is_tombstone = !VersionResolver::IsRecord(entry);
     if (entry.stamp < purge_stamp_) {
       if (is_tombstone) return;
       entry.stamp = 0;
     }
-    if (cursor.LoadValue()) Append(entry, is_overwritten || is_tombstone);
+    if (cursor.LoadValue()) Append(entry, visibility.IsOverwritten() || is_tombstone);
   }
 
   // Consumes entries until an extent is complete or the step is long enough. Returns false, after
@@ -56,9 +50,7 @@ class VersionWriter : public RunWriter {
  private:
   const Stamp end_stamp_;
   const Stamp purge_stamp_;
-  KeyPrefix previous_prefix_{kEndKey};
-  KeyBuffer previous_key_;
-  Stamp previous_stamp_ = 0;
+  VersionResolver resolver_;
 };
 
 }  // namespace buftree::tree
