@@ -360,6 +360,7 @@ void ExpireGateway(ControlState& state, const wire::ExpireGateway& command) {
     return;
   }
   gateway->second.set_is_up(false);
+  ReleaseRevokedOwners(state);
   EraseFencedOutcomes(state, command.incarnation());
 }
 

@@ -93,10 +93,10 @@ Status AbortBatch(ControlState& state, const wire::BatchId& id);
 
 // token_transitions.cc
 
-bool IsAcceptedByLiveGateway(const ControlState& state, uint64_t owner);
-
 // Also releases what an owner holds if the gateway has removed it and no live gateway accepts it.
 void SetTokenOwners(ControlState& state, const wire::TokenOwners& command);
+// Does the same for the earlier removals, after a gateway has expired.
+void ReleaseRevokedOwners(ControlState& state);
 
 // table_transitions.cc
 

@@ -2,21 +2,12 @@
 
 #include <algorithm>
 #include <chrono>
-#include <ranges>
 #include <utility>
-
-#include "control/transitions.h"
 
 namespace buftree {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
-
-bool IsListed(const ControlState& state, uint64_t owner) {
-  return std::ranges::any_of(std::views::values(state.token_owners), [&](const auto& list) {
-    return std::ranges::binary_search(list.owners(), owner);
-  });
-}
 
 }  // namespace
 
@@ -26,10 +17,6 @@ OwnerPublisher::OwnerPublisher(Runtime& runtime, ClusterLink& link)
 }
 
 void OwnerPublisher::SetOwners(const std::set<uint64_t>& owners) {
-  revoked_owners_.insert(owners_.owners().begin(), owners_.owners().end());
-  std::erase_if(revoked_owners_, [&](uint64_t owner) {
-    return owners.contains(owner) || !IsListed(link_.state(), owner);
-  });
   owners_.mutable_owners()->Assign(owners.begin(), owners.end());
   if (!std::exchange(is_started_, true)) scope_.Spawn(PublishChanges());
   link_.changed().NotifyAll();
@@ -41,27 +28,11 @@ bool OwnerPublisher::IsPublished() const {
          std::ranges::equal(entry->second.owners(), owners_.owners());
 }
 
-std::set<uint64_t> OwnerPublisher::FindUnreleasedOwners() const {
-  std::set<uint64_t> owners;
-  for (const uint64_t owner : revoked_owners_) {
-    if (IsListed(link_.state(), owner) && !IsAcceptedByLiveGateway(link_.state(), owner)) {
-      owners.insert(owner);
-    }
-  }
-  return owners;
-}
-
 Task<> OwnerPublisher::PublishChanges() {
   while (true) {
-    co_await link_.changed().WaitUntil(
-        [this] { return !IsPublished() || !FindUnreleasedOwners().empty(); });
-    // Only a removal from a list releases an owner, so these are listed until the next iteration.
-    std::set<uint64_t> owners = FindUnreleasedOwners();
-    owners.insert(owners_.owners().begin(), owners_.owners().end());
+    co_await link_.changed().WaitUntil([this] { return !IsPublished(); });
     wire::ClientRequest request;
-    wire::TokenOwners& list = *request.mutable_set_token_owners();
-    list.set_gateway(owners_.gateway());
-    list.mutable_owners()->Assign(owners.begin(), owners.end());
+    *request.mutable_set_token_owners() = owners_;
     if (!(co_await link_.Execute(std::move(request))).ok()) co_await Sleep(runtime_, kRetryDelay);
   }
 }

@@ -19,14 +19,11 @@ class OwnerPublisher {
 
  private:
   bool IsPublished() const;
-  // Returns the revoked owners that only expired gateways still list.
-  std::set<uint64_t> FindUnreleasedOwners() const;
   Task<> PublishChanges();
 
   Runtime& runtime_;
   ClusterLink& link_;
   wire::TokenOwners owners_;
-  std::set<uint64_t> revoked_owners_;
   bool is_started_ = false;
   TaskScope scope_;
 };

@@ -28,6 +28,13 @@ class QuotaTest : public ControlLogTest {
     ApplyRequest(request);
   }
 
+  void ExpireGatewayById(uint32_t gateway) {
+    wire::ExpireGateway command;
+    command.set_gateway(gateway);
+    command.set_incarnation(state_.gateways.at(gateway).incarnation());
+    buftree::ExpireGateway(state_, command);
+  }
+
   wire::Outcome OpenSession(uint64_t owner, const std::string& name) {
     wire::ClientRequest request;
     request.set_open_session(name);
@@ -251,6 +258,37 @@ TEST_F(QuotaTest, ATokenIsReleasedOnceNoLiveGatewayAcceptsIt) {
   EXPECT_TRUE(state_.open_sequences.empty());
   EXPECT_EQ(state_.token_counts.read_write_count, 1);
   EXPECT_EQ(SubmitInSession(kOtherWriter, std::to_string(kWriter)).sequence(), 1);
+}
+
+TEST_F(QuotaTest, ARevokedTokenIsReleasedWhenItsLastGatewayExpires) {
+  SetTokens({kWriter, kReader}, 0);
+  // No gateway has removed kOtherWriter, which may be new.
+  SetTokens({kWriter, kReader, kOtherWriter}, 1);
+  for (const uint64_t owner : {kReader, kOtherWriter}) BeginExport(owner);
+  for (int count = 0; count < 2; ++count) SetTokens({kWriter}, 0);
+  ReloadSnapshot();
+  EXPECT_EQ(state_.exports.size(), 2);
+  ExpireGatewayById(1);
+  ASSERT_EQ(state_.exports.size(), 1);
+  EXPECT_EQ(state_.exports.begin()->second.owner(), kOtherWriter);
+}
+
+TEST_F(QuotaTest, ATokenThatIsListedAgainOutlastsAllGateways) {
+  for (const uint32_t gateway : {0, 1, 2}) SetTokens({kWriter, kReader}, gateway);
+  BeginExport(kReader);
+  for (const uint32_t gateway : {0, 2}) SetTokens({kWriter}, gateway);
+  SetTokens({kWriter, kReader}, 0);
+  for (const uint32_t gateway : {0, 1}) ExpireGatewayById(gateway);
+  EXPECT_EQ(state_.exports.size(), 1);
+}
+
+TEST_F(QuotaTest, EntriesOfVersion3RecordNoRevocation) {
+  entry_version_ = 3;
+  for (const uint32_t gateway : {0, 1}) SetTokens({kWriter, kReader}, gateway);
+  BeginExport(kReader);
+  SetTokens({kWriter}, 0);
+  ExpireGatewayById(1);
+  EXPECT_EQ(state_.exports.size(), 1);
 }
 
 TEST_F(QuotaTest, EntriesOfVersion2KeepTheSharedSessionLimit) {

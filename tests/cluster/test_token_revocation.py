@@ -1,9 +1,8 @@
-"""Open bugs of token revocation."""
+"""A revoked token loses its pins, whichever gateways stop or restart."""
 
 import time
 from pathlib import Path
 
-import pytest
 from bounded_cluster import open_bounded_cluster
 from local_cluster import LocalCluster, run_buftree
 
@@ -11,12 +10,6 @@ from local_cluster import LocalCluster, run_buftree
 _RELEASE_TIMEOUT_SECONDS = 45
 
 
-@pytest.mark.xfail(
-    reason="a revoked token keeps its pins if the updated gateways restart before a stopped one "
-    "has expired",
-    raises=AssertionError,
-    strict=False,
-)
 def test_revocation_outlasts_a_restart_of_the_gateway(tmp_path: Path) -> None:
     with open_bounded_cluster(tmp_path, 120) as cluster:
         cluster.run_command("cluster", "start", "--nodes=2", "--secure")
