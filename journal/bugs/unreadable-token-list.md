@@ -18,3 +18,10 @@
 - **Fix.** They begin at the last successful read.
 - **A regression of that fix**, found by its independent test: a request that reached an idle `monitor` while the file was being copied got 401. It now reads the file every second.
 - **Tests.** `test_idle_monitor_refuses_the_tokens_of_an_unreadable_list` and `test_idle_monitor_keeps_reading_its_token_list`.
+
+## `status` was healthy while a gateway refused every call
+
+- **Cause.** The gateway still reported to the coordinator, and only its log named the file.
+- **Fix.** It reports the counter `has_unreadable_tokens`, which makes the cluster `degraded`.
+- **Not chosen.** Declaring the gateway down would make the cluster release tokens that it accepts again once the file is readable.
+- **Test.** `test_status_names_a_gateway_with_an_unreadable_token_list`.

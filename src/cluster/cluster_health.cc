@@ -50,6 +50,9 @@ std::string FindProblem(const json& process) {
   if (IsProcessServing(process) && HasNonzeroCounter(process, "disconnected_node_count")) {
     return "cannot exchange data with nodes that are up";
   }
+  if (IsProcessServing(process) && HasNonzeroCounter(process, "has_unreadable_tokens")) {
+    return "refuses every call, because its tokens.json is unreadable";
+  }
   if (!IsRequired(process)) return "";
   if (const std::string fault = process.value("disk_fault", "none"); fault != "none") {
     return fault + " disk";

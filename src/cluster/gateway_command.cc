@@ -1,3 +1,4 @@
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -30,16 +31,20 @@ Status RunGateway(const GatewayArguments& arguments) {
   ARROW_ASSIGN_OR_RAISE(const std::string flight_address, GetAdvertisedFlightAddress(arguments));
   ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("gateway", arguments.server));
   ARROW_RETURN_NOT_OK(process->CheckAdvertisedAddress(flight_address));
-  const auto gateway =
-      Gateway::Start(process->runtime(), process->transport(),
-                     {.process = process->options(), .flight_address = flight_address});
-  ARROW_ASSIGN_OR_RAISE(
-      const auto server,
-      FlightServer::Start(process->runtime(), *gateway,
-                          {.address = arguments.flight_listen_address,
-                           .memory_bytes = process->options().memory_bytes,
-                           .credentials = process->credentials(),
-                           .allows_remote_peers = process->allows_remote_peers()}));
+  std::atomic<bool> has_unreadable_tokens = false;
+  ProcessOptions options = process->options();
+  options.counter_readers["has_unreadable_tokens"] = [&] { return has_unreadable_tokens ? 1 : 0; };
+  const auto gateway = Gateway::Start(process->runtime(), process->transport(),
+                                      {.process = options, .flight_address = flight_address});
+  ARROW_ASSIGN_OR_RAISE(const auto server,
+                        FlightServer::Start(process->runtime(), *gateway,
+                                            {.address = arguments.flight_listen_address,
+                                             .memory_bytes = process->options().memory_bytes,
+                                             .credentials = process->credentials(),
+                                             .allows_remote_peers = process->allows_remote_peers(),
+                                             .on_token_list_change = [&](bool is_unreadable) {
+                                               has_unreadable_tokens = is_unreadable;
+                                             }}));
   process->RunUntilSignal([&] { server->Shutdown(); });
   return Status::OK();
 }

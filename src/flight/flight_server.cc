@@ -64,6 +64,7 @@ class FlightServerImpl final : public FlightServer {
     if (options.credentials) {
       ARROW_ASSIGN_OR_RAISE(tls_, MakeTlsContext(*options.credentials, TlsPeers::kHttp2Clients));
       ARROW_ASSIGN_OR_RAISE(tokens_, TokenStore::Open(*options.credentials));
+      on_token_list_change_ = options.on_token_list_change;
       runtime_.Post([this] {
         PublishTokenOwners();
         ReloadTokens();
@@ -161,6 +162,7 @@ class FlightServerImpl final : public FlightServer {
   // Also ends the open calls of revoked tokens.
   void ReloadTokens() {
     if (tokens_->Reload()) {
+      on_token_list_change_(tokens_->is_expired());
       for (const auto& [call, caller] : calls_) {
         if (!Authenticate(*call).Equals(caller)) call->Reset();
       }
@@ -217,6 +219,7 @@ class FlightServerImpl final : public FlightServer {
   std::map<uint64_t, size_t> call_counts_;
   TlsContext tls_;
   std::optional<TokenStore> tokens_;
+  std::function<void(bool)> on_token_list_change_;
   int port_ = 0;
   std::thread thread_;
 };

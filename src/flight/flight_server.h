@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,8 @@ struct FlightServerOptions {
   std::optional<HostCredentials> credentials;
   // Whether `address` may be beyond loopback.
   bool allows_remote_peers = false;
+  // Runs on the server's thread. While `is_unreadable` is true, every call is refused.
+  std::function<void(bool is_unreadable)> on_token_list_change = [](bool) {};
 };
 
 // Serves docs/protocol.md on top of a Gateway.

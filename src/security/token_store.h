@@ -28,6 +28,7 @@ class TokenStore {
   // while the list is expired, because the file may have revoked any token.
   Result<Caller> Authenticate(std::string_view authorization);
 
+  bool is_expired() const { return is_expired_; }
   std::vector<Caller> GetCallers() const { return tokens_.GetCallers(); }
 
  private:
