@@ -1,6 +1,6 @@
 # A burst of 50 million inserts
 
-Current figures and commands are in [the docs](../docs/stalls-and-bursts.md). Each run was made once.
+Current figures and commands are in [the docs](../docs/internals/stalls-and-bursts.md). Each run was made once.
 
 ## The defences off
 

@@ -16,7 +16,7 @@ Counting bytes per plane showed where the flood's excess was, too:
 | Timestamp, without masks | 4.1 | 3.7 | 3.6 |
 
 The targets were 47.9, 43 and 48 B for these, without more time, and 72 B on Sparkov and 20 B on
-Calderdale, in much less time. [docs/blocks.md](../docs/blocks.md) describes both files and the format.
+Calderdale, in much less time. [docs/internals/blocks.md](../docs/internals/blocks.md) describes both files and the format.
 
 ## How the encoder learns the columns
 

@@ -1,6 +1,6 @@
 # Disk I/O: the scheduler and the segment log
 
-The current figures and their commands are in docs/log.md. All runs shared a 32-core virtual machine
+The current figures and their commands are in docs/internals/log.md. All runs shared a 32-core virtual machine
 with compiler jobs, so only the capped figures are stable.
 
 ## Problem

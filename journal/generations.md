@@ -10,7 +10,7 @@ old versions of its keys.
 ## Design
 
 A leaf merge treats the node's durable stamp as the horizon, and keeps its inputs as a *generation* until the real
-horizon has reached that stamp. [The manual](../docs/tree.md#generations) has the rules. The options below were
+horizon has reached that stamp. [The manual](../docs/internals/tree.md#generations) has the rules. The options below were
 compared by reasoning, not built.
 
 | Question | Chosen | Rejected, and why |

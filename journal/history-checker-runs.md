@@ -1,7 +1,7 @@
 # Runs of the history checker
 
 The early runs found the bugs in [fault-bugs.md](fault-bugs.md). The latest are in
-`docs/history-checker.md`, and [at the end](#urgent-batches-selections-and-cancellation).
+`docs/internals/history-checker.md`, and [at the end](#urgent-batches-selections-and-cancellation).
 
 No run has lost an acknowledged batch, applied a refused one, or returned a wrong row.
 

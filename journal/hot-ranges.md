@@ -83,4 +83,4 @@ a guess.
 Two methods failed. The rate search gave 456,000 and 718,000 for the same workload, since result delay
 answers a change of rate a minute late. Offering far too much stopped working once late results
 throttled updates: 1.3M offered completed only 0.87M without a hot range, and 0.61 to 1.0M with one,
-whatever the policy. [The manual](../docs/hot-ranges.md#results) uses a fixed rate.
+whatever the policy. [The manual](../docs/internals/hot-ranges.md#results) uses a fixed rate.

@@ -5,7 +5,7 @@ timed out after 500 ms and were repeated; aggregators then refused their members
 coordinators; reports that an aggregator had acknowledged were dropped, so nodes were declared down.
 Timeouts grew with the cluster, up to 7 times, which postponed that and made a 2 s pause visible.
 The tests missed it because simulated processes took no CPU time.
-[The manual](../docs/architecture.md#failure-detection) has today's rules.
+[The manual](../docs/internals/architecture.md#failure-detection) has today's rules.
 
 ## Real processes
 

@@ -4,7 +4,7 @@
 
 The cluster has 2 µs of CPU per operation. Every operation is converted from Arrow, sorted and
 compressed at a gateway, and the flood returns 1.3 rows per operation. The targets were 300 ns per
-row in and 80 ns per row out. [docs/formats.md](../docs/formats.md) has the formats.
+row in and 80 ns per row out. [docs/internals/formats.md](../docs/internals/formats.md) has the formats.
 
 ## Decisions
 

@@ -10,7 +10,7 @@ answers are late because of load. Runs on real machines showed them, but take ma
 ## The design
 
 Each process has an event loop and a thread per blocking call. They share their machine's cores equally with all other
-runnable threads. [The manual](../docs/scale-simulation.md) describes the use.
+runnable threads. [The manual](../docs/internals/scale-simulation.md) describes the use.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Stalls: paused processes and slow disks
 
-Current figures and commands are in [the docs](../docs/stalls-and-bursts.md). All runs here had 8
+Current figures and commands are in [the docs](../docs/internals/stalls-and-bursts.md). All runs here had 8
 nodes on one machine that other jobs overloaded (load average 40 to 270), and each ran once unless more are named.
 
 ## The defences off

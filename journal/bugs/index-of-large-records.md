@@ -13,5 +13,5 @@
 - **Result.** A node of 64 MiB peaked at 55 MiB with 120,000 records of 33 KB and random keys of 1,000 bytes, and at 54 MiB with
   a common prefix of 990 bytes; one run each, with values that compress to almost nothing.
 - **Cost.** With a full index, a cursor may hold such a record in place of a block. The format is unchanged. Speed was not measured.
-- **Left.** The index of any table grows with its stored bytes, and faster if neighboring keys share long prefixes; see docs/tree.md.
+- **Left.** The index of any table grows with its stored bytes, and faster if neighboring keys share long prefixes; see docs/internals/tree.md.
 - **Tests.** `RunWriterTest`.

@@ -33,7 +33,7 @@ def test_every_command_has_an_example_with_its_own_options() -> None:
 
 
 def test_links_lead_to_files_and_headings() -> None:
-    for path in [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md")]:
+    for path in [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")]:
         for name, anchor in re.findall(r"\]\(([^:)#]*)#?([^:)]*)\)", path.read_text()):
             target = path.parent / name if name else path
             assert target.exists(), f"{path.name} links to {name}"

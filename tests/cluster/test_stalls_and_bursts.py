@@ -1,4 +1,4 @@
-"""Small forms of the scenarios of docs/stalls-and-bursts.md. `bench flood` checks the results."""
+"""Small forms of docs/internals/stalls-and-bursts.md. `bench flood` checks the results."""
 
 import json
 import subprocess

@@ -1,4 +1,4 @@
-"""Checks a recorded history against the promises in docs/history-checker.md."""
+"""Checks a recorded history against the promises in docs/internals/history-checker.md."""
 
 import argparse
 import bisect
