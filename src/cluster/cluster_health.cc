@@ -10,6 +10,7 @@
 
 #include "console/command.h"
 #include "console/progress_bar.h"
+#include "control/holder_set.h"
 #include "control/recovery_transitions.h"
 #include "security/credentials.h"
 
@@ -146,10 +147,12 @@ void AddCountPhrase(const json& status, const char* field, const char* descripti
 
 std::vector<std::string> ListOutages(const json& status) {
   std::vector<std::string> problems;
-  if (status.at("is_halted") == true) {
+  if (status.value("awaits_init", false)) {
+    problems.push_back(MakeHaltedError(/*awaits_creation=*/true).message());
+  } else if (status.at("is_halted") == true) {
     problems.push_back(fmt::format("halted: the control log lost entries; {}", kRecoveryAdvice));
   } else if (status.value("is_log_unverified", false)) {
-    problems.emplace_back(kUnverifiedLogMessage);
+    problems.emplace_back(kUnfencedTermMessage);
   }
   if (!HasEnoughHosts(status)) {
     problems.push_back(fmt::format("every batch is refused: it needs {} hosts, and has {}",

@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "cluster/cluster_health.h"
+#include "cluster/control_recovery.h"
 #include "cluster/local_process.h"
 #include "cluster/rolling_restart.h"
 #include "console/progress_bar.h"
@@ -153,10 +154,21 @@ class ClusterLauncher {
     const LocalProcess* coordinator = &processes_.front().process;
     const Status etcd_status = supervisors_.CheckAllVote();
     if (!etcd_status.ok()) return Obstacle{"etcd: " + etcd_status.message(), coordinator};
+    if (needs_initialization_) {
+      const auto addresses = GetCoordinatorAddresses(config_) |
+                             std::views::transform(&HostPort::ToString) |
+                             std::ranges::to<std::vector>();
+      const Status init_status =
+          InitializeCluster(addresses, FindHostCredentials(options_.directory), /*timeout=*/{});
+      // An attempt whose response was lost may have succeeded.
+      needs_initialization_ = !init_status.ok() && !init_status.IsInvalid();
+      if (needs_initialization_) return Obstacle{"init: " + init_status.message(), coordinator};
+    }
     const Result<nlohmann::json> status = client_.GetStatus();
     if (!status.ok()) return Obstacle{"status: " + status.status().message(), coordinator};
     if (status->at("is_halted") == true) {
-      return Obstacle{MakeHaltedError().message(), coordinator, /*is_permanent=*/true};
+      return Obstacle{MakeHaltedError(status->value("awaits_init", false)).message(), coordinator,
+                      /*is_permanent=*/true};
     }
 
     // The pid distinguishes a process from its predecessor, which may still be listed as up.
@@ -179,6 +191,7 @@ class ClusterLauncher {
   const Client client_;
   SupervisorClient supervisors_;
   std::vector<TrackedProcess> processes_;
+  bool needs_initialization_ = options_.initializes_cluster;
 };
 
 Status StopGateways(const std::filesystem::path& directory) {

@@ -20,29 +20,29 @@ namespace {
 
 using Response = wire::RecoverControlLog::Response;
 
-Task<> RunRequest(AsioRuntime& runtime, Task<Result<Response>> request, Result<Response>& result) {
+template <typename T>
+Task<> RunRequest(AsioRuntime& runtime, Task<Result<T>> request, Result<T>& result) {
   result = co_await request;
   runtime.Stop();
 }
 
-Result<Response> CallCoordinators(const std::vector<std::string>& addresses,
-                                  const TcpOptions& network, const RecoverOptions& options) {
+template <typename T>
+Result<T> CallCoordinators(const std::filesystem::path& credentials_directory,
+                           const std::function<Task<Result<T>>(Rpc&)>& make_request) {
+  TcpOptions network;
+  if (!credentials_directory.empty()) {
+    ARROW_ASSIGN_OR_RAISE(const auto credentials, HostCredentials::Load(credentials_directory));
+    ARROW_ASSIGN_OR_RAISE(network.tls, MakeTlsContext(credentials, TlsPeers::kProcesses));
+  }
   std::signal(SIGPIPE, SIG_IGN);
   // The transport would log the connection failures of coordinators that are starting.
   spdlog::set_level(spdlog::level::off);
   AsioRuntime runtime;
   ARROW_ASSIGN_OR_RAISE(const auto transport, OpenTcpTransport(runtime, network));
   Rpc rpc(runtime, *transport);
-  ProgressBar progress("Recovering");
-  const auto show_reason = [&](const Status& reason) {
-    progress.SetProgress(std::nullopt, reason.message());
-  };
-  Result<Response> result;
+  Result<T> result;
   TaskScope scope(runtime);
-  scope.Spawn(RunRequest(
-      runtime,
-      RequestRecovery(rpc, addresses, options.allows_missing_hosts, options.timeout, show_reason),
-      result));
+  scope.Spawn(RunRequest(runtime, make_request(rpc), result));
   runtime.Run();
   return result;
 }
@@ -86,17 +86,27 @@ void AddRecoverOptions(CLI::App& command, RecoverOptions& options) {
 Status RecoverControlLog(const std::vector<std::string>& coordinator_addresses,
                          const std::filesystem::path& credentials_directory,
                          const RecoverOptions& options) {
-  TcpOptions network;
-  if (!credentials_directory.empty()) {
-    ARROW_ASSIGN_OR_RAISE(const auto credentials, HostCredentials::Load(credentials_directory));
-    ARROW_ASSIGN_OR_RAISE(network.tls, MakeTlsContext(credentials, TlsPeers::kProcesses));
-  }
+  const auto recover = [&](Rpc& rpc) -> Task<Result<Response>> {
+    const auto progress = std::make_shared<ProgressBar>("Recovering");
+    return RequestRecovery(rpc, coordinator_addresses, options.allows_missing_hosts,
+                           options.timeout, [progress](const Status& reason) {
+                             progress->SetProgress(std::nullopt, reason.message());
+                           });
+  };
   ARROW_ASSIGN_OR_RAISE(const Response response,
-                        CallCoordinators(coordinator_addresses, network, options));
+                        CallCoordinators<Response>(credentials_directory, recover));
   PrintRecovery(response, options.prints_json);
   // The caller may go on to start processes.
   std::cout.flush();
   return Status::OK();
+}
+
+Status InitializeCluster(const std::vector<std::string>& coordinator_addresses,
+                         const std::filesystem::path& credentials_directory, Duration timeout) {
+  const auto create = [&](Rpc& rpc) {
+    return RequestClusterCreation(rpc, coordinator_addresses, timeout, [](const Status&) {});
+  };
+  return CallCoordinators<wire::CreateCluster::Response>(credentials_directory, create).status();
 }
 
 }  // namespace buftree

@@ -30,4 +30,9 @@ Status RecoverControlLog(const std::vector<std::string>& coordinator_addresses,
                          const std::filesystem::path& credentials_directory,
                          const RecoverOptions& options);
 
+// Has the coordinators create a cluster in their empty store. Returns Status::Invalid, and changes
+// nothing, if there is one already.
+Status InitializeCluster(const std::vector<std::string>& coordinator_addresses,
+                         const std::filesystem::path& credentials_directory, Duration timeout);
+
 }  // namespace buftree

@@ -131,9 +131,6 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   const auto store = CreateEtcdControlStore(arguments.store);
   arguments.coordinator.process = process->options();
   if (supervisor) {
-    arguments.coordinator.is_store_restored = supervisor->IsRestored();
-    arguments.coordinator.is_store_copied = [&supervisor] { return supervisor->IsStoreCopied(); };
-    arguments.coordinator.on_log_verified = [&supervisor] { supervisor->RecordLogVerification(); };
     arguments.coordinator.process.counter_readers["is_etcd_voter"] = [&supervisor] {
       return supervisor->IsVoter();
     };

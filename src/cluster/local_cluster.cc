@@ -126,13 +126,14 @@ Status CreateCredentials(const std::filesystem::path& directory) {
 }  // namespace
 
 Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& options) {
-  ARROW_ASSIGN_OR_RAISE(const LocalClusterOptions resolved, ResolvePaths(options));
+  ARROW_ASSIGN_OR_RAISE(LocalClusterOptions resolved, ResolvePaths(options));
   // Invalid options must not leave a new directory behind.
   if (!PathExists(resolved.directory)) {
     ARROW_RETURN_NOT_OK(ApplyClusterOptions(std::nullopt, resolved));
     ARROW_RETURN_NOT_OK(CreateDirectory(resolved.directory));
   }
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
+  resolved.initializes_cluster = !PathExists(resolved.directory / kClusterConfigFileName);
   ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
   if (options.is_secure && !IsSecureCluster(resolved.directory)) {
     ARROW_RETURN_NOT_OK(CreateCredentials(resolved.directory));

@@ -19,6 +19,9 @@ struct LocalClusterOptions {
   // Holds the configuration, logs/, and one data directory per process.
   std::filesystem::path directory;
 
+  // Runs `cluster init`. StartLocalCluster sets it if `directory` holds no cluster yet.
+  bool initializes_cluster = false;
+
   // Required for a new cluster. Neither count may decrease.
   std::optional<uint32_t> node_count;
   // By default one per 4 nodes, and at least 2.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/copies.h"
+#include "control/holder_set.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 
@@ -39,7 +40,7 @@ std::optional<wire::Outcome> CheckSessionOrder(const wire::SessionRecord& sessio
 }
 
 Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
-  ARROW_RETURN_NOT_OK(CheckRestoredLog(state));
+  ARROW_RETURN_NOT_OK(CheckTermIsFenced(state));
   if (state.FindTable(command.table_id()) == nullptr) {
     return MakeRefusal("the table was dropped during the upload");
   }
@@ -129,6 +130,9 @@ Status CheckHolders(const ControlState& state, const Holders& holders, const Seg
       return MakeRefusal("node ", holder.node(),
                          node->mode() == wire::NODE_MODE_ACTIVE ? " went down" : " was drained",
                          " while it held part of the batch");
+    }
+    if (!IsAdmittedHolder(*node)) {
+      return MakeRefusal("node ", holder.node(), " held part of the batch, but is still joining");
     }
   }
   if (state.entry_version < 3) return Status::OK();

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "control/holder_set.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -263,6 +264,12 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
     ARROW_RETURN_NOT_OK(CheckSuccession(*previous, command, status));
   }
   ARROW_RETURN_NOT_OK(CheckPlacement(state, command.process(), status));
+  // Another directory lacks the positions that the node has seen, so it cannot fence the term.
+  if (!status.is_current && previous != nullptr && IsInHolderSet(*previous) &&
+      state.cluster.awaits_fence()) {
+    return Status::Invalid("the data directory of node ", node, " is empty or outdated, and ",
+                           kUnfencedTermMessage);
+  }
   if (status.IsReset() && command.forbids_reset()) {
     return MakeRefusal("the tree in the data directory of node ", node, " is outdated or damaged");
   }
@@ -272,6 +279,9 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   if (state.entry_version >= 3 && previous != nullptr && record.process().version().empty() &&
       !command.process().version().empty()) {
     RememberLegacyCheckpointRanges(state, record);
+  }
+  if (state.entry_version >= 4) {
+    RegisterHolder(state, node, command.process().host(), status.is_current);
   }
   *record.mutable_process() = command.process();
   record.set_incarnation(AllocateIncarnation(state));

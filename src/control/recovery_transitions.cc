@@ -8,6 +8,7 @@
 
 #include <xxhash.h>
 
+#include "control/holder_set.h"
 #include "control/session_transitions.h"
 #include "control/transitions.h"
 
@@ -75,6 +76,7 @@ void ContinueLog(const ControlState& halted, ControlState& recovered) {
   wire::LogPosition& start = *cluster.add_term_starts();
   start.set_index(cluster.index());
   start.set_term(halted.GetPosition().term());
+  if (recovered.entry_version >= 4) StartFence(recovered);
 
   wire::RecoveryRecord& recovery = *cluster.mutable_recovery();
   recovery.set_count(std::max(recovery.count(), halted.cluster.recovery().count()) + 1);
@@ -108,7 +110,13 @@ bool IsFormerRpcClusterId(const ControlState& state, uint64_t rpc_cluster_id) {
          rpc_cluster_id - recovery.halted_cluster_id() < recovery.count();
 }
 
-Status MakeHaltedError() {
+Status MakeHaltedError(bool awaits_creation) {
+  if (awaits_creation) {
+    return Status::IOError(
+        "the cluster is halted because etcd has no control log; for a new cluster, run `buftree "
+        "cluster init`; if etcd has lost its data, ",
+        kRecoveryAdvice);
+  }
   return Status::IOError(
       "the cluster has halted because etcd has lost control log entries that a process has seen; ",
       kRecoveryAdvice);
@@ -120,14 +128,15 @@ Status MakeObsoleteError() {
       "again only with an empty directory");
 }
 
-Status CheckRestoredLog(const ControlState& state) {
-  if (!state.cluster.pending_verification().is_store_restored()) return Status::OK();
-  return MakeRefusal(kUnverifiedLogMessage);
-}
-
-bool NeedsVerifiedLog(const wire::ClientRequest& request) {
-  return request.has_commit_batch() || request.has_create_table() || request.has_drop_table() ||
-         request.has_open_session() || request.has_begin_export();
+Status CompleteCreation(ControlState& state, const wire::CompleteCreation& command) {
+  wire::ClusterRecord& cluster = state.cluster;
+  if (cluster.awaits_creation()) {
+    cluster.set_awaits_creation(false);
+    cluster.set_is_halted(false);
+    cluster.set_creation_request_id(command.request_id());
+  }
+  if (cluster.creation_request_id() == command.request_id()) return Status::OK();
+  return Status::Invalid("the cluster already exists, so nothing was changed");
 }
 
 void RecordBackup(ControlState& state, const wire::BackupMark& mark) {
@@ -141,6 +150,8 @@ Status PrepareRecovery(ControlState& state, uint64_t request_id, uint64_t round_
   if (state.cluster.last_incarnation() + 2 * kReservedNumberCount >= kMaxIncarnation) {
     return Status::Invalid("the cluster has too few incarnation numbers left for another recovery");
   }
+  // A backup from before version 4 gets its holder set while it still shows which nodes ran.
+  StartFence(state);
   RemoveReaders(state);
   ExpireAllSessions(state);
   MarkProcessesDown(state);

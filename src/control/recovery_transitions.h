@@ -19,10 +19,6 @@ constexpr uint64_t kReservedNumberCount = 1'000'000;
 inline constexpr std::string_view kRecoveryAdvice =
     "run `buftree cluster recover` or `buftree deploy recover`";
 
-inline constexpr std::string_view kUnverifiedLogMessage =
-    "too few nodes have started to verify that the control log is current; start the others, with "
-    "empty directories if theirs are lost";
-
 inline constexpr std::string_view kForeignNodesMessage =
     "nodes with the data of another cluster call these coordinators; if etcd has lost that "
     "cluster's log, stop all processes, move aside the directories of the coordinators and of the "
@@ -46,14 +42,12 @@ uint64_t GetRpcClusterId(const ControlState& state);
 bool IsFormerRpcClusterId(const ControlState& state, uint64_t rpc_cluster_id);
 
 // Returns the error with which a halted cluster refuses requests.
-Status MakeHaltedError();
+Status MakeHaltedError(bool awaits_creation);
 // Returns the error for a command whose proposer has seen an entry that a recovery has discarded.
 Status MakeObsoleteError();
 
-// Returns a refusal while a restored log may be an old copy.
-Status CheckRestoredLog(const ControlState& state);
-// Returns whether `request` would issue a number again, or give an outdated answer, on such a log.
-bool NeedsVerifiedLog(const wire::ClientRequest& request);
+// Ends the halt of a log that has started in an empty store. Any other log is left unchanged.
+Status CompleteCreation(ControlState& state, const wire::CompleteCreation& command);
 
 void RecordBackup(ControlState& state, const wire::BackupMark& mark);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/work_counters.h"
+#include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/recovery_transitions.h"
 #include "control/revision_fence.h"
@@ -16,10 +17,13 @@ constexpr int kMaxRepeatedRanges = 512;
 
 void StartTerm(ControlState& state, const wire::StartTerm& command) {
   wire::ClusterRecord& cluster = state.cluster;
-  if (cluster.cluster_id() == 0) {
-    cluster.set_cluster_id(command.cluster_id());
+  // Until the creation, a restart of the coordinators may correct their options.
+  if (cluster.cluster_id() == 0 || cluster.awaits_creation()) {
+    if (cluster.cluster_id() == 0) cluster.set_cluster_id(command.cluster_id());
     cluster.set_replication_factor(command.replication_factor());
     cluster.set_group_size(command.group_size());
+    cluster.set_awaits_creation(command.awaits_creation());
+    if (command.awaits_creation()) cluster.set_is_halted(true);
   }
   cluster.set_active_coordinator(command.coordinator());
   while (cluster.term_starts_size() >= kMaxRememberedTerms) {
@@ -33,7 +37,9 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
   for (wire::HistoryRecord& record : state.history) {
     if (record.term() == 0) record.set_term(command.term());
   }
-  if (command.has_verification() && !cluster.has_pending_verification()) {
+  if (state.entry_version >= 4) {
+    StartFence(state);
+  } else if (command.has_verification() && !cluster.has_pending_verification()) {
     *cluster.mutable_pending_verification() = command.verification();
   } else if (command.verification().is_store_restored()) {
     cluster.mutable_pending_verification()->set_is_store_restored(true);
@@ -43,8 +49,8 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
 wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& request) {
   using Request = wire::ClientRequest;
   // CommitBatch checks this after it has looked for an earlier commit of the batch.
-  if (NeedsVerifiedLog(request) && !request.has_commit_batch()) {
-    if (const Status status = CheckRestoredLog(state); !status.ok()) return MakeOutcome(status);
+  if (NeedsFencedTerm(request) && !request.has_commit_batch()) {
+    if (const Status status = CheckTermIsFenced(state); !status.ok()) return MakeOutcome(status);
   }
   if (const auto status = CheckRevision(state, request)) return MakeOutcome(*status);
   switch (request.request_case()) {
@@ -124,8 +130,9 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
     if (PrecedesRecovery(state, command.seen_position())) return MakeOutcome(MakeObsoleteError());
     state.cluster.set_is_halted(true);
   }
-  if (state.cluster.is_halted() && !command.has_start_term() && !command.has_restore_state()) {
-    return MakeOutcome(MakeHaltedError());
+  if (state.cluster.is_halted() && !command.has_start_term() && !command.has_restore_state() &&
+      !command.has_complete_creation()) {
+    return MakeOutcome(MakeHaltedError(state.cluster.awaits_creation()));
   }
   switch (command.command_case()) {
     case Command::kStartTerm:
@@ -178,11 +185,17 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
       return MakeOutcome(RestoreState(state, command.restore_state()));
     case Command::kClientRequest:
       return ExecuteRequestOnce(state, command.client_request());
-    case Command::kCompleteVerification:
+    case Command::kCompleteCreation:
+      return MakeOutcome(CompleteCreation(state, command.complete_creation()));
+    case Command::kCompleteFence:
       state.cluster.clear_pending_verification();
+      state.cluster.set_awaits_fence(false);
+      break;
+    case Command::kSetHolderState:
+      SetHolderState(state, command.set_holder_state().node(), command.set_holder_state().state());
       break;
     case Command::COMMAND_NOT_SET:
-      return MakeOutcome(CheckRestoredLog(state));
+      return MakeOutcome(CheckTermIsFenced(state));
   }
   return {};
 }

@@ -72,6 +72,7 @@ class CoordinatorProcess final : public Coordinator {
     rpc_.Serve<wire::RecoverControlLog>([this](Message<wire::RecoverControlLog> request) {
       return ServeRecover(std::move(request.body));
     });
+    ServeWhileActive(&CoordinatorProcess::ServeCreate);
     ServeWhileActive(&CoordinatorProcess::ServeOffer);
     ServeWhileActive(&CoordinatorProcess::ServePropose);
     ServeWhileActive(&CoordinatorProcess::ServeFollowLog);
@@ -84,7 +85,6 @@ class CoordinatorProcess final : public Coordinator {
     scope_.Spawn(TimeRounds());
     scope_.Spawn(balancer_.Run());
     scope_.Spawn(inbound_prober_.Run());
-    if (options_.on_log_verified) scope_.Spawn(ReportLogVerification());
   }
 
  private:
@@ -111,15 +111,11 @@ class CoordinatorProcess final : public Coordinator {
     while (true) {
       // After an unknown outcome, the coordinator that was active tries again at once.
       if (timeout_count > 0) {
-        co_await standby_monitor_.FollowUntilFailure(timeout_count, [&] {
-          is_log_lost_ = false;
-          has_followed_log_ = true;
-        });
+        co_await standby_monitor_.FollowUntilFailure(timeout_count, [&] { is_log_lost_ = false; });
       }
       timeout_count = 1;
       if (std::exchange(is_recovery_requested_, false) && is_log_lost_) replica_.DiscardState();
       const uint64_t failed_term = state_.GetPosition().term();
-      has_followed_log_ &= failed_term != 0;
       Status status = co_await ReadLog();
       // The other standby has already taken over.
       if (status.ok() && failed_term != 0 && state_.GetPosition().term() != failed_term &&
@@ -127,8 +123,7 @@ class CoordinatorProcess final : public Coordinator {
         continue;
       }
       if (status.ok()) {
-        status = co_await sequencer_.RunTerm(/*is_cold_start=*/!has_followed_log_);
-        has_followed_log_ |= sequencer_.last_term() == state_.GetPosition().term();
+        status = co_await sequencer_.RunTerm();
         // An unknown outcome is resolved by reading the log back and starting another term.
         timeout_count = status.ok() ? kDeposedTimeouts : 0;
       }
@@ -174,14 +169,6 @@ class CoordinatorProcess final : public Coordinator {
     }
     BUFTREE_CO_RETURN_NOT_OK(replica_.LoadSnapshot(checkpoint->contents));
     co_return state_.GetStoreIndex() == checkpoint->index;
-  }
-
-  Task<> ReportLogVerification() {
-    co_await replica_.changed().WaitUntil([this] {
-      return (sequencer_.is_active() || has_followed_log_) && state_.cluster.index() != 0 &&
-             !state_.cluster.has_pending_verification() && !state_.cluster.is_halted();
-    });
-    options_.on_log_verified();
   }
 
   Task<> TimeRounds() {
@@ -260,6 +247,10 @@ class CoordinatorProcess final : public Coordinator {
            !PrecedesRecovery(state_, position);
   }
 
+  Task<Reply<wire::CreateCluster>> ServeCreate(Message<wire::CreateCluster> request) {
+    return recovery_.ServeCreate(std::move(request.body));
+  }
+
   Task<Reply<wire::OfferBackup>> ServeOffer(Message<wire::OfferBackup> request) {
     return recovery_.ServeOffer(std::move(request.body));
   }
@@ -325,8 +316,6 @@ class CoordinatorProcess final : public Coordinator {
   StandbyMonitor standby_monitor_;
   BackgroundQueue background_queue_;
   StatusBuilder status_builder_;
-  // Whether the replica has been at the head of a running log, so that ReadLog notices a loss.
-  bool has_followed_log_ = false;
   // The store lacks entries of the replica's state.
   bool is_log_lost_ = false;
   bool is_recovery_requested_ = false;

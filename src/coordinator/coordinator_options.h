@@ -3,7 +3,6 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 
 #include "base/bytes.h"
 #include "base/runtime.h"
@@ -26,12 +25,6 @@ inline bool AllowsStriping(HotRangePolicy policy) {
 
 struct CoordinatorOptions {
   ProcessOptions process;
-  // Whether the store's files were copied or replaced since this coordinator last ran.
-  bool is_store_restored = false;
-  // Returns whether the store as a whole was started from a copy, and is not verified yet.
-  std::function<bool()> is_store_copied = [] { return false; };
-  // If set, it is called once, when the log is known not to be an old copy.
-  std::function<void()> on_log_verified;
 
   // Fixed when the cluster is created.
 

@@ -114,7 +114,9 @@ bool ClusterLink::IsRegistered() const {
 
 Task<Result<uint64_t>> ClusterLink::AllocateId() {
   if (!co_await changed().WaitUntil([this] { return IsRegistered(); }, kUnavailableTimeout)) {
-    if (state().cluster.is_halted()) co_return MakeRefusal(MakeHaltedError().message());
+    if (state().cluster.is_halted()) {
+      co_return MakeRefusal(MakeHaltedError(state().cluster.awaits_creation()).message());
+    }
     co_return MakeRefusal("the gateway has not joined the cluster");
   }
   active_ids_.insert(next_id_);
@@ -169,8 +171,9 @@ Task<> ClusterLink::FollowLog() {
 Task<> ClusterLink::Register() {
   std::string last_error;
   while (true) {
-    co_await changed().WaitUntil(
-        [this] { return state().cluster.index() != 0 && !IsRegistered(); });
+    co_await changed().WaitUntil([this] {
+      return state().cluster.index() != 0 && !state().cluster.is_halted() && !IsRegistered();
+    });
     const auto entry = state().gateways.find(options_.process.id);
     const wire::GatewayRecord record =
         entry != state().gateways.end() ? entry->second : wire::GatewayRecord();

@@ -9,6 +9,7 @@
 
 #include "base/data_scale.h"
 #include "control/disk_reserve.h"
+#include "control/holder_set.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -138,7 +139,8 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
                               now < load.avoidance_end_time,
                           offset >= preferred_count, is_misaligned(node), load.pending_bytes,
                           load.written_bytes);
-    if ((best_node && cost >= best_cost) || !state.IsActiveAndNotDown(node) || !CanTakeCopy(load) ||
+    if ((best_node && cost >= best_cost) || !state.IsActiveAndNotDown(node) ||
+        !IsAdmittedHolder(record) || !CanTakeCopy(load) ||
         (write.retry_times.contains(node) && now < write.retry_times.at(node)) ||
         state.SharesHost(node, holders) || std::ranges::contains(write.copies, node, &Copy::node)) {
       continue;
@@ -200,6 +202,7 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
                               bool is_first_holder) {
   wire::StoreSegment request = write->request;
   request.set_is_first_holder(is_first_holder);
+  request.set_term(link_.state().GetPosition().term());
   const auto byte_count = static_cast<uint64_t>(write->contents->size());
   NodeLoad& load = loads_[copy->node];
   if (load.pending_bytes == 0) load.progress_time = copy->start_time;

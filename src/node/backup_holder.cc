@@ -19,10 +19,12 @@ constexpr Duration kLockTimeout = std::chrono::seconds(3);
 }  // namespace
 
 BackupHolder::BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local,
-                           FileSystem& file_system, BackupFiles files, wire::ProcessInfo process)
+                           const FenceWriter& fence, FileSystem& file_system, BackupFiles files,
+                           wire::ProcessInfo process)
     : rpc_(rpc),
       client_(client),
       local_(local),
+      fence_(fence),
       file_system_(file_system),
       process_(std::move(process)),
       files_(std::move(files)),
@@ -110,6 +112,7 @@ Task<> BackupHolder::SendOffers() {
       offer.set_cluster_id(checkpoint.cluster_id());
       *offer.mutable_checkpoint_position() = checkpoint.position();
     }
+    *offer.mutable_fence_position() = fence_.GetPosition(offer.cluster_id());
     // A coordinator that is only slow still answers the requests for entries.
     const bool is_cut_off = !is_advancing && client_.follow_route().is_failing();
     if (offer.cluster_id() != 0 && (is_cut_off || cluster.is_halted())) {

@@ -6,6 +6,7 @@
 #include "io/file_system.h"
 #include "net/rpc.h"
 #include "node/backup_files.h"
+#include "node/fence_writer.h"
 #include "node/local_replica.h"
 
 namespace buftree {
@@ -15,8 +16,8 @@ namespace buftree {
 // halts, and can recover it.
 class BackupHolder {
  public:
-  BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local, FileSystem& file_system,
-               BackupFiles files, wire::ProcessInfo process);
+  BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local, const FenceWriter& fence,
+               FileSystem& file_system, BackupFiles files, wire::ProcessInfo process);
 
   const BackupFiles::Backup& stored_backup() const { return files_.stored(); }
 
@@ -31,6 +32,7 @@ class BackupHolder {
   Rpc& rpc_;
   ControlClient& client_;
   const LocalReplica& local_;
+  const FenceWriter& fence_;
   FileSystem& file_system_;
   const wire::ProcessInfo process_;
   // Worker threads use a copy.

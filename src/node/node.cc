@@ -20,6 +20,7 @@
 #include "node/disk_monitor.h"
 #include "node/disk_speed_meter.h"
 #include "node/dropped_tables.h"
+#include "node/fence_writer.h"
 #include "node/local_replica.h"
 #include "node/query_repeater.h"
 #include "node/range_server.h"
@@ -119,7 +120,8 @@ class NodeProcess final : public Node {
         disk_monitor_(
             rpc_.runtime(), file_system, [this] { return CountDamage(); }, local_->changed()),
         outbox_(rpc_, *local_, spool_, throttle_, repeater_),
-        backup_holder_(rpc_, links_->client, *local_, file_system, std::move(backup_files),
+        fence_(rpc_.runtime(), file_system, *local_),
+        backup_holder_(rpc_, links_->client, *local_, fence_, file_system, std::move(backup_files),
                        DescribeProcess(options_, rpc_.transport())),
         uplink_(rpc_, links_->control, links_->client, *local_,
                 [this](wire::ProcessReport& report, bool includes_counters) {
@@ -175,7 +177,7 @@ class NodeProcess final : public Node {
     for (bool has_other_copies = false;;) {
       co_await local_->changed().WaitUntil([this] {
         CheckRegistration();
-        return state_.cluster.index() != 0 &&
+        return state_.cluster.index() != 0 && !state_.cluster.awaits_creation() &&
                (local_->incarnation() == 0 ||
                 (IsRegistrationObsolete() && disk_monitor_.fault() == wire::DISK_FAULT_NONE));
       });
@@ -196,6 +198,7 @@ class NodeProcess final : public Node {
         *command.mutable_seen_position() = checkpoint.position();
       }
       RaiseSeenPosition(holder_.GetRecoveredPosition(), command);
+      RaiseSeenPosition(fence_.GetPosition(state_.cluster.cluster_id()), command);
       if (const BackupFiles::Backup& backup = backup_holder_.stored_backup();
           backup.cluster_id == state_.cluster.cluster_id()) {
         RaiseSeenPosition(backup.position, command);
@@ -204,6 +207,7 @@ class NodeProcess final : public Node {
                                registration->directory_id() != record->directory_id();
       const bool has_data = registration->has_checkpoint() || local_->has_damaged_tree();
       registration->set_forbids_reset(has_data && !std::exchange(has_other_copies, false));
+      const bool awaited_fence = state_.cluster.awaits_fence();
       const auto outcome = co_await links_->client.Propose(std::move(command));
       if (!outcome.ok() || outcome->error_code() == 0) continue;
       // A further attempt could succeed during the next restart of the replacement.
@@ -219,7 +223,8 @@ class NodeProcess final : public Node {
       }
       spdlog::error("registration failed: {}{}", outcome->error_message(),
                     needs_reset ? "; it is kept until another copy of its keys answers" : "");
-      co_await Sleep(rpc_.runtime(), kRejectionDelay);
+      co_await local_->changed().WaitUntil(
+          [&] { return awaited_fence && !state_.cluster.awaits_fence(); }, kRejectionDelay);
     }
   }
 
@@ -300,6 +305,7 @@ class NodeProcess final : public Node {
     report.set_applied_round(local_->applied().round());
     report.set_durable_round(durable_round);
     report.set_answered_round(local_->GetAnsweredRound());
+    report.set_fenced_index(fence_.fenced_index());
     report.set_awaited_backup_index(local_->awaited_backup_index());
     // The node stays joining until the directory knows of the damage that its start has found.
     report.set_has_checkpoint(local_->HasCheckpoint() && !damage_repairer_.has_initial_damage());
@@ -413,6 +419,7 @@ class NodeProcess final : public Node {
   SetAsideCopies set_aside_copies_;
   DiskMonitor disk_monitor_;
   ResultOutbox outbox_;
+  FenceWriter fence_;
   BackupHolder backup_holder_;
   Uplink uplink_;
   TaskScope scope_;

@@ -73,13 +73,18 @@ Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSeg
   BUFTREE_CO_RETURN_NOT_OK(
       reserve_guard_.AdmitSegment(request.body, request.payloads.front()->size()));
   const SegmentId id{request.body.upload_id(), request.body.index()};
-  // The origin must cover the gateway's registration, or an older control log could issue the
-  // upload id again without a halt.
+  // The origin must cover the gateway's registration and term, or an older control log could issue
+  // the upload id again without a halt.
   const auto is_issued = [&] {
-    return id.upload_id >> kRequestCounterBits <= state_.cluster.last_incarnation();
+    return id.upload_id >> kRequestCounterBits <= state_.cluster.last_incarnation() &&
+           request.body.term() <= state_.GetPosition().term();
   };
   if (!co_await local_.changed().WaitUntil(is_issued, kRegistrationTimeout)) {
     co_return MakeRefusal("node ", local_.id(), " does not know the gateway yet");
+  }
+  // A gateway in an earlier term may follow an old copy of the control log.
+  if (request.body.term() != state_.GetPosition().term()) {
+    co_return MakeRefusal("node ", local_.id(), " has fenced the term that the gateway follows");
   }
   const Bytes& contents = request.payloads.front();
   BUFTREE_CO_RETURN_NOT_OK(co_await AppendSegment(id, request.body.holds_queries(), contents));

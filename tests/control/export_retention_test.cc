@@ -27,6 +27,8 @@ class ExportRetentionTest : public ControlLogTest {
     wire::Command command;
     command.mutable_start_term()->set_term(term);
     ApplyCommand(command);
+    command.mutable_complete_fence();
+    ApplyCommand(command);
   }
 
   uint64_t GetPinnedTerm(uint64_t sequence) {

@@ -46,6 +46,8 @@ class UpgradedTableTest : public ControlLogTest {
     wire::Command command;
     command.mutable_start_term()->set_term(state_.GetPosition().term() + 1);
     ApplyCommand(command);
+    command.mutable_complete_fence();
+    ApplyCommand(command);
     ReloadSnapshot();
   }
 

@@ -44,15 +44,7 @@ class ControlRecoveryTest : public ClusterFixture {
   }
 
   Result<Recovery> RunRecoverCommand(bool allows_missing_hosts = false) {
-    SimulatedRuntime runtime(cluster_->simulator());
-    const auto transport = cluster_->network().CreateTransport(runtime, "operator:1");
-    Rpc rpc(runtime, *transport);
-    TaskScope scope(runtime);
-    Result<Recovery> recovery = cluster_->simulator().RunTask(
-        scope, RequestRecovery(rpc, {kCoordinators.begin(), kCoordinators.end()},
-                               allows_missing_hosts, seconds(60), [](const Status&) {}));
-    runtime.Kill();
-    return recovery;
+    return cluster_->RunTask(cluster_->RecoverControlLog(allows_missing_hosts));
   }
 
   int CountActiveCoordinators() {

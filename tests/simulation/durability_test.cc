@@ -152,8 +152,9 @@ TEST_F(DurabilityTest, LastCopyIsNotDiscardedWhenItsDiskIsMissing) {
   ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
   WaitForRepair();
   std::vector<SimulatedFileSystem::Snapshot> snapshots;
-  CutAllPower();
   for (uint32_t id = 0; id < 4; ++id) {
+    cluster_->KillProcess(GetNode(id));
+    GetNode(id).disk.LosePower();
     snapshots.push_back(GetNode(id).disk.TakeSnapshot());
     GetNode(id).disk.Wipe();
   }
@@ -161,6 +162,12 @@ TEST_F(DurabilityTest, LastCopyIsNotDiscardedWhenItsDiskIsMissing) {
   RunFor(seconds(30));
   EXPECT_GT(GetStatus()["unreachable_shard_count"], 0);
   EXPECT_FALSE(Submit(MakeBatch(Operation::Type::kLookup, 0, kKeyCount)));
+  CutAllPower();
+  StartAllProcesses();
+  RunFor(seconds(30));
+  EXPECT_GT(GetStatus()["unreachable_shard_count"], 0);
+  EXPECT_EQ(GetStatus()["is_log_unverified"], true);
+  EXPECT_TRUE(IsRefusal(cluster_->RunTask(client_->ExportTable())));
 
   for (uint32_t id = 0; id < 4; ++id) {
     cluster_->KillProcess(GetNode(id));

@@ -27,6 +27,7 @@ class FaultInjector {
   Task<> Run(Duration duration);
 
   bool has_silent_damage() const { return has_silent_damage_; }
+  std::optional<uint32_t> destroyed_host() const { return destroyed_host_; }
   // By name.
   const std::map<std::string, uint64_t>& fault_counts() const { return fault_counts_; }
 

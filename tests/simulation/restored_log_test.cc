@@ -1,11 +1,9 @@
-// After a start of all processes, the control log may be an old copy.
+// The control store may be an old copy, so each term must be fenced on the nodes.
 
+#include <algorithm>
 #include <array>
 #include <chrono>
-#include <memory>
 #include <set>
-
-#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster_fixture.h"
 
@@ -13,16 +11,19 @@ namespace buftree {
 namespace {
 
 using std::chrono::seconds;
+using testing::HasSubstr;
 
-// Has four nodes on four hosts.
+// Has one node on each host, by default four.
 class RestoredLogTest : public ClusterFixture {
  protected:
-  void SetUp() override { StartClusterWithBatch(/*is_store_restored=*/true); }
+  void SetUp() override { StartClusterWithBatch(4); }
 
-  void StartClusterWithBatch(bool is_store_restored) {
+  void StartClusterWithBatch(uint32_t node_count, uint32_t replication_factor = 2) {
     ClusterShape shape = MakeShape();
-    shape.coordinator.is_store_restored = is_store_restored;
-    shape.coordinator.is_store_copied = [flag = is_store_copied_] { return *flag; };
+    shape.node_count = node_count;
+    // Added nodes get hosts of their own.
+    shape.host_count = node_count + 2;
+    shape.coordinator.replication_factor = replication_factor;
     StartCluster(shape);
     SubmitUntilSaved(MakeInserts(0, 100));
     RunFor(seconds(5));
@@ -53,13 +54,26 @@ class RestoredLogTest : public ClusterFixture {
     RunFor(run_time);
   }
 
-  void RestartCoordinators() {
+  void RestartProcesses(Role role, const Process* excluded = nullptr) {
     for (const auto& process : cluster_->processes()) {
-      if (process->role != Role::kCoordinator) continue;
+      if (process->role != role || process.get() == excluded) continue;
       cluster_->KillProcess(*process);
       cluster_->StartProcess(*process);
     }
-    RunFor(seconds(20));
+  }
+
+  void KillWithActiveCoordinator(const std::set<uint32_t>& hosts) {
+    Process& active = GetActiveCoordinator();
+    for (const uint32_t host : hosts) KillNodes(host);
+    cluster_->KillProcess(active);
+    RunFor(seconds(1));
+    cluster_->StartProcess(active);
+  }
+
+  void DrainNode(uint32_t id) {
+    ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(id, NodeMode::kDraining)), Status::OK());
+    WaitForStatus(
+        [id](const Json& status) { return status["processes"][id]["mode"] == "drained"; });
   }
 
   Status OpenSession() {
@@ -73,10 +87,19 @@ class RestoredLogTest : public ClusterFixture {
   void ExpectRefusal() {
     const Status status = OpenSession();
     EXPECT_TRUE(IsRefusal(status)) << status;
-    EXPECT_THAT(status.message(), testing::HasSubstr("too few nodes have started"));
+    EXPECT_THAT(status.message(), HasSubstr("too few nodes have started"));
   }
 
-  const std::shared_ptr<bool> is_store_copied_ = std::make_shared<bool>(false);
+  void ExpectService() {
+    SubmitUntilSaved(MakeInserts(0, 10));
+    ReadTable();
+  }
+
+  void ExpectHaltOnceAllNodesStart() {
+    StartAllProcesses();
+    RunFor(seconds(10));
+    EXPECT_EQ(GetStatus()["is_halted"], true);
+  }
 };
 
 TEST_F(RestoredLogTest, OldLogServesNothingAndHaltsOnceALaterNodeStarts) {
@@ -84,20 +107,19 @@ TEST_F(RestoredLogTest, OldLogServesNothingAndHaltsOnceALaterNodeStarts) {
   RestartWithoutNodes({0, 2});
   const Json backup_index = GetStatus()["control_backup_index"];
   ExpectRefusal();
-  // Neither the processes that have started since, nor a further start, verify the log.
-  RestartCoordinators();
+  // Neither time, nor the processes that have started since, nor a further start, verify the log.
+  RunFor(std::chrono::minutes(10));
+  ExpectRefusal();
+  RestartProcesses(Role::kCoordinator);
+  RunFor(seconds(20));
   ExpectRefusal();
   RestartWithoutNodes({0, 2});
   ExpectRefusal();
   EXPECT_EQ(GetStatus()["control_backup_index"], backup_index);
-
-  StartAllProcesses();
-  RunFor(seconds(10));
-  EXPECT_EQ(GetStatus()["is_halted"], true);
+  ExpectHaltOnceAllNodesStart();
 }
 
-TEST_F(RestoredLogTest, OldLogWithoutSignOfARestoreWaitsForLateNodes) {
-  StartClusterWithBatch(/*is_store_restored=*/false);
+TEST_F(RestoredLogTest, RequestOnAnOldLogWaitsForLateNodes) {
   RestoreOldLog();
   RestartWithoutNodes({0, 2}, seconds(3));
   const auto start_late_nodes = [](SimulatedCluster& cluster) -> Task<> {
@@ -105,99 +127,174 @@ TEST_F(RestoredLogTest, OldLogWithoutSignOfARestoreWaitsForLateNodes) {
     for (const uint32_t id : {0, 2}) cluster.StartProcess(cluster.GetProcess(Role::kNode, id));
   };
   cluster_->Spawn(start_late_nodes(*cluster_));
-  EXPECT_THAT(OpenSession().message(), testing::HasSubstr("halted"));
+  EXPECT_THAT(OpenSession().message(), HasSubstr("halted"));
 }
 
-TEST_F(RestoredLogTest, LogWithoutSignOfARestoreServesWithoutTwoHosts) {
-  StartClusterWithBatch(/*is_store_restored=*/false);
-  RestartWithoutNodes({0, 2}, seconds(3));
-  EXPECT_EQ(OpenSession(), Status::OK());
+TEST_F(RestoredLogTest, EmptyDirectoryCountsAsMissing) {
+  RestoreOldLog();
+  GetNode(0).disk.Wipe();
+  RestartWithoutNodes({2});
+  ExpectRefusal();
+  ExpectHaltOnceAllNodesStart();
+}
+
+TEST_F(RestoredLogTest, PausedActiveCoordinatorCommitsNothingToAnOldLog) {
+  Process& active = GetActiveCoordinator();
+  active.runtime->Pause();
+  GetNode(0).runtime->Pause();
+  RunFor(std::chrono::milliseconds(100));
+  const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+  SubmitUntilSaved(MakeInserts(100, 200));
+
+  // The other nodes still answer the gateways, but their reports cannot halt the old log.
+  for (const auto& process : cluster_->processes()) {
+    if (process->role != Role::kCoordinator) continue;
+    if (process.get() != &active) cluster_->KillProcess(*process);
+    for (const uint32_t id : {1, 2, 3}) {
+      cluster_->network().Partition({GetNode(id).address}, {process->address});
+    }
+  }
+  RestartProcesses(Role::kGateway);
+  cluster_->store().contents() = old_contents;
+  active.runtime->Resume();
+  GetNode(0).runtime->Resume();
+  History old_history;
+  SimulatedClient old_client(*cluster_, old_history, "old");
+  EXPECT_EQ(cluster_->RunTask(old_client.SubmitBatches({MakeInserts(200, 300)})), 0);
+  const Json status = GetStatus();
+  EXPECT_EQ(status["is_halted"], false);
+  EXPECT_EQ(status["sequence"], 1);
+}
+
+TEST_F(RestoredLogTest, PausedStandbyDoesNotVerifyAnOldLog) {
+  Process& active = GetActiveCoordinator();
+  Process& standby = cluster_->GetProcess(Role::kCoordinator, (active.id + 1) % 3);
+  const std::array paused_processes = {&standby, &GetNode(1), &GetNode(3)};
+  for (Process* process : paused_processes) process->runtime->Pause();
+  RunFor(seconds(1));
+  const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+  SubmitUntilSaved(Batch());
+  RunFor(seconds(5));
+  for (const auto& process : cluster_->processes()) {
+    if (!std::ranges::contains(paused_processes, process.get())) cluster_->KillProcess(*process);
+  }
+  cluster_->store().contents() = old_contents;
+  for (Process* process : paused_processes) process->runtime->Resume();
+  RestartProcesses(Role::kGateway);
+  RunFor(seconds(20));
+  EXPECT_FALSE(OpenSession().ok());
+  ExpectHaltOnceAllNodesStart();
+}
+
+TEST_F(RestoredLogTest, OldLogIsHaltedByNodesThatWereReplacedSince) {
+  const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+  cluster_->AddNode();
+  cluster_->AddNode();
+  WaitForRepair();
+  for (uint32_t id = 0; id < 4; ++id) DrainNode(id);
+  SubmitUntilSaved(MakeInserts(100, 200));
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  RestartWithoutNodes({3, 4, 5});
+  EXPECT_EQ(GetStatus()["is_halted"], true);
+}
+
+TEST_F(RestoredLogTest, TakeoverWithoutTwoHostsWaitsForOneOfThem) {
+  KillWithActiveCoordinator({0, 2});
+  RunFor(seconds(60));
+  ExpectRefusal();
+  cluster_->StartProcess(GetNode(0));
+  ExpectService();
 }
 
 TEST_F(RestoredLogTest, IntactLogServesOnceOnlyOneHostIsMissing) {
   RestartWithoutNodes({0, 2});
   ExpectRefusal();
   cluster_->StartProcess(GetNode(0));
-  SubmitUntilSaved(MakeInserts(0, 10));
-  ReadTable();
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, RecoveryWithoutTwoHostsKeepsEveryBatchOfTheLog) {
+  SubmitUntilSaved(MakeInserts(100, 200));
+  RestartWithoutNodes({2, 3});
+  EXPECT_THAT(cluster_->RunTask(cluster_->RecoverControlLog(false)).status().message(),
+              HasSubstr("--allow-missing-hosts"));
+  const auto response = cluster_->RunTask(cluster_->RecoverControlLog(true));
+  ASSERT_EQ(response.status(), Status::OK());
+  EXPECT_EQ(response->recovery().complete_sequence(), 2);
+  EXPECT_THAT(response->missing_nodes(), testing::ElementsAre(2, 3));
+  RunFor(seconds(5));
+  EXPECT_EQ(OpenSession(), Status::OK());
+  StartAllProcesses();
+  WaitForStatus([](const Json& status) { return status["is_ready"] == true; });
 }
 
 TEST_F(RestoredLogTest, DrainedHostDoesNotCountAsMissing) {
-  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(2, NodeMode::kDraining)), Status::OK());
-  WaitForStatus([](const Json& status) { return status["processes"][2]["mode"] == "drained"; });
+  DrainNode(2);
+  RunFor(seconds(1));
   RestartWithoutNodes({0, 2});
-  EXPECT_EQ(OpenSession(), Status::OK());
-}
-
-TEST_F(RestoredLogTest, CopyAwaitsAReplacedNode) {
-  KillNodes(0);
-  RunFor(seconds(60));
-  *is_store_copied_ = true;
-  RestartWithoutNodes({0});
-  ExpectRefusal();
-  GetNode(0).disk.Wipe();
-  cluster_->StartProcess(GetNode(0));
-  SubmitUntilSaved(MakeInserts(0, 10));
-  ReadTable();
-}
-
-TEST_F(RestoredLogTest, CopyDoesNotAwaitARemovedNode) {
-  KillNodes(0);
-  RunFor(seconds(60));
-  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(0, NodeMode::kRemoved)), Status::OK());
-  *is_store_copied_ = true;
-  RestartWithoutNodes({0});
-  EXPECT_EQ(OpenSession(), Status::OK());
+  ExpectService();
 }
 
 TEST_F(RestoredLogTest, ReplacedHostDoesNotCountAsMissing) {
   KillNodes(0);
   RunFor(seconds(60));
   RestartWithoutNodes({0, 2});
-  SubmitUntilSaved(MakeInserts(0, 10));
-  ReadTable();
+  ExpectService();
 }
 
-TEST_F(RestoredLogTest, RunningProcessesVerifyTheLogWithoutTwoHosts) {
+TEST_F(RestoredLogTest, HostsThatAFencedTermHasSeenFailDoNotDelayTheNext) {
   KillNodes(0);
   KillNodes(2);
-  RestartCoordinators();
+  RunFor(seconds(5));
+  RestartProcesses(Role::kCoordinator);
   EXPECT_EQ(OpenSession(), Status::OK());
 }
 
-// A running process may have been paused since before the copy was taken.
-TEST_F(RestoredLogTest, RunningProcessesDoNotVerifyACopy) {
-  KillNodes(0);
-  KillNodes(2);
-  *is_store_copied_ = true;
-  RestartCoordinators();
-  ExpectRefusal();
-  StartAllProcesses();
-  SubmitUntilSaved(MakeInserts(0, 10));
-  ReadTable();
-}
-
-// Known issue; see journal/bugs/paused-process-verifies-copy.md.
-TEST_F(RestoredLogTest, ActiveCoordinatorDoesNotVerifyACopy) {
-  KillNodes(0);
-  KillNodes(2);
-  Process& active = GetActiveCoordinator();
-  *is_store_copied_ = true;
-  for (const auto& process : cluster_->processes()) {
-    if (process->role != Role::kCoordinator || process.get() == &active) continue;
-    cluster_->KillProcess(*process);
-    cluster_->StartProcess(*process);
+TEST_F(RestoredLogTest, HostsAreLostOneAfterAnotherWithTheActiveCoordinator) {
+  for (const uint32_t host : {0, 1}) {
+    KillWithActiveCoordinator({host});
+    ExpectService();
+    RunFor(seconds(60));
   }
+  KillWithActiveCoordinator({2});
   RunFor(seconds(5));
-  cluster_->KillProcess(active);
-  RunFor(seconds(20));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsRefusal(OpenSession())), "IsRefusal");
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
 }
 
-TEST_F(RestoredLogTest, EmptyDirectoryStandsInForALostOne) {
-  CutAllPower();
-  GetNode(0).disk.Wipe();
-  RestartWithoutNodes({1});
+TEST_F(RestoredLogTest, HostsThatStopInTurnRestartWithoutTheLastOne) {
+  for (uint32_t host = 0; host < 3; ++host) {
+    KillNodes(host);
+    RunFor(seconds(4));
+  }
+  RestartWithoutNodes({3});
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, OneOfTwoHostsReturnsWithAnEmptyDirectory) {
+  StartClusterWithBatch(2);
+  KillWithActiveCoordinator({1});
+  GetNode(1).disk.Wipe();
+  StartAllProcesses();
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, OneOfTwoHostsIsReplacedOnceItsNodesAreDrained) {
+  StartClusterWithBatch(2);
+  KillWithActiveCoordinator({1});
+  cluster_->AddNode();
+  RunFor(seconds(60));
+  // Node 1 alone would fence a log that lacks such a batch.
+  EXPECT_FALSE(Submit(MakeInserts(0, 10)));
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, ClusterWithOneCopyServesWithoutOneHostButNotTwo) {
+  StartClusterWithBatch(4, /*replication_factor=*/1);
+  RestartWithoutNodes({0, 2});
+  ExpectRefusal();
+  RestartWithoutNodes({0});
   EXPECT_EQ(OpenSession(), Status::OK());
 }
 

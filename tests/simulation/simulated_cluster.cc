@@ -6,6 +6,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/sequencing/log_recovery.h"
+
 namespace buftree {
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
@@ -14,6 +16,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
       network_(simulator_),
       store_(simulator_),
       harness_runtime_(simulator_),
+      operator_transport_(network_.CreateTransport(harness_runtime_, "operator:1")),
+      operator_rpc_(harness_runtime_, *operator_transport_),
       scope_(std::make_unique<TaskScope>(harness_runtime_)) {
   if (shape_.cost_model) {
     cost_model_ = std::make_unique<CostModel>(simulator_, *shape_.cost_model, shape_.host_count);
@@ -24,6 +28,10 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
   for (uint32_t id = 0; id < shape_.gateway_count; ++id) AddProcess(Role::kGateway, id);
   for (uint32_t id = 0; id < shape_.node_count; ++id) AddProcess(Role::kNode, id);
   for (const auto& process : processes_) StartProcess(*process);
+  Spawn([](SimulatedCluster& cluster) -> Task<> {
+    const Status status = co_await cluster.CreateCluster();
+    if (!status.ok()) spdlog::error("cannot create the cluster: {}", status.message());
+  }(*this));
 }
 
 SimulatedCluster::~SimulatedCluster() {
@@ -153,6 +161,18 @@ Task<Status> SimulatedCluster::SetNodeMode(uint32_t node, NodeMode mode) {
   co_return (
       co_await CallGateway<bool>(PickProcess(Role::kGateway), set_mode, std::chrono::seconds(12)))
       .status();
+}
+
+Task<Status> SimulatedCluster::CreateCluster() {
+  co_return (co_await RequestClusterCreation(operator_rpc_, coordinator_addresses_,
+                                             std::chrono::hours(1), [](const Status&) {}))
+      .status();
+}
+
+Task<Result<wire::RecoverControlLog::Response>> SimulatedCluster::RecoverControlLog(
+    bool allows_missing_hosts) {
+  co_return co_await RequestRecovery(operator_rpc_, coordinator_addresses_, allows_missing_hosts,
+                                     std::chrono::seconds(60), [](const Status&) {});
 }
 
 }  // namespace buftree

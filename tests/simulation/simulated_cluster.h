@@ -10,8 +10,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/backup.pb.h"
 #include "coordinator/coordinator.h"
 #include "gateway/gateway.h"
+#include "net/rpc.h"
 #include "node/node.h"
 #include "sim_runtime/simulated_file_system.h"
 #include "sim_runtime/simulated_network.h"
@@ -72,7 +74,7 @@ class SimulatedCluster {
     bool IsRunning() const { return runtime != nullptr && runtime->IsAlive(); }
   };
 
-  // Starts every process.
+  // Starts every process, and the creation of the cluster.
   SimulatedCluster(uint64_t seed, ClusterShape shape);
   ~SimulatedCluster();
 
@@ -111,6 +113,9 @@ class SimulatedCluster {
 
   Task<Result<nlohmann::json>> GetStatus();
   Task<Status> SetNodeMode(uint32_t node, NodeMode mode);
+  // What `cluster init` and `cluster recover` do.
+  Task<Status> CreateCluster();
+  Task<Result<wire::RecoverControlLog::Response>> RecoverControlLog(bool allows_missing_hosts);
 
  private:
   template <typename T>
@@ -127,6 +132,8 @@ class SimulatedCluster {
   SimulatedControlStore store_;
   std::unique_ptr<CostModel> cost_model_;
   SimulatedRuntime harness_runtime_;
+  std::unique_ptr<Transport> operator_transport_;
+  Rpc operator_rpc_;
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::unique_ptr<TaskScope> scope_;

@@ -75,7 +75,7 @@ void BackupWriter::ChooseTarget(Time now) {
 
 std::optional<wire::BackupMark> BackupWriter::UpdateBackups(Duration timeout) {
   // A backup of an old copy of the log would let the nodes delete what the lost entries need.
-  if (state_.cluster.is_halted() || state_.cluster.has_pending_verification()) return std::nullopt;
+  if (state_.cluster.is_halted() || state_.cluster.awaits_fence()) return std::nullopt;
   const Time now = rpc_.runtime().GetTime();
   ChooseHolders(now);
   if (holders_.empty()) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 #include <ranges>
 #include <set>
 #include <string_view>
@@ -12,6 +13,7 @@
 #include <xxhash.h>
 
 #include "control/control_timeouts.h"
+#include "control/holder_set.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 
@@ -27,6 +29,8 @@ constexpr Duration kOfferLifetime = seconds(15);
 constexpr Duration kFetchTimeout = seconds(5);
 constexpr Duration kRecoverCallTimeout = seconds(20);
 constexpr Duration kRecoverRetryDelay = std::chrono::milliseconds(250);
+// Every start of a new local cluster waits for the creation.
+constexpr Duration kCreateRetryDelay = std::chrono::milliseconds(50);
 constexpr size_t kRestoredPartBytes = 256 * kKiB;
 constexpr size_t kMaxListedNodeCount = 8;
 constexpr std::string_view kOverrideAdvice =
@@ -82,6 +86,29 @@ Status CheckBackupIsNewest(const ControlState& backup,
                   missing_nodes.size() > kMaxListedNodeCount ? ", ..." : "", kOverrideAdvice));
 }
 
+// Calls each coordinator in turn until one succeeds or finds `request` invalid.
+template <typename Request>
+Task<Result<typename Request::Response>> CallActiveCoordinator(
+    Rpc& rpc, std::vector<std::string> addresses, Request request, Duration timeout,
+    Duration retry_delay, std::function<void(const Status&)> on_wait) {
+  Runtime& runtime = rpc.runtime();
+  const Time deadline = runtime.GetTime() + timeout;
+  request.set_request_id(runtime.GenerateRandom() | 1);
+  while (true) {
+    Status reason;
+    for (const std::string& address : addresses) {
+      auto response = co_await rpc.Call(address, request, kRecoverCallTimeout);
+      if (response.ok()) co_return std::move(response->body);
+      if (response.status().IsInvalid()) co_return response.status();
+      // A refusal comes from the active coordinator.
+      if (!IsRefusal(reason)) reason = response.status();
+    }
+    if (runtime.GetTime() >= deadline) co_return MakeRefusal(reason.message());
+    on_wait(reason);
+    co_await Sleep(runtime, retry_delay);
+  }
+}
+
 }  // namespace
 
 LogRecovery::LogRecovery(Rpc& rpc, const ControlState& state, Sequencer& sequencer,
@@ -99,7 +126,8 @@ bool LogRecovery::ProvesLoss(const wire::OfferBackup& offer,
 }
 
 Task<Reply<wire::OfferBackup>> LogRecovery::ServeOffer(wire::OfferBackup offer) {
-  for (const wire::LogPosition& position : {offer.backup_position(), offer.checkpoint_position()}) {
+  for (const wire::LogPosition& position :
+       {offer.backup_position(), offer.checkpoint_position(), offer.fence_position()}) {
     if (state_.cluster.is_halted() || !ProvesLoss(offer, position)) continue;
     wire::Command command;
     *command.mutable_seen_position() = position;
@@ -109,7 +137,7 @@ Task<Reply<wire::OfferBackup>> LogRecovery::ServeOffer(wire::OfferBackup offer) 
     const Time now = rpc_.runtime().GetTime();
     if (offers_.empty()) {
       first_offer_time_ = now;
-      spdlog::error("{}", MakeHaltedError().message());
+      spdlog::error("{}", MakeHaltedError(state_.cluster.awaits_creation()).message());
     }
     offers_[{offer.cluster_id(), offer.process().id()}] = {offer, now};
   } else if (const uint64_t id = offer.cluster_id();
@@ -120,6 +148,23 @@ Task<Reply<wire::OfferBackup>> LogRecovery::ServeOffer(wire::OfferBackup offer) 
   co_return Message<wire::OfferBackup::Response>();
 }
 
+Task<Reply<wire::CreateCluster>> LogRecovery::ServeCreate(wire::CreateCluster request) {
+  if (const Offers offers = SelectOffers(); state_.cluster.awaits_creation() && !offers.empty()) {
+    co_return Status::Invalid("node ", offers.begin()->first,
+                              " has the data of a cluster whose control log etcd lacks, so nothing "
+                              "was changed; ",
+                              kRecoveryAdvice);
+  }
+  wire::Command command;
+  command.mutable_complete_creation()->set_request_id(request.request_id());
+  BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await sequencer_.Propose(std::move(command)));
+  if (outcome.is_deferred()) co_return MakeRefusal("the log is busy");
+  BUFTREE_CO_RETURN_NOT_OK(GetStatus(outcome));
+  Message<wire::CreateCluster::Response> response;
+  response.body.set_cluster_id(state_.cluster.cluster_id());
+  co_return response;
+}
+
 size_t LogRecovery::CountForeignNodes() const {
   return std::ranges::count_if(std::views::values(foreign_offer_times_), [this](Time time) {
     return rpc_.runtime().GetTime() - time <= ScaleInterval(state_, kOfferTimeout);
@@ -127,14 +172,13 @@ size_t LogRecovery::CountForeignNodes() const {
 }
 
 Task<Status> LogRecovery::CheckLogIsLost() {
-  if (!state_.cluster.is_halted()) co_await Sleep(rpc_.runtime(), kOfferTimeout);
   if (state_.cluster.is_halted()) co_return Status::OK();
   const auto is_running = [this](NodeId node) { return !state_.IsDown(node); };
   if (state_.cluster.last_table_id() == 0 &&
       std::ranges::none_of(std::views::keys(state_.nodes), is_running)) {
     co_return MakeRefusal("no node has contacted the coordinators; start the nodes");
   }
-  if (state_.cluster.has_pending_verification()) co_return MakeRefusal(kUnverifiedLogMessage);
+  if (state_.cluster.awaits_fence()) co_return MakeRefusal(kUnfencedTermMessage);
   if (CountForeignNodes() > 0) co_return MakeRefusal(kForeignNodesMessage);
   std::set<std::string_view> down_hosts;
   for (const auto& [node, record] : state_.nodes) {
@@ -210,7 +254,7 @@ Task<Status> LogRecovery::RestoreSnapshot(std::string snapshot) {
   co_return Status::OK();
 }
 
-Task<Status> LogRecovery::RecoverState(wire::RecoverControlLog request) {
+Task<Result<ControlState>> LogRecovery::FetchNewestBackup(bool allows_missing_hosts) {
   BUFTREE_CO_RETURN_NOT_OK(co_await CheckLogIsLost());
   const Offers offers = SelectOffers();
   const auto newest = std::ranges::max_element(offers, {}, [](const auto& entry) {
@@ -229,14 +273,48 @@ Task<Status> LogRecovery::RecoverState(wire::RecoverControlLog request) {
   if (!missing_nodes_.empty() && rpc_.runtime().GetTime() - first_offer_time_ < kOfferTimeout) {
     co_return MakeRefusal("waiting for ", missing_nodes_.size(), " nodes");
   }
-  if (!request.allows_missing_hosts()) {
-    BUFTREE_CO_RETURN_NOT_OK(CheckBackupIsNewest(*backup, offers));
+  if (!allows_missing_hosts) BUFTREE_CO_RETURN_NOT_OK(CheckBackupIsNewest(*backup, offers));
+  // Nodes may have fenced a recovered log that was lost before its first backup.
+  wire::RecoveryRecord& recovery = *backup->cluster.mutable_recovery();
+  for (const wire::OfferBackup& offer : std::views::values(offers)) {
+    recovery.set_count(std::max(recovery.count(), offer.fence_position().recovery_count()));
   }
-  const uint64_t round_bytes = options_.round_bytes_per_node * backup->nodes.size();
-  BUFTREE_CO_RETURN_NOT_OK(PrepareRecovery(*backup, request.request_id(), round_bytes));
-  BUFTREE_CO_RETURN_NOT_OK(co_await RestoreSnapshot(backup->SerializeSnapshot()));
-  spdlog::warn("recovered the control log from node {}, with the batches up to sequence {}",
-               newest->first, state_.cluster.recovery().complete_sequence());
+  spdlog::info("using the control backup of node {}", newest->first);
+  co_return backup;
+}
+
+Task<Result<ControlState>> LogRecovery::AbandonUnfencedLog() {
+  missing_nodes_ = sequencer_.ListUnfencedNodes();
+  // Stands for an entry that the missing nodes may have seen.
+  wire::Command command;
+  *command.mutable_seen_position() = state_.GetPosition();
+  command.mutable_seen_position()->set_index(std::numeric_limits<uint64_t>::max());
+  BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(std::move(command))).status());
+  if (!state_.cluster.is_halted()) co_return MakeRefusal("the log is busy");
+  BUFTREE_CO_ASSIGN(ControlState state, ControlState::ParseSnapshot(state_.SerializeSnapshot()));
+  state.cluster.set_is_halted(false);
+  co_return state;
+}
+
+Task<Status> LogRecovery::RecoverState(wire::RecoverControlLog request) {
+  if (!state_.cluster.is_halted()) co_await Sleep(rpc_.runtime(), kOfferTimeout);
+  const bool allows_missing_hosts = request.allows_missing_hosts();
+  const bool is_unfenced = state_.cluster.awaits_fence() && !state_.cluster.is_halted();
+  Task<Result<ControlState>> source = is_unfenced && allows_missing_hosts
+                                          ? AbandonUnfencedLog()
+                                          : FetchNewestBackup(allows_missing_hosts);
+  BUFTREE_CO_ASSIGN(ControlState state, co_await source);
+  const uint64_t round_bytes = options_.round_bytes_per_node * state.nodes.size();
+  BUFTREE_CO_RETURN_NOT_OK(PrepareRecovery(state, request.request_id(), round_bytes));
+  if (allows_missing_hosts) {
+    // The nodes that register with the recovered log form a new holder set.
+    for (wire::NodeRecord& record : std::views::values(state.nodes)) {
+      record.set_holder_state(wire::HOLDER_STATE_OUTSIDE);
+    }
+  }
+  BUFTREE_CO_RETURN_NOT_OK(co_await RestoreSnapshot(state.SerializeSnapshot()));
+  spdlog::warn("recovered the control log, with the batches up to sequence {}",
+               state_.cluster.recovery().complete_sequence());
   offers_.clear();
   co_return Status::OK();
 }
@@ -258,24 +336,17 @@ Task<Reply<wire::RecoverControlLog>> LogRecovery::ServeRecover(wire::RecoverCont
 Task<Result<wire::RecoverControlLog::Response>> RequestRecovery(
     Rpc& rpc, std::vector<std::string> coordinator_addresses, bool allows_missing_hosts,
     Duration timeout, std::function<void(const Status&)> on_wait) {
-  Runtime& runtime = rpc.runtime();
-  const Time deadline = runtime.GetTime() + timeout;
   wire::RecoverControlLog request;
-  request.set_request_id(runtime.GenerateRandom() | 1);
   request.set_allows_missing_hosts(allows_missing_hosts);
-  while (true) {
-    Status reason;
-    for (const std::string& address : coordinator_addresses) {
-      auto response = co_await rpc.Call(address, request, kRecoverCallTimeout);
-      if (response.ok()) co_return std::move(response->body);
-      if (response.status().IsInvalid()) co_return response.status();
-      // A refusal comes from the active coordinator.
-      if (!IsRefusal(reason)) reason = response.status();
-    }
-    if (runtime.GetTime() >= deadline) co_return MakeRefusal(reason.message());
-    on_wait(reason);
-    co_await Sleep(runtime, kRecoverRetryDelay);
-  }
+  return CallActiveCoordinator(rpc, std::move(coordinator_addresses), std::move(request), timeout,
+                               kRecoverRetryDelay, std::move(on_wait));
+}
+
+Task<Result<wire::CreateCluster::Response>> RequestClusterCreation(
+    Rpc& rpc, std::vector<std::string> coordinator_addresses, Duration timeout,
+    std::function<void(const Status&)> on_wait) {
+  return CallActiveCoordinator(rpc, std::move(coordinator_addresses), wire::CreateCluster(),
+                               timeout, kCreateRetryDelay, std::move(on_wait));
 }
 
 }  // namespace buftree

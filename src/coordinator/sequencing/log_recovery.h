@@ -17,13 +17,17 @@
 namespace buftree {
 
 // The active coordinator's part in a loss of the control log: it halts when a node's disk proves
-// the loss, and on request replaces its state with the newest backup that the nodes offer.
+// the loss, and on request replaces its state with the newest backup that the nodes offer. An
+// empty store counts as a loss until the operator declares it new.
 class LogRecovery {
  public:
   LogRecovery(Rpc& rpc, const ControlState& state, Sequencer& sequencer,
               const CoordinatorOptions& options);
 
   Task<Reply<wire::OfferBackup>> ServeOffer(wire::OfferBackup offer);
+
+  // Returns Status::Invalid if the store has a cluster, or if nodes offer the data of one.
+  Task<Reply<wire::CreateCluster>> ServeCreate(wire::CreateCluster request);
 
   // Returns Status::Invalid if the log is intact, and a refusal if a later attempt may succeed.
   Task<Reply<wire::RecoverControlLog>> ServeRecover(wire::RecoverControlLog request);
@@ -44,6 +48,10 @@ class LogRecovery {
   // Returns the current offers of the cluster to which most nodes belong.
   Offers SelectOffers();
   Task<Status> RecoverState(wire::RecoverControlLog request);
+  // Halts a log that too few nodes have fenced, and returns its state. No running node has a newer
+  // one, or the log would be halted already.
+  Task<Result<ControlState>> AbandonUnfencedLog();
+  Task<Result<ControlState>> FetchNewestBackup(bool allows_missing_hosts);
   Task<Result<ControlState>> FetchBackup(wire::OfferBackup offer);
   Task<Status> RestoreSnapshot(std::string snapshot);
 
@@ -65,5 +73,10 @@ class LogRecovery {
 Task<Result<wire::RecoverControlLog::Response>> RequestRecovery(
     Rpc& rpc, std::vector<std::string> coordinator_addresses, bool allows_missing_hosts,
     Duration timeout, std::function<void(const Status&)> on_wait);
+
+// Asks the coordinators in the same way to create a cluster in their empty store.
+Task<Result<wire::CreateCluster::Response>> RequestClusterCreation(
+    Rpc& rpc, std::vector<std::string> coordinator_addresses, Duration timeout,
+    std::function<void(const Status&)> on_wait);
 
 }  // namespace buftree

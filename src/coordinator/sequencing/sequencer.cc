@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "control/control_timeouts.h"
+#include "control/holder_set.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 #include "coordinator/sequencing/round_size.h"
@@ -25,6 +26,9 @@ constexpr Duration kProgressEntryInterval = milliseconds(50);
 // A longer time between two entries is a jump of the clock, or a pause during which no client could
 // use its results, pins or sessions. Neither may expire them.
 constexpr Duration kMaxElapsedTime = kControlStallTimeout;
+
+// For this long, requests wait for the fence of a new term. The log refuses them after that.
+constexpr Duration kUnfencedRefusalDelay = std::chrono::seconds(15);
 
 // After a failure, every open batch is routed again for a small part of the keys. No result is
 // complete until then, so this must not take one round per round of the original flood.
@@ -46,6 +50,14 @@ const wire::CommitBatch* FindCommit(const wire::Propose& request) {
 // A node's incarnation reaches no disk before it is in the backup, and the backup needs nodes.
 bool MayIssueNumber(const wire::Command& command) {
   return command.has_client_request() || command.has_register_gateway();
+}
+
+bool WaitsForFence(const ControlState& state, const wire::Command& command) {
+  // The coordinator's own empty commands, for `status` or for a halt, never wait.
+  if (!command.has_seen_position() || !state.ContainsPosition(command.seen_position()))
+    return false;
+  return command.command_case() == wire::Command::COMMAND_NOT_SET ||
+         NeedsFencedTerm(command.client_request());
 }
 
 void LogCommand(const wire::Command& command) {
@@ -74,11 +86,15 @@ Sequencer::Sequencer(Rpc& rpc, ControlStore& store, ControlReplica& replica,
       placer_(state_, monitor, options),
       urgent_tracker_(state_, monitor),
       backup_writer_(rpc, replica, [this] { NotifyInput(); }),
+      get_fenced_index_([&monitor](NodeId node) -> uint64_t {
+        const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+        return report != nullptr ? report->fenced_index() : 0;
+      }),
       input_arrived_(runtime_),
       overload_found_(runtime_),
       scope_(runtime_) {}
 
-Task<Status> Sequencer::RunTerm(bool is_cold_start) {
+Task<Status> Sequencer::RunTerm() {
   // The high half counts terms. The low half is random, to tell diverged logs apart.
   const uint64_t term =
       ((state_.GetPosition().term() >> 32) + 1) << 32 | runtime_.GenerateRandom() >> 32;
@@ -89,20 +105,19 @@ Task<Status> Sequencer::RunTerm(bool is_cold_start) {
   start->set_cluster_id(runtime_.GenerateRandom() | 1);
   start->set_replication_factor(options_.replication_factor);
   start->set_group_size(options_.group_size);
-  if (auto verification = log_verifier_.PlanVerification(); verification && is_cold_start) {
-    *start->mutable_verification() = *std::move(verification);
-  }
+  start->set_awaits_creation(true);
   Result<bool> is_appended = co_await AppendEntry(std::move(first_entry), term, {});
 
   is_active_ = is_appended.ValueOr(false);
   if (is_active_) spdlog::info("active from control log entry {}", state_.cluster.index());
-  if (is_active_) last_term_ = term;
+  if (is_active_ && state_.cluster.awaits_creation()) {
+    spdlog::warn("{}", MakeHaltedError(/*awaits_creation=*/true).message());
+  }
   admission_ = {};
   disk_admission_.StartTerm();
   placer_.Reset();
   backup_writer_.StartTerm();
-  log_verifier_.StartTerm(runtime_.GetTime());
-  last_entry_time_ = runtime_.GetTime();
+  term_start_time_ = last_entry_time_ = runtime_.GetTime();
   monitor_.StartTerm(runtime_.GetTime());
   for (Time head_check_time{}; is_active_;) {
     has_input_ = false;
@@ -157,6 +172,8 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
 std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   const Time now = runtime_.GetTime();
   wire::RecordProgress progress = monitor_.ComputeProgress();
+  // The directories of the nodes that the fence waits for must not become outdated.
+  if (state_.cluster.awaits_fence()) progress.set_durable_round(state_.cluster.durable_round());
   const uint64_t closed_round = progress.closed_round();
   const wire::RecordProgress reported_progress = progress;
   // Results wait for the answered round and the floors; nothing is urgent about the other rounds.
@@ -183,14 +200,13 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   if (auto position = backup_writer_.TakeLostPosition()) {
     *entry.add_commands()->mutable_seen_position() = *std::move(position);
   }
+  bool is_fenced = false;
   if (!state_.cluster.is_halted()) {
     for (wire::Command& command : monitor_.DetectStateChanges(now)) {
       LogCommand(command);
       *entry.add_commands() = std::move(command);
     }
-    if (log_verifier_.CanCompleteVerification(now)) {
-      entry.add_commands()->mutable_complete_verification();
-    }
+    is_fenced = AddFenceCommands(entry);
   }
   admission_.Update(state_, closed_round, admission_limits, now);
   disk_admission_.ForgetFlushedShares();
@@ -199,7 +215,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   if (!waiting_proposals_.empty()) {
     unreachable_segment_ = FindUnreachableSegment(state_, monitor_, closed_round);
   }
-  included = TakeProposals();
+  included = TakeProposals(is_fenced);
   for (const auto& proposal : included) {
     proposal->command_index = entry.commands_size();
     *entry.add_commands() = proposal->request.command();
@@ -237,12 +253,31 @@ void Sequencer::DeferExpiredProposals(Time now) {
   });
 }
 
-Sequencer::Proposals Sequencer::TakeProposals() {
+bool Sequencer::AddFenceCommands(wire::ControlEntry& entry) const {
+  if (state_.cluster.awaits_fence()) {
+    if (!CanCompleteFence(state_, get_fenced_index_)) return false;
+    spdlog::info("the nodes have fenced the earlier terms after {} ms",
+                 (runtime_.GetTime() - term_start_time_) / milliseconds(1));
+    entry.add_commands()->mutable_complete_fence();
+  }
+  const auto has_checkpoint = [this](NodeId node) {
+    const wire::ProcessReport* report = monitor_.FindReport(wire::ROLE_NODE, node);
+    return report != nullptr && report->has_checkpoint();
+  };
+  for (wire::SetHolderState& change :
+       PlanHolderChanges(state_, get_fenced_index_, has_checkpoint, options_.repair_delay)) {
+    *entry.add_commands()->mutable_set_holder_state() = std::move(change);
+  }
+  return true;
+}
+
+Sequencer::Proposals Sequencer::TakeProposals(bool is_fenced) {
   Proposals taken;
   std::map<std::string, uint64_t> next_counters;
   size_t byte_count = 0;
   const bool can_issue_numbers = HasReservedNumbers(state_) || state_.cluster.is_halted();
-  const bool awaits_verification = log_verifier_.DelaysRequests(runtime_.GetTime());
+  const bool awaits_fence = !is_fenced && !state_.cluster.is_halted() &&
+                            runtime_.GetTime() - term_start_time_ < kUnfencedRefusalDelay;
   // A pass may admit the predecessor of a batch that an earlier pass skipped.
   for (bool has_taken = true; has_taken;) {
     has_taken = false;
@@ -251,7 +286,7 @@ Sequencer::Proposals Sequencer::TakeProposals() {
       const auto proposal = next++;
       wire::Propose& request = (*proposal)->request;
       if (!can_issue_numbers && MayIssueNumber(request.command())) continue;
-      if (awaits_verification && NeedsVerifiedLog(request.command().client_request())) continue;
+      if (awaits_fence && WaitsForFence(state_, request.command())) continue;
       const wire::CommitBatch* commit = FindCommit(request);
       if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
           (are_commits_paused_ || traffic_.has_severe_overload() ||
@@ -340,7 +375,6 @@ Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller cal
     co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
-  log_verifier_.RecordCommand(request.command());
   DiskAdmission::Shares shares;
   if (const wire::CommitBatch* commit = FindCommit(request)) {
     placer_.AddBatch(request, runtime_.GetTime());
@@ -384,7 +418,6 @@ void Sequencer::RecordReport(wire::ProcessReport report) {
   if (state_.ContainsPosition(report.position())) {
     backup_writer_.RequestBackup(report.awaited_backup_index());
   }
-  log_verifier_.RecordReport(report);
   const bool has_answers = is_active_ && !report.answered_items().empty();
   const NodeId node = report.id();
   monitor_.RecordReport(std::move(report), runtime_.GetTime());

@@ -20,7 +20,7 @@
 #include "coordinator/health/process_monitor.h"
 #include "coordinator/sequencing/backup_writer.h"
 #include "coordinator/sequencing/control_store.h"
-#include "coordinator/sequencing/log_verifier.h"
+#include "coordinator/sequencing/term_fence.h"
 #include "coordinator/sequencing/unreachable_segment.h"
 #include "coordinator/sequencing/urgent_tracker.h"
 
@@ -35,13 +35,14 @@ class Sequencer {
 
   // Starts a term and appends entries until an append fails. Returns OK if another coordinator has
   // appended, and the store's error if the outcome of the append is unknown.
-  // `is_cold_start` tells that this process has not followed the log while it was written.
   // REQUIRES: the replica is at the head of the log.
-  Task<Status> RunTerm(bool is_cold_start);
+  Task<Status> RunTerm();
 
   bool is_active() const { return is_active_; }
-  // The last term that this coordinator has started, or 0.
-  uint64_t last_term() const { return last_term_; }
+  // Returns the nodes of the holder set that have not synced the current term.
+  std::vector<NodeId> ListUnfencedNodes() const {
+    return FindUnfencedNodes(state_, get_fenced_index_);
+  }
   Admission& admission() { return admission_; }
   const Admission& admission() const { return admission_; }
   TrafficMonitor& traffic() { return traffic_; }
@@ -83,7 +84,10 @@ class Sequencer {
   // Returns nothing if no entry is needed yet.
   std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
   void DeferExpiredProposals(Time now);
-  Proposals TakeProposals();
+  // Adds the commands that complete the fence, or change the holder set after that. Returns whether
+  // the term is fenced after them.
+  bool AddFenceCommands(wire::ControlEntry& entry) const;
+  Proposals TakeProposals(bool is_fenced);
   bool HasUnanswerableQueries(const wire::CommitBatch& commit) const;
   bool AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters);
   bool AdmitCommit(const wire::CommitBatch& commit, std::map<std::string, uint64_t>& next_counters);
@@ -98,14 +102,14 @@ class Sequencer {
   const CoordinatorOptions& options_;
 
   bool is_active_ = false;
-  uint64_t last_term_ = 0;
+  Time term_start_time_{};
   Admission admission_;
   DiskAdmission disk_admission_{state_, monitor_};
   TrafficMonitor traffic_;
   TablePlacer placer_;
   UrgentTracker urgent_tracker_;
   BackupWriter backup_writer_;
-  LogVerifier log_verifier_{state_, options_};
+  const FencedIndexGetter get_fenced_index_;
   std::optional<UnreachableSegment> unreachable_segment_;
   bool are_commits_paused_ = false;
   Proposals waiting_proposals_;

@@ -15,6 +15,7 @@
 
 #include "base/work_counters.h"
 #include "control/copies.h"
+#include "control/holder_set.h"
 #include "coordinator/status/table_status.h"
 
 namespace buftree {
@@ -68,7 +69,9 @@ std::set<NodeId> FindNeededHolders(const ControlState& state, const ProcessMonit
 size_t CountAvailableHosts(const ControlState& state) {
   std::set<std::string_view> hosts;
   for (const auto& [node, record] : state.nodes) {
-    if (state.IsActiveAndNotDown(node)) hosts.insert(record.process().host());
+    if (state.IsActiveAndNotDown(node) && IsAdmittedHolder(record)) {
+      hosts.insert(record.process().host());
+    }
   }
   return hosts.size();
 }
@@ -175,16 +178,19 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   const auto is_up = [&](const auto& entry) {
     const auto& [node, record] = entry;
     if (record.mode() != wire::NODE_MODE_ACTIVE && !state.directory->HasReplicas(node)) return true;
-    return state.IsUp(node) && monitor.IsReporting(wire::ROLE_NODE, node, now);
+    return state.IsUp(node) &&
+           (IsAdmittedHolder(record) || record.mode() != wire::NODE_MODE_ACTIVE) &&
+           monitor.IsReporting(wire::ROLE_NODE, node, now);
   };
-  const bool is_ready = !cluster.is_halted() && !cluster.has_pending_verification() &&
+  const bool is_ready = !cluster.is_halted() && !cluster.awaits_fence() &&
                         std::ranges::all_of(state.nodes, is_up) &&
                         state.directory->GetUnreachableRanges().IsEmpty() &&
                         state.ChooseNodes({}, 0).size() == cluster.replication_factor();
   Json document = {
       {"is_ready", is_ready},
       {"is_halted", cluster.is_halted()},
-      {"is_log_unverified", cluster.has_pending_verification()},
+      {"awaits_init", cluster.awaits_creation()},
+      {"is_log_unverified", cluster.awaits_fence()},
       {"foreign_node_count", foreign_node_count},
       {"is_disk_space_low", !state.HasDiskSpace(0)},
       {"replication_factor", cluster.replication_factor()},

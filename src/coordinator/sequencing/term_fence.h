@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/runtime.h"
+#include "control/commands.pb.h"
+#include "control/control_state.h"
+
+// The quorums of the holder set of control/holder_set.h. A batch and a change of the set each leave
+// a position on replication_factor hosts, and a fence misses fewer hosts than that. A log that
+// lacks either thus meets a node that halts it. See journal/term-fence.md.
+
+namespace buftree {
+
+// Returns the last entry whose position the node has synced since it started, or 0.
+using FencedIndexGetter = std::function<uint64_t(NodeId)>;
+
+// Returns the nodes of the holder set that have not synced the current term.
+std::vector<NodeId> FindUnfencedNodes(const ControlState& state,
+                                      const FencedIndexGetter& get_fenced_index);
+
+// Returns whether those nodes are on so few hosts that the term may serve.
+bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index);
+
+// Returns the next steps towards a holder set of the nodes that run and are not draining. A node is
+// given up once it has no replicas and has been down for `repair_delay`.
+// REQUIRES: the term is fenced.
+std::vector<wire::SetHolderState> PlanHolderChanges(
+    const ControlState& state, const FencedIndexGetter& get_fenced_index,
+    const std::function<bool(NodeId)>& has_checkpoint, Duration repair_delay);
+
+}  // namespace buftree

@@ -1,0 +1,99 @@
+#include "node/fence_writer.h"
+
+#include <algorithm>
+#include <cstddef>
+#include <cstring>
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include "control/control_timeouts.h"
+
+namespace buftree {
+namespace {
+
+// The name has the format version.
+constexpr char kFileName[] = "control-fence-v1";
+
+Status ReportAsCorruption(const Status& sync_status) {
+  if (sync_status.ok()) return sync_status;
+  return MakeCorruption("cannot sync ", kFileName, ": ", sync_status.message());
+}
+
+}  // namespace
+
+uint64_t FenceWriter::Record::ComputeChecksum() const {
+  return XXH3_64bits(this, offsetof(Record, checksum));
+}
+
+FenceWriter::FenceWriter(Runtime& runtime, FileSystem& file_system, LocalReplica& local)
+    : runtime_(runtime),
+      file_system_(file_system),
+      local_(local),
+      file_(file_system.OpenFile(kFileName).ValueOr(nullptr)),
+      scope_(runtime) {
+  if (const Status status = file_ != nullptr ? ReadRecord() : Status::OK(); !status.ok()) {
+    spdlog::warn("ignoring {}: {}", kFileName, status.message());
+  }
+  scope_.Spawn(SyncPositions());
+}
+
+wire::LogPosition FenceWriter::GetPosition(uint64_t cluster_id) const {
+  wire::LogPosition position;
+  if (stored_.cluster_id != cluster_id) return position;
+  position.set_recovery_count(static_cast<uint32_t>(stored_.recovery_count));
+  position.set_index(stored_.index);
+  position.set_term(stored_.term);
+  return position;
+}
+
+Status FenceWriter::ReadRecord() {
+  const AlignedBuffer page(kIoAlignment);
+  ARROW_RETURN_NOT_OK(file_->Read(0, page.span(), IoPriority::kForeground));
+  Record record;
+  std::memcpy(&record, page.data(), sizeof(record));
+  if (record.checksum != record.ComputeChecksum()) return MakeCorruption("checksum mismatch");
+  stored_ = record;
+  return Status::OK();
+}
+
+// The page is overwritten in place, which needs no free space.
+Status FenceWriter::WriteRecord(const Record& record) {
+  if (file_ == nullptr) {
+    ARROW_ASSIGN_OR_RAISE(file_, file_system_.CreateFile(kFileName));
+  }
+  const AlignedBuffer page(kIoAlignment);
+  std::ranges::fill(page.span(), 0);
+  std::memcpy(page.data(), &record, sizeof(record));
+  ARROW_RETURN_NOT_OK(file_->Write(0, page.span(), IoPriority::kLog));
+  ARROW_RETURN_NOT_OK(ReportAsCorruption(file_->Sync()));
+  // The process that created the file may have ended before its name was durable.
+  return fenced_index_ == 0 ? ReportAsCorruption(file_system_.SyncDirectory()) : Status::OK();
+}
+
+Task<> FenceWriter::SyncPositions() {
+  const ControlState& state = local_.state();
+  while (true) {
+    // Only the registration shows that the log contains the position which is overwritten.
+    co_await local_.changed().WaitUntil([&] {
+      return local_.incarnation() != 0 && !state.cluster.is_halted() &&
+             fenced_index_ < state.cluster.fence_index();
+    });
+    const wire::LogPosition position = state.GetPosition();
+    Record record{state.cluster.cluster_id(), position.recovery_count(), position.index(),
+                  position.term()};
+    record.checksum = record.ComputeChecksum();
+    const Status status = co_await Offload(runtime_, [&] { return WriteRecord(record); });
+    if (IsCorruption(status)) runtime_.Crash(status);
+    if (!status.ok()) {
+      spdlog::warn("cannot write {}: {}", kFileName, status.message());
+      co_await Sleep(runtime_, kMaxRetryDelay);
+      continue;
+    }
+    stored_ = record;
+    fenced_index_ = record.index;
+    local_.changed().NotifyAll();
+  }
+}
+
+}  // namespace buftree

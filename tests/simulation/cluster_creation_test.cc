@@ -1,0 +1,64 @@
+// An empty control store serves only after the operator has declared it new.
+
+#include <chrono>
+
+#include "simulation/cluster_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+class ClusterCreationTest : public ClusterFixture {
+ protected:
+  Status RunInitCommand() { return cluster_->RunTask(cluster_->CreateCluster()); }
+
+  Status ListTables() {
+    return cluster_
+        ->RunTask(cluster_->CallGateway<std::vector<TableInfo>>(
+            cluster_->PickProcess(Role::kGateway), &Gateway::ListTables, seconds(30)))
+        .status();
+  }
+};
+
+TEST_F(ClusterCreationTest, EmptyStoreAndEmptyNodesAreHaltedUntilInit) {
+  StartCluster();
+  CutAllPower();
+  cluster_->store().contents() = {};
+  for (const auto& process : cluster_->processes()) process->disk.Wipe();
+  StartAllProcesses();
+  RunFor(std::chrono::minutes(2));
+  EXPECT_THAT(ListTables().message(), HasSubstr("buftree cluster init"));
+  EXPECT_EQ(GetStatus()["awaits_init"], true);
+
+  ASSERT_EQ(RunInitCommand(), Status::OK());
+  WaitForStatus([](const Json& status) { return status["is_ready"] == true; });
+  cluster_->RunTask(client_->CreateTable());
+  SubmitMixedBatches(2);
+}
+
+TEST_F(ClusterCreationTest, InitIsInvalidOnAnExistingCluster) {
+  StartCluster();
+  SubmitMixedBatches(2);
+  const Status status = RunInitCommand();
+  EXPECT_TRUE(status.IsInvalid()) << status;
+  EXPECT_THAT(status.message(), HasSubstr("already exists"));
+  ReadTable();
+}
+
+TEST_F(ClusterCreationTest, InitIsInvalidWhileNodesHaveTheDataOfACluster) {
+  StartCluster();
+  SubmitMixedBatches(2);
+  CutAllPower();
+  cluster_->store().contents() = {};
+  StartAllProcesses();
+  RunFor(seconds(10));
+  const Status status = RunInitCommand();
+  EXPECT_TRUE(status.IsInvalid()) << status;
+  EXPECT_THAT(status.message(), HasSubstr("buftree cluster recover"));
+  EXPECT_EQ(GetStatus()["is_halted"], true);
+}
+
+}  // namespace
+}  // namespace buftree
