@@ -84,10 +84,11 @@ run_build() {
     cd "$root"
     # Flags for another toolchain would not suit this one.
     unset CFLAGS CPPFLAGS CXXFLAGS LDFLAGS
-    # Lets checkouts at different paths share the objects that use no precompiled header.
+    # Lets checkouts at different paths share compiled objects.
     export CCACHE_BASEDIR=$root CCACHE_NOHASHDIR=1 NINJA_STATUS='[%f/%t] '
-    # What ccache needs for a precompiled header.
-    export CCACHE_DEPEND=1 CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_mtime,include_file_ctime
+    # What ccache needs for a precompiled header. It does not recognize conda-forge's GCC by name,
+    # and for an unknown compiler it compares the modification times of that header's sources.
+    export CCACHE_COMPILERTYPE=gcc CCACHE_DEPEND=1 CCACHE_SLOPPINESS=pch_defines,time_macros
     {
       if [[ ! build/$preset/build.ninja -nt CMakePresets.json ||
         ! build/$preset/build.ninja -nt .env/environment.yml ]]; then
@@ -106,7 +107,8 @@ run_build() {
 run_pytest() {
   local directory
   directory=$(mktemp -d -t "buftree-$1-XXXXXX")
-  if TMPDIR=$directory python -m pytest -q --basetemp "$directory/tests" "${@:2}" "$root/tests/$1"; then
+  if TMPDIR=$directory python -m pytest -q --durations 25 --basetemp "$directory/tests" "${@:2}" \
+    "$root/tests/$1"; then
     rm -rf "$directory"
     return
   fi
