@@ -1,1 +1,1 @@
-"""Comparisons of buftree with RocksDB and with its own versions. See docs/benchmarks.md."""
+"""Comparisons of buftree with RocksDB and with its own versions. See docs/internals/benchmarks.md."""

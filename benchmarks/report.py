@@ -1,4 +1,4 @@
-"""Rewrites the tables and the plot of docs/comparison.md from the JSON files of benchmark runs."""
+"""Rewrites the tables and the plot of benchmarks/results/README.md from the runs' JSON files."""
 
 import argparse
 import json
@@ -159,7 +159,7 @@ def main() -> None:
     parser.add_argument(
         "--page",
         type=Path,
-        default=_ROOT / "docs" / "comparison.md",
+        default=_ROOT / "benchmarks" / "results" / "README.md",
         help="gets the table between its result markers; the plot goes beside it, as .svg",
     )
     arguments = parser.parse_args()

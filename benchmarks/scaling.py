@@ -1,4 +1,4 @@
-"""Rewrites the table and the plot of docs/scaling.md from one `bench flood` report per size."""
+"""Rewrites the table and the plot of docs/performance.md from one flood report per size."""
 
 import argparse
 import json
@@ -69,7 +69,7 @@ def draw_plot(reports: list[Report]) -> Figure:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.scaling", description=__doc__)
     parser.add_argument("reports", type=Path, nargs="+", help="the output of `bench flood --json`")
-    parser.add_argument("--page", type=Path, default=_ROOT / "docs" / "scaling.md")
+    parser.add_argument("--page", type=Path, default=_ROOT / "docs" / "performance.md")
     arguments = parser.parse_args()
     reports = [json.loads(path.read_text()) for path in arguments.reports]
     reports.sort(key=lambda report: report["node_count"])

@@ -82,7 +82,7 @@ since blocks grew in the same period.
 
 A burst test failed in CI with a node at 64.8 of 64 MiB, and history campaigns had nodes at up to 93 MiB. The tests
 had passed because an unloaded node peaks at 57 MiB, and because no campaign asserts memory. [A sampling
-profiler](../docs/cpu.md#memory-profiles) recorded the live allocations at each process's peak. Polling was only the smallest of four causes.
+profiler](../docs/internals/benchmarks.md#memory-profiles) recorded the live allocations at each process's peak. Polling was only the smallest of four causes.
 
 | Cause | Evidence | Change |
 |---|---|---|

@@ -9,7 +9,7 @@ take five hours. Two were available.
 ## Side by side instead of in turn
 
 The runs are limited by their disk caps, so three or four ran at once, as disk space allowed.
-[The manual](../docs/comparison.md#order-and-machines) has the order. As a check of the method, deferred
+[The manual](../benchmarks/results/README.md#order-and-machines) has the order. As a check of the method, deferred
 RocksDB reached 69,300 operations/s this way, and 69,100 and 70,100 on machines of its own.
 
 - **`nice` did not protect the runs.** With autogroup scheduling it only ranks the processes of one

@@ -10,7 +10,7 @@ the tree's memory, and updates became a resident run every 4 MiB, so that a flus
 
 ## Changes
 
-All with 8 cores, 4 GiB and one copy, in `tmpfs`; one run each. [docs/cpu.md](../docs/cpu.md) has the
+All with 8 cores, 4 GiB and one copy, in `tmpfs`; one run each. [docs/cpu.md](../docs/performance.md) has the
 method and today's figures.
 
 | | Event loop's share of the node's CPU time | Operations/s |

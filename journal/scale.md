@@ -2,7 +2,7 @@
 
 The virtual machines' network is tunnelled in user space. At 260 nodes the tunnels took about half of
 each machine's CPU time, an estimated 115 µs per packet, so messages and bytes both count more than on
-a real network. [The manual](../docs/scaling.md) has the final table.
+a real network. [The manual](../docs/performance.md#large-clusters) has the final table.
 
 ## One lagging node paced 64
 
@@ -206,7 +206,7 @@ nodes were declared down repeatedly, and the run was stopped after three minutes
 ## 1,000 nodes with half a core each, at `c85f683`
 
 250 machines loaded 4 billion records in 235 s, and were then offered 20,000 operations/s per node.
-[The manual](../docs/scaling.md) has the report. No node was down at any sample. The expected limit was CPU time, and that
+[The manual](../docs/performance.md#large-clusters) has the report. No node was down at any sample. The expected limit was CPU time, and that
 was wrong: one sampled machine was 60% idle, because it waited.
 
 | Per node, in the overload; rates are up to 15% too high, since two samples 17 s apart counted as 15 | Median | 95th percentile | Highest four |

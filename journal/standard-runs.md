@@ -137,7 +137,7 @@ uses a debt of 100%, and raises the rate while warm-ups have capacity to spare. 
 
 ## The confirming runs
 
-Three runs of `c85f683` held 165,000; [the manual](../docs/benchmarks.md#the-standard-run) has them. No higher rate was tried.
+Three runs of `c85f683` held 165,000; [the manual](../docs/performance.md#the-standard-run) has them. No higher rate was tried.
 Both caps are 89% used, so at these bytes per operation the limit is about 185,000.
 
 On `ssd`, 330,000 and then 310,000 were offered. The backlog stood at its limit for most of the first run and part of the
@@ -148,3 +148,30 @@ second, with the disks at 86% and 91% of their caps in the second. Which node or
 Offered 22,000 per node, `f007f81` completed 21,995, with an acknowledgement p99 of 1.35 s, results in 105 s, and
 3,400 shards. Offered 24,000, `319b9a3` completed 19,812, with 1,240 shards. Sampled machines had no idle CPU time in
 the first run. The rates differ, so these two runs do not show whether the new placement helps or hurts.
+
+## Quick runs of 0.2.0 and of a development build of 0.3.0
+
+| Alternately, on an otherwise idle virtual machine with 32 cores | Operations/s per node, and result delay p99 (bound 25 s) |
+|---|---|
+| 0.2.0 | 85,500 (25.2 s), 87,000 (22.6 s), 98,500 (22.6 s) |
+| `a4e1359`, a development build of 0.3.0 | 158,300 (25.1 s), 137,200 (21.1 s), 138,000 (22.2 s) |
+
+Each commit used its own search, and that of 0.2.0 settles lower, so part of the factor of 1.6 is the search's.
+
+## Cost of the integrity checks
+
+0.3.0 checks more than `6539e71` does: the holders of each commit, the identity of tables and blocks, and free space. At a fixed rate without disk
+caps, that has no measurable cost. The builds ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+No run had a mismatch. The peak rate was not compared.
+
+```sh
+buftree bench flood --nodes 8 --profile none --records-per-node 2000000 --rate 1000000 \
+    --warmup-seconds 10 --seconds 40 --drain-seconds 5 --json
+```
+
+| Range of the runs | `6539e71` | 0.3.0 (`2f10836`) |
+|---|---|---|
+| Operations per CPU-second | 254,000 to 259,000 | 267,000 to 269,000 |
+| Acknowledgement p99 | 97 to 106 ms | 92 to 94 ms |
+| Result delay p99 | 4.6 to 5.2 s | 4.8 to 5.7 s |
+| Bytes written per operation | 183 to 185 | 177 to 187 |

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from local_cluster import BINARY, REPOSITORY, LocalCluster, run_buftree
-from user_jobs import check_fraud_job, check_quick_start
+from user_jobs import check_documented_script, check_fraud_job, check_quick_start
 
 
 def _read_help_texts(*command: str) -> dict[tuple[str, ...], str]:
@@ -45,6 +45,13 @@ def test_links_lead_to_files_and_headings() -> None:
 
 def test_quick_start(tmp_path: Path) -> None:
     check_quick_start(BINARY, Path(sys.executable), tmp_path)
+
+
+def test_tutorial(tmp_path: Path) -> None:
+    page = (REPOSITORY / "docs/tutorial.md").read_text()
+    script = "".join(re.findall(r"```sh\n([^`]*)", page))
+    (expected,) = re.findall(r"```text\n([^`]*)", page)
+    check_documented_script(script, expected, BINARY, Path(sys.executable), tmp_path)
 
 
 def test_hourly_fraud_job(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -36,6 +36,12 @@ def check_quick_start(binary: Path, python: Path, directory: Path) -> None:
     script, expected = re.search(
         r"```sh\n([^`]*cluster start[^`]*)```\s+```text\n([^`]*)", readme
     ).groups()
+    check_documented_script(script, expected, binary, python, directory)
+
+
+def check_documented_script(
+    script: str, expected: str, binary: Path, python: Path, directory: Path
+) -> None:
     script = script.replace("/tmp/", f"{directory}/").replace("./run", '"$BINARY"')
     script = script.replace(".env/bin/python", '"$PYTHON"')
     shutil.copytree(REPOSITORY / "examples", directory / "examples")
@@ -45,7 +51,7 @@ def check_quick_start(binary: Path, python: Path, directory: Path) -> None:
         )
     finally:
         LocalCluster(directory / "cluster").destroy()
-    # The README omits the table's borders and types.
+    # The manual omits the table's borders and types.
     header, _, *rows = [line for line in output.splitlines() if line.startswith("│")]
     assert [header, *rows] == expected.splitlines()
 
