@@ -1,1 +1,1 @@
-"""Comparisons of buftree with RocksDB and with its own versions. See docs/internals/benchmarks.md."""
+"""The benchmark harnesses. See docs/internals/benchmarks.md."""

@@ -1,0 +1,272 @@
+# Bug reports
+
+Each has the symptom, the cause, and the fixes that were tried. Each describes the code of its time; the manual lists
+[those that are open](../../docs/known-issues.md).
+
+## Coordinators and etcd
+
+- [A control backup that had been unreadable outranked a later one](backup-generation-restart.md)
+- [A recursive chown or chmod made the coordinators' directories count as copies](chown-counts-as-copy.md)
+- [A coordinator took any directory as its own](coordinator-directory-identity.md)
+- [A coordinator directory of a cluster's copy replaced the original's control state](coordinator-directory-of-a-copy.md)
+- [`status` stayed healthy while a coordinator's disk hung](healthy-with-hung-coordinator-disk.md)
+- [`status` was healthy while a coordinator could not use etcd](healthy-without-etcd.md)
+- [At the upgrade, a coordinator that was down for long counts as another cluster's](lagging-coordinator-at-upgrade.md)
+- [Members that were rebuilt from a restored copy counted as originals](members-rebuilt-from-a-copy.md)
+- [A table in the cluster on an empty etcd hid the loss of the old one](new-cluster-hides-lost-etcd.md)
+- [A paused gateway verified an old copy of the control log](paused-process-verifies-copy.md)
+- [An upgrade replayed old control entries under new rules](replay-under-new-rules.md)
+- [A restore in place of a coordinator directory went unnoticed](restore-in-place.md)
+- [A restored etcd served until a node with a later entry started](restored-etcd-serves.md)
+- [A restored control log did not wait for nodes that became active after the copy](restored-log-omits-later-nodes.md)
+- [Coordinator directories from before the upgrade did not count as restored](restored-release-directories.md)
+- [Coordinators with large etcd logs on slow disks did not start](slow-etcd-log-read.md)
+- [The control backup of an idle cluster was never written again](stale-control-backup.md)
+- [`status` came from a deposed coordinator](status-from-deposed-coordinator.md)
+
+## Damaged and outdated copies
+
+- [Two copies on one host counted as two](copies-counted-by-node.md)
+- [The directory lost or spread the mark of a damaged last copy](damage-mark-lost-in-join.md)
+- [A damaged region was repaired one granule per second](damaged-region.md)
+- [The last copy of a block stayed blocked after its read error had passed](last-copy-stays-blocked.md)
+- [An outdated block passed its checksum](outdated-block.md)
+- [An outdated block of 0.1.0 or 0.2.0 passed its checksum](outdated-released-block.md)
+- [A leaving replica without a target blocked its shard's other repairs](repair-blocked-by-other-replica.md)
+- [A restart forgot that a released data file is outdated](restart-forgets-outdated-file.md)
+- [A small damaged region blocked all of a node's data from before the upgrade](small-damage-blocks-released-data.md)
+- [A crash hid the truncation of `tree-data`](truncation-hidden-by-crash.md)
+- [Damaged files counted as a complete copy](unnoticed-file-damage.md)
+- [A read error in the result spool ended the node](unreadable-spool.md)
+
+## Deployment and status
+
+- [A stopped cluster's directory reached its running copy](copied-cluster-ports.md)
+- [A copy of a 0.2.0 cluster acknowledged the batches of its stopped original](copy-of-released-cluster.md)
+- [`deploy stop` left processes running after an edit of the cluster file](deploy-stop-after-edit.md)
+- [`deploy stop` ended another cluster's processes](deploy-stop-other-cluster.md)
+- [`status` called a cluster without a spare host healthy](healthy-without-spare-host.md)
+- [One start of a node with a large id stopped the cluster for good](large-node-id.md)
+- [A rolling restart waited for what could not happen](rolling-restart-waits.md)
+
+## Disk space
+
+- [The admission by disk space missed some pending bytes](admission-misses-pending-bytes.md)
+- [With disks of different sizes, deletes filled the smaller ones](deletes-fill-smaller-disks.md)
+- [Deleting records from a nearly full cluster filled its disks for good](deletes-fill-the-disks.md)
+- [A drained node with a full disk stopped log truncation](drained-node-blocks-log-truncation.md)
+- [On a full disk, a drop frees no log file that it shares](drop-leaves-shared-log-files.md)
+- [Frequent drops stopped all checkpoints](drops-starve-checkpoints.md)
+- [A completely full disk could not free space](full-disk-cannot-free-space.md)
+- [One full disk stopped the results of every table](full-disk-stalls-results.md)
+- [Inserts were admitted as if each node had a disk of its own and an even share](inserts-admitted-by-mean-space.md)
+- [Adding a smaller disk made the cluster refuse every insert](levelling-fills-small-disk.md)
+- [A running node that cannot checkpoint stops all commits in the end (open)](node-without-checkpoints-stops-commits.md)
+- [A batch above the insert limit could be committed without the check of each disk](raised-limit-skips-disk-check.md)
+- [A repeated session could not pass its saved batches on a full disk](repeated-batch-needs-disk-space.md)
+- [An export lacked acknowledged rows of a striped table that was dropped](slices-of-a-dropped-table.md)
+- [A takeover forgets which disks are slow](takeover-forgets-slow-disks.md)
+
+## Exports and restores
+
+- [An export took any manifest for its own](export-accepts-any-manifest.md)
+- [`export --at` refused a recent sequence number after many small batches](export-at-after-many-batches.md)
+- [After a recovery, a takeover made `export --at` refuse recent sequence numbers](export-at-after-recovery.md)
+- [A resumed export mixed the rows of two clusters](export-mixes-clusters.md)
+- [A resumed export took the rows of a diverged copy of its cluster](export-on-diverged-copy.md)
+- [Parts exceeded their size, and `part_bytes=0` never ended](export-part-size.md)
+- [A killed writer's temporary parts kept an export from finishing](export-temporary-parts.md)
+- [An export through a cut-off gateway gave wrong rows, or never ended](export-through-cut-off-gateway.md)
+- [An export with a long ticket blocked a gateway's uploads](export-ticket-blocks-uploads.md)
+- [An export neither completes nor fails while a striping lacks hosts](export-waits-for-blocked-striping.md)
+- [An export waits without a message while a segment is unreachable](export-waits-for-unreachable-segment.md)
+- [Writers of one directory destroyed each other's files](export-writers-race.md)
+- [fastparquet read wrong integers from the output of `sort`](fastparquet-misreads-deltas.md)
+- [`export --overwrite` gave up the last backup of an unreachable table](overwrite-of-unreachable-table.md)
+- [Exports in partition directories were read without their manifests](partitioned-restore.md)
+- [A restore into a table with another key merged records](restore-merges-keys.md)
+
+## Input files and values
+
+- [A file that was added to a session made a saved file invalid](appended-file-changes-saved-file.md)
+- [A column named " op" was executed as the operation](column-name-spaces.md)
+- [A valid CSV value whose lines end with commas was refused](csv-address-is-refused.md)
+- [The wrong line or delimiter was taken for the CSV header](csv-header-choice.md)
+- [Rows of numbers above a wider CSV header were skipped as titles](csv-numbers-skipped-as-titles.md)
+- [CSV output had wrong times, and error texts as values](csv-output-times.md)
+- [Empty strings of a quoted CSV file became nulls](csv-quoted-empty-strings.md)
+- [A row of only nulls in a CSV part was lost when the part was read](csv-row-of-nulls.md)
+- [A CSV row with an unquoted comma was stored with shifted values](csv-shifted-row.md)
+- [A stray quote in CSV absorbed rows](csv-stray-quotes.md)
+- [`submit` refused title lines that 0.2.0 skipped](csv-titles-refused.md)
+- [Two conversions changed a decimal](decimal-conversion.md)
+- [Some Parquet files of DuckDB's version 2 are refused](duckdb-32-bit-deltas.md)
+- [Extension type metadata crashed the gateway](extension-metadata-crash.md)
+- [A fraction of a minute was read as one of a second](fraction-of-a-minute.md)
+- [Input that changed or ended early was taken as complete](incomplete-input.md)
+- [Type inference ignored the values after a column's first text](inference-stops-at-first-text.md)
+- [Nested and mixed JSON values crashed or stalled the client](json-value-kinds.md)
+- [A label decided the decimal separator of the amounts](label-decides-decimal-separator.md)
+- [A column with text no longer contradicted another file's decimal comma](label-point-admits-comma.md)
+- [One large record batch of an Arrow file exceeded the memory](large-ipc-record-batch.md)
+- [Names that are not UTF-8 collided](names-not-utf8.md)
+- [`sort` wrapped seconds within a list that overflow milliseconds](nested-seconds-overflow.md)
+- [A null `string_view` slot overflowed the gateway's heap](null-view-overflow.md)
+- [`submit` refused deletes and lookups for a `RangeIndex` that they do not need](submit-refuses-filtered-deletes.md)
+- [`sort` refused a key that was mostly text](text-key-with-numeric-run.md)
+- [Text got a type that changed its values or their order](text-type-inference.md)
+- [One timestamp made every export of its table fail](timestamp-seconds-overflow.md)
+- [Valid files were refused](valid-files-refused.md)
+- [A whole float was saved as another decimal](whole-float-in-decimal.md)
+
+## Memory and rounds
+
+- [The index of large records outgrew `--memory`](index-of-large-records.md)
+- [A batch whose large rows lay in one key range filled that range's disks](large-rows-in-one-range.md)
+- [A cached item of a later round stopped the rounds for 5 s](later-round-blocks-load.md)
+- [Nodes with many threads exceed a `--memory` of 64 MiB](many-threads-exceed-small-memory.md)
+- [Records near 1 MiB took a node beyond a `--memory` of 64 MiB](small-memory-budget.md)
+
+## Network partitions and lost nodes
+
+- [A batch was acknowledged although its holders had left](commit-with-departed-holders.md)
+- [One gateway without coordinators failed submissions and hung results](cut-off-gateway.md)
+- [Dead segments in the active log file had a batch refused](dead-segments-refuse-a-batch.md)
+- [Clients kept using a gateway that was cut off from the nodes](gateway-cut-off-from-nodes.md)
+- [Results hung if no member of a routing group reached the gateway](group-without-a-route-to-a-gateway.md)
+- [Levelling moved data to nodes that no gateway reached](levelling-to-unreachable-nodes.md)
+- [A one-way partition delays the first refusal](one-way-partition.md)
+- [Queries were acknowledged while an unreachable segment blocked their results](queries-after-unreachable-segment.md)
+- [A removed node's memory limited all later batches](removed-node-limits-segments.md)
+- [A restarted node stalled the rounds of a routed cluster](replay-stalls-routed-rounds.md)
+- [A slow link makes a gateway refuse large batches](slow-link-refuses-batches.md)
+
+## Placement and hot ranges
+
+- [A hot range in a shard that spans two tables was never striped](hot-range-beside-another-table.md)
+- [A whole-table range with a limit returned the wrong rows](limit-over-adjacent-stripes.md)
+- [The levelling of queries can move the same shards back and forth](query-levelling-oscillates.md)
+- [Striping a range with records near 1 MiB aborted every gateway](striping-copy-overflows-segment.md)
+- [An urgent query of a hot key made no progress](urgent-hot-key.md)
+
+## Python
+
+- [A failed `subscribe` ended the earlier subscription to the same batch](failed-subscription-drops-earlier.md)
+- [A nested call of a Python session was acknowledged but never sent](nested-session-call.md)
+- [A named pandas `RangeIndex` was stored as null](pandas-range-index-is-null.md)
+- [A pandas index of consecutive identifiers was dropped](pandas-range-index.md)
+- [An `execute_many` that ended early left results unconfirmed](python-abandoned-results.md)
+- [`execute_many` hung once the main thread had returned](python-after-main-thread.md)
+- [A thread that a result's callback started was killed at exit](python-callback-thread-is-daemon.md)
+- [`on_acknowledgement` truncated the iterable's next reader](python-callback-truncates-reader.md)
+- [`Client.close` beside a call crashed the interpreter](python-close-crash.md)
+- [A daemon thread that keeps subscribing can prevent Python's exit](python-daemon-subscriber-prevents-exit.md)
+- [An `execute_many` in a daemon thread prevented the exit](python-daemon-thread-prevents-exit.md)
+- [Wrong arguments of `execute_many` and `execute_resumable` did not raise at the call](python-deferred-argument-error.md)
+- [The generator of a failed call was cleaned up during the repeated call](python-deferred-generator-cleanup.md)
+- [Python errors said that nothing was applied of a saved batch](python-denies-saved-batch.md)
+- [Batch functions that shared a DuckDB connection gave empty batches](python-dependent-batch-functions.md)
+- [The iterable of an ended loop truncated the reader of the repeated call](python-ended-iterable-truncates-reader.md)
+- [An export with an enumeration in `key_range` was empty](python-enum-key-range.md)
+- [Python crashed at exit after a failed or interrupted `submit_many`](python-exit-during-upload.md)
+- [Python crashed at exit with an unfinished `execute_many`](python-exit-with-open-stream.md)
+- [Reading an ended result did not raise `ResultExpiredError`](python-expired-result-class.md)
+- [An export's reader ended normally after an error](python-export-reader-ends.md)
+- [A forked Python worker hung](python-fork-hang.md)
+- [Python skipped retries of result reads and confirmations](python-gives-up-early.md)
+- [An outage while a result stream was idle failed its next batch](python-idle-result-stream.md)
+- [Ctrl-C left the result of `execute` pinned, and the table of `sort`](python-interrupt-leaves-resources.md)
+- [Ctrl-C during Python's cleanup left a pin or a table](python-interrupted-cleanup.md)
+- [`execute` cancelled a result that it could not hold](python-large-result-is-cancelled.md)
+- [`key_range` refused NumPy's integers](python-numpy-key-range.md)
+- [NumPy integers failed or hung as sequence numbers](python-numpy-sequences.md)
+- [An `execute_many` that outlived its client left its results pinned](python-pipeline-outlives-client.md)
+- [An ended `execute_many` takes one more batch from its source](python-pipeline-takes-a-batch.md)
+- [Python still stored a `RangeIndex` as null if `op` was `INSERT`](python-range-index-with-uppercase-op.md)
+- [Python rounded the chunks of a reader](python-reader-cast.md)
+- [A repeated Python call lost rows to the upload of the call before it](python-repeated-call-overlaps-upload.md)
+- [An `execute_many` that ends early left the results of its batches in flight](python-results-in-flight.md)
+- [Python retried a slow refusal once for each gateway](python-retries-past-timeout.md)
+- [A column of short string views crashed Python](python-short-string-views.md)
+- [Python ordered results by the wrong column](python-sort-key-path.md)
+- [`execute_resumable` stopped the loop of another token's session](python-stops-session-of-other-token.md)
+- [A generator that refilled one buffer lost rows](refilled-batch-buffer.md)
+
+## Results and pins
+
+- [A jump of the coordinator's monotonic clock expired results, pins and sessions](clock-jump-expires-results.md)
+- [A scan over deleted keys was refused as stalled](empty-chunks-count-as-stall.md)
+- [A repeated `submit` accepted another cluster's result file](foreign-result-file.md)
+- [A read-only token could subscribe on another token's result stream](foreign-result-stream.md)
+- [Result streams of large records took a gateway beyond `--memory`](gateway-memory-of-result-streams.md)
+- [Open: results are late under overload](late-results-under-overload.md)
+- [Many paused readers delay active readers of the same keys (open)](many-paused-readers.md)
+- [A dozen paused readers stopped all other results](paused-readers.md)
+- [An export's pin expired up to 60 s early](pin-expires-early.md)
+- [Ranges with a limit took quadratic time](quadratic-limited-ranges.md)
+- [`release-pins` ignored an empty option](release-pins-empty-option.md)
+- [A repeated `submit` accepted a result file with other columns](result-file-with-other-columns.md)
+- [Results waited for unreachable keys that their queries did not read](results-wait-for-unread-keys.md)
+- [A backfill continued another backfill's scan](stale-scan-cursor.md)
+- [Coordinators could disagree on `subscription_revision`](subscription-revision-differs.md)
+- [A killed `submit` left files among its results](temporary-result-files.md)
+- [An urgent batch escaped the limits of its stream](urgent-stream-limits.md)
+- [Idle streams of a wide table exceeded a gateway's memory](wide-table-streams.md)
+
+## Salvage
+
+- [A node's real directory was refused after a start on a small file system](former-directory-after-suspended-refill.md)
+- [`--salvage` served ranges that the old copy had only in part](salvage-during-layout-change.md)
+- [After a salvage, a replica kept what it had copied from the lost source](salvage-keeps-partial-copies.md)
+- [`--salvage` lacked updates that the node had received after it set its copy aside](salvage-loses-later-updates.md)
+- [`--salvage` served keys that the old copy never had](salvage-of-keys-never-held.md)
+- [`--salvage` served nothing from an outdated directory that a release wrote](salvage-of-released-directory.md)
+- [`--salvage` left the shards unreachable in which the old copy had no record](salvage-omits-empty-shards.md)
+- [A salvaged copy counted as intact without a verification](salvaged-copy-not-verified.md)
+
+## Security
+
+- [One token's idle calls blocked or refused the calls of others](gateway-memory-shared-by-tokens.md)
+- [A token that was revoked just after a gateway stopped kept its pins](revocation-beside-stopped-gateway.md)
+- [A token could not continue a session that was larger than its quota](session-larger-than-quota.md)
+- [A TLS connection never renewed its keys](tls-key-record-limit.md)
+- [An unreadable token list kept revoked tokens valid](unreadable-token-list.md)
+
+## Sessions and requests
+
+- [`submit` advised a repetition that applied files twice](forgotten-session-advice.md)
+- [`submit` hung if its session had been forgotten](forgotten-session-hang.md)
+- [A gRPC `retryPolicy` applied a batch twice](grpc-retry-applies-twice.md)
+- [A gRPC `retryPolicy` dropped a table twice](grpc-retry-repeats-actions.md)
+- [Some invalid batches did not end their attempt](invalid-batch-keeps-attempt.md)
+- [A late copy of a request undid a later one](late-request.md)
+- [Paused uploads made a slow one reach the limit on segments](paused-uploads-keep-memory.md)
+- [One JSON request blocked a gateway for seconds](quadratic-json-request.md)
+- [`release-pins --session` does not find the session of a read-only token](release-pins-of-read-only-session.md)
+- [A repeated Python job failed at an invalid batch that it had skipped](repeated-invalid-batch.md)
+- [Uploads and result streams moved to a later table of the same name](requests-reach-recreated-table.md)
+- [The log acknowledged an upload id that held other contents](reused-upload-id.md)
+- [`submit --session` exited with 3 for an unreachable cluster](session-exit-code.md)
+- [Slow concurrent uploads were rejected as too large](slow-uploads-segment-limit.md)
+
+## Sorting
+
+- [An interrupted sort left an inconsistent directory](sort-cleanup.md)
+- [`sort` changed codes beside integers and JSON strings](sort-code-after-json-strings.md)
+- [The common type of sort's files did not hold their values](sort-common-type.md)
+- [`sort` exceeded `--memory` by a fifth for ordinary rows](sort-free-pages.md)
+- [With a cluster, `sort` held all rows whose keys share 960 bytes](sort-long-prefix-in-cluster.md)
+- [`sort` still ordered some keys of numbers or dates as text](sort-mixed-key-as-text.md)
+- [`sort` refused a key of codes after `nan`](sort-nan-before-codes.md)
+- [A sort could finish its output after a signal](sort-signal-overtaken.md)
+- [sort exceeded its memory and its part size](sort-sizes.md)
+
+## Tests and documents
+
+- [The test of a drop on a full disk raced with the flush](drop-test-repeats-keys.md)
+- [A test of etcd's rebuild aborted now and then](etcd-test-inherits-lock.md)
+- [The test of late results raced with the pause detector](late-results-test-race.md)
+- [The documents claimed speeds of other builds, and contradicted each other](published-claims.md)
+- [A session test failed under ThreadSanitizer now and then](session-test-data-race.md)
+- [ThreadSanitizer reported a race on an Arrow buffer now and then](shared-buffer-race-report.md)
+- [Tests that assumed a fast machine](tests-that-assume-speed.md)
