@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from buftree._errors import ClientClosedError
 from buftree._threads import ClientThread
 
 # Bounded, because pyarrow cannot cancel an upload, and an obsolete one may never end.
@@ -29,34 +30,39 @@ class _CallGate:
     """
 
     def __init__(self) -> None:
-        # By thread id, for the threads that are in a call.
-        self._depths: dict[int, int] = {}
-        self._may_pass: Callable[[threading.Thread], bool] | None = None
+        # For the threads that are in a call.
+        self._depths: dict[threading.Thread, int] = {}
+        self._may_pass: Callable[[threading.Thread], bool] = lambda _: True
         os.register_at_fork(after_in_child=self._depths.clear)
 
     def __enter__(self) -> None:
-        thread_id = threading.get_ident()
-        depth = self._depths[thread_id] = self._depths.get(thread_id, 0) + 1
-        if depth == 1:
+        thread = threading.current_thread()
+        depth = self._depths[thread] = self._depths.get(thread, 0) + 1
+        if depth == 1 and not self._may_pass(thread):
+            del self._depths[thread]
             self.suspend_if_closed()
 
     def __exit__(self, *exception_info: object) -> None:
-        thread_id = threading.get_ident()
-        self._depths[thread_id] -= 1
-        if self._depths[thread_id] == 0:
-            del self._depths[thread_id]
+        thread = threading.current_thread()
+        self._depths[thread] -= 1
+        if self._depths[thread] == 0:
+            del self._depths[thread]
 
     def suspend_if_closed(self) -> None:
-        if self._may_pass and not self._may_pass(threading.current_thread()):
-            self._depths.pop(threading.get_ident(), None)
-            threading.Event().wait()
+        thread = threading.current_thread()
+        if self._may_pass(thread):
+            return
+        # Python has not started it. Its owner, such as Arrow's thread pool, may join it at exit.
+        if isinstance(thread, threading._DummyThread):
+            raise ClientClosedError("the client is closed, because Python is exiting")
+        self._depths.pop(thread, None)
+        threading.Event().wait()
 
     def close(self, may_pass: Callable[[threading.Thread], bool]) -> None:
+        """Waits until the threads that may no longer pass have left their calls."""
         self._may_pass = may_pass
-
-    def wait_for_calls(self) -> None:
         deadline = time.monotonic() + _CALL_TIMEOUT_SECONDS
-        while self._depths and time.monotonic() < deadline:
+        while not all(map(may_pass, self._depths.copy())) and time.monotonic() < deadline:
             time.sleep(_POLL_INTERVAL_SECONDS)
 
 
@@ -69,7 +75,6 @@ class _ExitTrigger:
         call_gate.close(lambda thread: thread is exit_thread or isinstance(thread, ClientThread))
         # It runs every callback, in reverse order, even if one raises.
         with contextlib.ExitStack() as stack:
-            stack.callback(call_gate.wait_for_calls)
             stack.callback(call_gate.close, lambda thread: thread is exit_thread)
             for handler in exit_handlers.copy().values():
                 stack.callback(handler)

@@ -10,6 +10,7 @@ from concurrent.futures import Future
 import pyarrow as pa
 
 from buftree._errors import InvalidInputError
+from buftree._exit import call_gate
 from buftree._export_pin import ExportPin
 from buftree._threads import BoundedPool
 
@@ -37,7 +38,9 @@ class StickyErrorIterator(Iterator[pa.RecordBatch]):
         if self._error:
             raise self._error
         try:
-            return next(self._record_batches)
+            # pyarrow aborts if the interpreter stops a thread inside a reader's iterator.
+            with call_gate:
+                return next(self._record_batches)
         except BaseException as error:
             self._error = error
             raise

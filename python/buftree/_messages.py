@@ -147,7 +147,7 @@ def _split_by_bytes(record_batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
 
 def read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[pa.RecordBatch]:
     for record_batch in reader:
-        # Arrow would write an empty slice of strings with all bytes of its parent.
+        # Arrow would write an empty slice of strings with all offsets of its parent.
         if record_batch.num_rows == 0:
             continue
         if record_batch.schema == schema:

@@ -186,7 +186,12 @@ def repeat_call(call, has_returned):
         call()
         has_returned.set()
 
+def read_export():
+    with client.open_export(table) as export:
+        export.open_reader().read_all()
+
 for call in [
+    *[read_export] * 4,
     lambda: list(client.execute_many(table, [batch] * 20)),
     lambda: client.execute(table, batch),
     lambda: client.describe_table(table),
@@ -194,6 +199,22 @@ for call in [
     has_returned = threading.Event()
     threading.Thread(target=repeat_call, args=[call, has_returned], daemon=True).start()
     has_returned.wait()
+"""
+
+# A thread of Arrow's pool, which Arrow joins at exit, calls the client after the exit handlers.
+_ARROW_THREAD_PROGRAM = """
+import atexit, os, sys
+import pyarrow.dataset as ds
+import buftree
+
+reader = buftree.connect(sys.argv[1]).open_export(sys.argv[2]).open_reader()
+atexit._run_exitfuncs()
+try:
+    list(ds.Scanner.from_batches(reader).to_batches())
+except buftree.BuftreeError as error:
+    print(error, flush=True)
+# Arrow can abort if its thread releases any Python reader during finalization.
+os._exit(0)
 """
 
 _UNCLOSED_PIPELINE_PROGRAM = """
@@ -329,6 +350,13 @@ def test_process_exits_silently_while_daemon_threads_use_the_client(
     client.create_table(table, _ROWS.schema, ["id"])
     assert _run_program(program, cluster.directory, table) == ""
     client.release_pins(table=table)
+
+
+def test_thread_of_arrow_gets_an_error_at_exit(
+    cluster: LocalCluster, client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _ROWS.schema, ["id"])
+    assert "Python is exiting" in _run_program(_ARROW_THREAD_PROGRAM, cluster.directory, table)
 
 
 def test_unclosed_pipelines_save_or_report_their_batches_at_exit(

@@ -213,8 +213,8 @@ def test_export_to_parquet(
 
 
 def test_empty_chunk_does_not_enlarge_a_message(client: buftree.Client, table: str) -> None:
-    client.create_table(table, pa.schema({"id": pa.int64(), "text": pa.string()}), ["id"])
-    ids = pa.chunked_array([[], range(10_000)], pa.int64())
-    rows = pa.table({"id": ids, "text": pa.repeat("x" * 1000, len(ids))})
+    client.create_table(table, pa.schema({"id": pa.int64()}), ["id"])
+    ids = pa.chunked_array([[], range(1_100_000)], pa.int64())
+    rows = pa.table({"id": ids, "op": pa.repeat("delete", len(ids))})
     assert client.submit(table, rows).operation_count == len(ids)
     assert client.submit(table, rows.slice(0, 0)).operation_count == 0
