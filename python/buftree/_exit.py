@@ -17,9 +17,16 @@ from buftree._threads import ClientThread
 # Bounded, because pyarrow cannot cancel an upload, and an obsolete one may never end.
 _CALL_TIMEOUT_SECONDS = 5.0
 _POLL_INTERVAL_SECONDS = 0.005
+# For Arrow to release the reader of a scan that the exit has failed. No event signals that.
+_READER_RELEASE_SECONDS = 0.1
 
 # By owner, which removes its entry when it ends. The latest runs first.
 exit_handlers: dict[object, Callable[[], None]] = {}
+
+
+def _is_native(thread: threading.Thread) -> bool:
+    """Returns whether `thread` was started outside Python."""
+    return isinstance(thread, threading._DummyThread)
 
 
 class _CallGate:
@@ -33,10 +40,13 @@ class _CallGate:
         # For the threads that are in a call.
         self._depths: dict[threading.Thread, int] = {}
         self._may_pass: Callable[[threading.Thread], bool] = lambda _: True
+        self._has_native_caller = False
         os.register_at_fork(after_in_child=self._depths.clear)
 
     def __enter__(self) -> None:
         thread = threading.current_thread()
+        if _is_native(thread):
+            self._has_native_caller = True
         depth = self._depths[thread] = self._depths.get(thread, 0) + 1
         if depth == 1 and not self._may_pass(thread):
             del self._depths[thread]
@@ -52,8 +62,8 @@ class _CallGate:
         thread = threading.current_thread()
         if self._may_pass(thread):
             return
-        # Python has not started it. Its owner, such as Arrow's thread pool, may join it at exit.
-        if isinstance(thread, threading._DummyThread):
+        # Its owner, such as Arrow's thread pool, may join it at exit.
+        if _is_native(thread):
             raise ClientClosedError("the client is closed, because Python is exiting")
         self._depths.pop(thread, None)
         threading.Event().wait()
@@ -64,6 +74,8 @@ class _CallGate:
         deadline = time.monotonic() + _CALL_TIMEOUT_SECONDS
         while not all(map(may_pass, self._depths.copy())) and time.monotonic() < deadline:
             time.sleep(_POLL_INTERVAL_SECONDS)
+        if self._has_native_caller:
+            time.sleep(_READER_RELEASE_SECONDS)
 
 
 call_gate = _CallGate()
