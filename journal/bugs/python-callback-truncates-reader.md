@@ -17,3 +17,5 @@
   | Refuse a reader that was opened during a callback | It would refuse programs that share no connection |
 - **Tests.** `test_iterable_is_resumed_after_the_callback_of_a_batch_that_was_in_flight_alone`, `test_callback_may_wait_for_a_lock_of_the_iterable`, and the
   expected failure `test_callback_of_a_table_does_not_truncate_the_next_reader`.
+
+Superseded by [a redesign](../python-calling-thread.md), whose tests replace the expected failure.

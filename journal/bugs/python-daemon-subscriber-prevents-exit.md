@@ -6,3 +6,5 @@
 - **Open.** Making those threads daemons ended the threads that callbacks start (`python-callback-thread-is-daemon.md`). Nothing else was tried.
 - **Test.** `test_daemon_subscriber_does_not_prevent_the_exit`, expected to fail. On a loaded machine it passed in 3 of 3 runs, because the threads end after 0.1 s without a result.
   It now raises that idle timeout to 3 s: the process then hung in 6 of 6 runs, and in 0 of 6 if the daemon thread stopped subscribing.
+
+Superseded by [a redesign](../python-calling-thread.md), whose tests replace the expected failure.

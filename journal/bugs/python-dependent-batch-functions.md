@@ -16,3 +16,5 @@
   truncate the reader of a slow query again. `test_known_issues_clients.py` has the expected failure.
 - **Limit.** The client cannot order the body of a loop over `execute_many`, or other threads, against a reader.
 - **Tests.** `test_batch_functions_and_their_iterable_may_share_a_connection` and `test_reader_that_ends_after_its_pipeline_is_not_committed`.
+
+Superseded by [a redesign](../python-calling-thread.md), whose tests replace the expected failure.

@@ -8,3 +8,5 @@
 - **Still open.** A test of this fix saw SIGABRT in 7 of 120 programs whose own daemon threads were in `submit_many` at exit, and in 21 of 35 with 0.3.1.
   The likely cause is a call that starts after the exit handlers. Blocking such calls was not tried. `test_known_issues_clients.py` has the expected failure.
 - **Test.** `test_interrupted_upload_ends_before_the_interpreter`.
+
+Superseded by [a redesign](../python-calling-thread.md), whose tests replace the expected failure.

@@ -23,3 +23,5 @@
   | Apply the batch | It would overwrite what the program wrote after the loop, which was an earlier bug |
 - **Tests.** The expected failure in `test_known_issues_clients.py`. `test_generator_that_a_failed_pipeline_is_reading_is_refused` and
   `test_batch_that_an_ended_pipeline_took_is_not_applied_after_later_ones` show the faults of the attempt.
+
+Superseded by [a redesign](../python-calling-thread.md), whose tests replace the expected failure.

@@ -15,3 +15,5 @@
 - **Limit.** A plain reader or an iterable that is still in one call after those 5 s can interfere with a later use of its cursor. The client cannot
   stop a thread, or tell which objects share a cursor. `test_known_issues_clients.py` has the expected failure.
 - **Tests.** `test_python_repeated_calls.py`.
+
+Superseded by [a redesign](../python-calling-thread.md), whose tests replace the expected failure.
