@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <format>
+#include <map>
 #include <optional>
+#include <ranges>
 #include <string_view>
 #include <tuple>
+#include <utility>
 
 #include <arrow/util/uri.h>
 
@@ -28,7 +30,7 @@ struct Entry {
   std::optional<double> number;
   // The partition's value or the whole name, with a date in ISO 8601.
   std::string text;
-  bool is_date = false;
+  Spelling date_spelling = Spelling::kUnrecognized;
 };
 
 bool IsPartitionDirectory(const fs::directory_entry& file) {
@@ -41,61 +43,120 @@ bool IsAuxiliary(const fs::directory_entry& file) {
   return name.starts_with('.') || (name.starts_with('_') && !IsPartitionDirectory(file));
 }
 
-Result<Entry> ParseEntry(const fs::directory_entry& file, DateOrder date_order) {
+std::optional<double> ParsePartitionNumber(std::string_view value) {
+  // 01e2 may be hexadecimal.
+  if (value.find_first_of("eE") != std::string_view::npos &&
+      value.find_first_of(".+-") == std::string_view::npos) {
+    return std::nullopt;
+  }
+  const std::optional<double> number = ParseNumber<double>(value);
+  return number && !std::isnan(*number) ? number : std::nullopt;
+}
+
+Entry ParseEntry(const fs::directory_entry& file, DateOrder date_order) {
   const std::string name = file.path().filename();
   if (!IsPartitionDirectory(file)) return Entry{.file = file, .text = name};
   const std::string value = arrow::util::UriUnescape(name.substr(name.find('=') + 1));
   std::string scratch;
   const RewrittenText date = RewriteDateTime(value, date_order, scratch);
-  if (date.spelling == Spelling::kAmbiguous) {
-    return Status::Invalid("the date of '", file.path().string(), "' ", kAmbiguousDateProblem);
-  }
-  const std::optional<double> number = ParseNumber<double>(value);
   return Entry{.file = file,
                .column_name = name.substr(0, name.find('=')),
                .is_null = value == kNullPartitionValue,
-               .number = number && !std::isnan(*number) ? number : std::nullopt,
+               .number = ParsePartitionNumber(value),
                .text = std::string(date.text),
-               .is_date = date.spelling == Spelling::kRecognized};
+               .date_spelling = date.spelling};
 }
 
-// Precedes each run of digits with its length, so that text order has part-9 before part-10.
-std::string PrefixDigitCounts(std::string_view text) {
-  std::string prefixed;
+// Such as 202401 and 202401311200, whose text order is their time order.
+bool ResemblesCompactDate(std::string_view text) {
+  return text.size() >= 4 && text.size() % 2 == 0 && std::ranges::all_of(text, IsDigit) &&
+         (text.starts_with("19") || text.starts_with("20"));
+}
+
+// Replaces each run of digits by one 0.
+std::string MaskDigits(std::string_view text) {
+  std::string masked;
   while (!text.empty()) {
-    prefixed += TakeWhile(text, std::not_fn(IsDigit));
-    if (text.empty()) break;
-    TakeWhile(text, [](char c) { return c == '0'; });
-    const std::string_view digits = TakeWhile(text, IsDigit);
-    prefixed += std::format("{:03}{}", digits.size(), digits);
+    masked += TakeWhile(text, std::not_fn(IsDigit));
+    if (!TakeWhile(text, IsDigit).empty()) masked += '0';
   }
-  return prefixed;
+  return masked;
 }
 
-void SortEntries(std::vector<Entry>& entries) {
-  const bool are_numbers = std::ranges::all_of(entries, [](const Entry& entry) {
-    return entry.number || entry.is_null || entry.column_name.empty();
-  });
-  // Such names may have hexadecimal counters, in which 19 precedes 1a.
-  const bool are_padded = std::ranges::all_of(
-      entries, [&](const Entry& entry) { return entry.text.size() == entries[0].text.size(); });
-  for (Entry& entry : entries) {
-    if (!are_numbers) entry.number.reset();
-    if (!are_padded && !entry.is_date) entry.text = PrefixDigitCounts(entry.text);
+// Returns the offset at which each of `names` has a decimal counter, followed by a common suffix.
+// REQUIRES: `names` have the same result of MaskDigits.
+std::optional<size_t> FindCounterOffset(std::vector<std::string_view> names) {
+  constexpr std::string_view kDigits = "0123456789";
+  while (names.front().find_first_of(kDigits) != std::string_view::npos) {
+    std::vector<std::string_view> counters;
+    for (std::string_view& name : names) {
+      name = name.substr(0, name.find_last_of(kDigits) + 1);
+      counters.push_back(name.substr(name.find_last_not_of(kDigits) + 1));
+      name.remove_suffix(counters.back().size());
+    }
+    if (std::ranges::count(counters, counters.front()) == std::ssize(counters)) continue;
+    const size_t offset = names.front().size();
+    const std::string prefix = MaskDigits(names.front());
+    const bool is_fraction = prefix.ends_with("0.") || prefix.ends_with("0,");
+    if (is_fraction || std::ranges::all_of(counters, ResemblesCompactDate) ||
+        std::ranges::count(names, offset, &std::string_view::size) != std::ssize(names)) {
+      break;
+    }
+    return offset;
+  }
+  return std::nullopt;
+}
+
+// Puts data_9 before data_10. All other `entries` keep their indices.
+// REQUIRES: `entries` without a number or date are in text order.
+void SortByCounters(std::vector<Entry>& entries) {
+  std::map<std::pair<std::string, std::string>, std::vector<size_t>> indices_by_pattern;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const Entry& entry = entries[index];
+    if (entry.number || entry.date_spelling == Spelling::kRecognized) continue;
+    indices_by_pattern[{entry.column_name, MaskDigits(entry.text)}].push_back(index);
+  }
+  for (const std::vector<size_t>& indices : indices_by_pattern | std::views::values) {
+    auto group =
+        indices | std::views::transform([&](size_t index) -> Entry& { return entries[index]; });
+    const std::optional<size_t> offset =
+        FindCounterOffset(group | std::views::transform(&Entry::text) |
+                          std::ranges::to<std::vector<std::string_view>>());
+    if (!offset) continue;
+    std::ranges::stable_sort(group, {}, [&](const Entry& entry) {
+      return std::pair(std::string_view(entry.text).substr(0, *offset), entry.text.size());
+    });
+  }
+}
+
+Status SortEntries(std::vector<Entry>& entries) {
+  auto partitions = entries | std::views::filter([](const Entry& entry) {
+                      return !entry.column_name.empty() && !entry.is_null;
+                    });
+  const auto ambiguous = std::ranges::find(partitions, Spelling::kAmbiguous, &Entry::date_spelling);
+  if (ambiguous != partitions.end() && std::ranges::distance(partitions) > 1) {
+    return Status::Invalid("the date of '", ambiguous->file.path().string(), "' ",
+                           kAmbiguousDateProblem);
+  }
+  if (!std::ranges::all_of(partitions,
+                           [](const Entry& entry) { return entry.number.has_value(); }) ||
+      std::ranges::all_of(partitions, ResemblesCompactDate, &Entry::text)) {
+    for (Entry& entry : entries) entry.number.reset();
   }
   std::ranges::sort(entries, {}, [](const Entry& entry) {
     return std::tie(entry.column_name, entry.is_null, entry.number, entry.text, entry.file);
   });
+  SortByCounters(entries);
+  return Status::OK();
 }
 
 Status AddFiles(const fs::path& directory, DateOrder date_order,
                 const DirectoryPredicate& has_own_listing, std::vector<std::string>& paths) {
   std::vector<Entry> entries;
   for (const fs::directory_entry& file : fs::directory_iterator(directory)) {
-    if (IsAuxiliary(file)) continue;
-    ARROW_ASSIGN_OR_RAISE(entries.emplace_back(), ParseEntry(file, date_order));
+    if (!IsAuxiliary(file)) entries.push_back(ParseEntry(file, date_order));
   }
-  SortEntries(entries);
+  ARROW_RETURN_NOT_OK(SortEntries(entries));
   for (const Entry& entry : entries) {
     if (entry.file.is_directory() && !has_own_listing(entry.file)) {
       ARROW_RETURN_NOT_OK(AddFiles(entry.file, date_order, has_own_listing, paths));

@@ -161,6 +161,14 @@ def test_no_part_of_a_table_with_a_transaction_log_is_read(
         ["day=31.12.2023/a", "day=30.01.2024/a"],
         ["week=W9/a", "week=W10/data_2", "week=W10/data_10"],
         ["log=1/0019", "log=1/001a", "log=1/0020"],
+        ["log=0199/a", "log=01e0/a"],
+        ["log=1/1706695200.123456.csv", "log=1/1706695200.98765.csv"],
+        ["log=1/00-base", "log=1/01HQ42A000", "log=1/01HQ4A0000", "log=1/01HQ4AA000"],
+        ["log=1/base", "log=1/log-0009", "log=1/log-000a", "log=1/log-0010"],
+        ["log=1/20240131", "log=1/202401311200", "log=1/20240201"],
+        ["time=20240131/a", "time=202401311200/a", "time=20240201/a"],
+        ["log=1/base", "log=1/data_9.v2.csv", "log=1/data_10.v2.csv", "log=1/final"],
+        ["log=1/2024-01-31_9", "log=1/2024-01-31_10", "log=1/2024-02-01_1"],
     ],
 )
 def test_files_are_applied_in_the_order_of_their_values(
@@ -182,9 +190,18 @@ def test_files_of_ducklake_are_refused(tmp_path: Path) -> None:
 
 
 def test_ambiguous_dates_give_no_order(cluster: LocalCluster, table: str, tmp_path: Path) -> None:
-    (tmp_path / "day=01%2F02%2F2024").mkdir()
-    (tmp_path / "day=01%2F02%2F2024" / "part.csv").write_text("id\n1\n")
+    for day in "01%2F02%2F2024", "02%2F01%2F2024":
+        _write_text(tmp_path / f"day={day}" / "part.csv", "id\n1\n")
     assert "--date-order" in cluster.run("submit", table, tmp_path, expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "option", ["--no-partition-columns", "--ignore-column=day", "--text-column=day"]
+)
+def test_single_ambiguous_date_needs_no_order(tmp_path: Path, option: str) -> None:
+    _write_text(tmp_path / "data" / "day=01-02-2024" / "part.csv", "id\n1\n")
+    run_buftree("sort", tmp_path / "data", "--key=id", "--output", tmp_path / "out", option)
+    assert pq.read_table(tmp_path / "out")["id"].to_pylist() == [1]
 
 
 def test_submit_names_a_directory_that_is_no_column(
