@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <set>
 #include <string_view>
 
+#include "block/entry.h"
+#include "flight/export_range.h"
 #include "input/column_names.h"
 #include "input/partition_columns.h"
 #include "input/restore_key.h"
@@ -44,6 +45,25 @@ Result<bool> IsKeyedByPartition(const RestoredExport& restored, const TableSchem
   });
 }
 
+Result<KeyRange> ParseKeyRange(const RestoredExport& restored) {
+  // Any id serves to compare ranges.
+  constexpr uint32_t kTableId = 1;
+  const auto bounds = restored.selection.find("range");
+  if (bounds == restored.selection.end()) return GetTableRange(kTableId);
+  ARROW_ASSIGN_OR_RAISE(const auto schema, TableSchema::Parse(restored.schema.dump()));
+  return ParseExportRange(kTableId, schema, bounds->second);
+}
+
+// Ranges are comparable only between exports with equal results.
+Result<std::vector<std::string>> FormatKeyColumns(const RestoredExport& restored) {
+  ARROW_ASSIGN_OR_RAISE(const auto schema, TableSchema::Parse(restored.schema.dump()));
+  std::vector<std::string> columns;
+  for (const int index : schema.GetKeyIndices()) {
+    columns.push_back(schema.GetArrowSchema()->field(index)->ToString());
+  }
+  return columns;
+}
+
 Result<bool> HasRecords(const Client& client, const std::string& table,
                         const ExportSelection& selection) {
   ARROW_ASSIGN_OR_RAISE(const auto snapshot,
@@ -66,8 +86,9 @@ Status CheckRestores(const Client& client, const TableDescription& table,
                      const std::vector<RestoredExport>& exports, const InputOptions& options,
                      size_t saved_file_count) {
   ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema.dump()));
-  // Of the earlier exports. An empty selection stands for all keys.
-  std::set<ExportSelection> restored_ranges;
+  // Of the earlier exports.
+  std::vector<KeyRange> restored_ranges;
+  std::vector<std::string> restored_key_columns;
   size_t restored_part_count = 0;
   for (const RestoredExport& restored : exports) {
     ARROW_RETURN_NOT_OK(CheckSchemas(restored, table, schema, options));
@@ -75,16 +96,21 @@ Status CheckRestores(const Client& client, const TableDescription& table,
     restored_part_count += restored.part_count;
     ARROW_ASSIGN_OR_RAISE(const bool is_keyed, IsKeyedByPartition(restored, schema, options));
     if (is_keyed) continue;
-    ExportSelection range = restored.selection;
-    range.erase("columns");
-    const bool overlaps = (range.empty() && !restored_ranges.empty()) ||
-                          restored_ranges.contains({}) || !restored_ranges.insert(range).second;
+    ARROW_ASSIGN_OR_RAISE(const KeyRange keys, ParseKeyRange(restored));
+    ARROW_ASSIGN_OR_RAISE(const auto key_columns, FormatKeyColumns(restored));
+    const bool overlaps = std::ranges::any_of(restored_ranges, [&](const KeyRange& earlier_keys) {
+      return key_columns != restored_key_columns || !earlier_keys.Intersect(keys).IsEmpty();
+    });
+    restored_ranges.push_back(keys);
+    restored_key_columns = key_columns;
     if (follows_other_files || overlaps) {
       return Status::Invalid("the export '", restored.directory,
                              "' would be merged with the records of the files before it", kRemedy);
     }
     // The earlier run has made this check before it saved a file.
     if (saved_file_count > 0) continue;
+    ExportSelection range = restored.selection;
+    range.erase("columns");
     if (restored.schema["key"] != table.schema["key"]) range.clear();
     ARROW_ASSIGN_OR_RAISE(const bool has_records, HasRecords(client, table.name, range));
     if (!has_records) continue;

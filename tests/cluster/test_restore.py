@@ -141,3 +141,17 @@ def test_restore_of_a_range_needs_only_that_range_to_be_empty(cluster, client, t
     client.submit(table, rows[:1].append_column("op", [["delete"]]))
     cluster.run(*restore)
     assert _read_table(cluster, table, tmp_path / "restored") == rows.to_pydict()
+
+
+def test_restore_of_overlapping_ranges_is_refused(cluster, client, table, tmp_path):
+    rows, copy = pa.table({"id": range(6)}), f"{table}_copy"
+    client.create_table(table, rows.schema, ["id"])
+    client.submit(table, rows)
+    for name, begin, end in ("low", 0, 3), ("middle", 2, 4), ("high", 3, 10):
+        bounds = (f"--range=id={begin}", f"--range=end_id={end}")
+        cluster.run("export", table, *bounds, "--output", tmp_path / name)
+    for name in "low", "high":
+        arguments = ("submit", copy, tmp_path / name, tmp_path / "middle")
+        assert "would be merged" in cluster.run(*arguments, expected_exit_code=2).stderr
+    cluster.run("submit", copy, tmp_path / "high", tmp_path / "low")
+    assert _read_table(cluster, copy, tmp_path / "restored") == rows.to_pydict()
