@@ -377,6 +377,7 @@ struct ParquetFile {
   parquet::ReaderProperties file_properties;
   parquet::ArrowReaderProperties arrow_properties;
   std::shared_ptr<parquet::FileMetaData> metadata;
+  std::vector<std::string> ignored_columns;
 };
 
 std::vector<FileSplit> SplitRowGroups(const ParquetFile& file, uint64_t byte_count);
@@ -392,7 +393,7 @@ Result<std::unique_ptr<BlockReader>> OpenRowGroups(
                                       std::ranges::to<std::vector>(std::views::iota(begin, end))));
   return ColumnarReader::Make(
       reader->schema(),
-      [reader, quirks = ParquetWriterQuirks(file.metadata)] {
+      [reader, quirks = ParquetWriterQuirks(file.metadata, file.ignored_columns)] {
         return quirks.CheckRows(reader->Next());
       },
       [&] { return file.metadata->num_rows(); }, std::bind_front(SplitRowGroups, file),
@@ -420,8 +421,10 @@ std::vector<FileSplit> SplitRowGroups(const ParquetFile& file, uint64_t byte_cou
 }  // namespace
 
 Result<std::unique_ptr<BlockReader>> OpenParquetReader(
-    const std::shared_ptr<arrow::io::RandomAccessFile>& contents) {
+    const std::shared_ptr<arrow::io::RandomAccessFile>& contents,
+    const std::vector<std::string>& ignored_columns) {
   ParquetFile file;
+  file.ignored_columns = ignored_columns;
   file.file_properties.enable_buffered_stream();
   file.file_properties.set_buffer_size(64 * kKiB);
   file.file_properties.set_page_checksum_verification(true);

@@ -125,15 +125,19 @@ bool IsTitle(std::span<const HeaderCandidate> lines, const HeaderCandidate& head
   const HeaderCandidate& line = lines.front();
   if (line.nonempty_name_count == 0) return true;
   const std::string& label = *std::ranges::find_if_not(line.names, &std::string::empty);
-  // The second is an identifier, such as A17 or #17.
-  if (IsNumberOrTime(label) || (line.nonempty_name_count > 1 && !label.contains(' ') &&
-                                std::ranges::any_of(label, IsDigit))) {
-    return false;
-  }
+  if (IsNumberOrTime(label)) return false;
+  const bool is_comment = label.starts_with('#') && !IsDigit(label[1]);
   const bool is_prose = line.padded_name_count + 1 == line.nonempty_name_count &&
                         (line.padded_name_count == 0 || header.padded_name_count == 0);
+  // Such as "Total: 1,234" above a header with semicolons.
+  const bool is_split_within_value =
+      line.delimiter != header.delimiter &&
+      label.find_first_of(std::string(" :") + header.delimiter) != std::string::npos;
+  if (is_comment || is_prose || is_split_within_value) return true;
+  // An identifier, such as A17 or #17.
+  if (!label.contains(' ') && std::ranges::any_of(label, IsDigit)) return false;
   // Without an empty line below it, "Currency;EUR" is as likely a row.
-  return is_prose || label.starts_with('#') || IsSeparatedFromHeader(lines, header);
+  return IsSeparatedFromHeader(lines, header);
 }
 
 // `lines` have one delimiter.

@@ -80,7 +80,8 @@ class RowParser {
       : header_(std::move(header)),
         is_last_column_nullable_(header_.names.size() > header_.required_field_count ||
                                  options.is_nullable(header_.names)),
-        keeps_empty_rows_(options.keeps_empty_rows),
+        keeps_empty_rows_(options.keeps_empty_rows &&
+                          (header_.names.size() > 1 || !options.stated_types.empty())),
         stated_types_(options.stated_types),
         quotes_every_field_(header_.quoted_name_count == header_.names.size()) {}
 

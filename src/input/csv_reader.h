@@ -19,6 +19,7 @@ struct CsvOptions {
   std::vector<std::string> expected_names;
   LastColumnPredicate is_nullable;
   // Whether a line of only delimiters and white space is a row if it has the header's field count.
+  // With one column that is an empty line, which is a row only if there are `stated_types`.
   bool keeps_empty_rows = false;
   // Whether a last line without a line end is invalid, because its producer may have failed.
   bool is_piped = false;

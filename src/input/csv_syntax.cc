@@ -78,18 +78,24 @@ bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_
 }
 
 // Whether each of `lines`, which hold the quoted `value`, has exactly `field_count` fields if
-// quotes are ordinary characters. Prose has a space or a line end after each delimiter.
+// quotes are ordinary characters, and starts like the first. Prose has a space or a line end after
+// each delimiter, except for the comma within a number.
 bool SplitsIntoExactRows(std::string_view lines, std::string_view value, char delimiter,
                          size_t field_count) {
   const auto is_bare_delimiter = [&](const auto& characters) {
-    const auto [first, second] = characters;
-    return first == delimiter && second != ' ' && !IsLineEnd(second);
+    const auto [previous, current, next] = characters;
+    return current == delimiter && next != ' ' && !IsLineEnd(next) &&
+           (current != ',' || !IsDigit(previous) || !IsDigit(next));
   };
-  if (std::ranges::count_if(std::views::pairwise(value), is_bare_delimiter) < 2) return false;
+  if (std::ranges::count_if(std::views::adjacent<3>(value), is_bare_delimiter) < 2) return false;
+  const auto has_digit_in_first_field = [&](std::string_view line) {
+    return std::ranges::any_of(line.substr(0, line.find(delimiter)), IsDigit);
+  };
+  const bool expects_digit = has_digit_in_first_field(lines);
   while (!lines.empty()) {
     const std::string_view line = TakeWhile(lines, std::not_fn(IsLineEnd));
     TakeWhile(lines, IsLineEnd);
-    if (line.starts_with(delimiter) ||
+    if (line.starts_with(delimiter) || has_digit_in_first_field(line) != expects_digit ||
         std::cmp_not_equal(std::ranges::count(line, delimiter) + 1, field_count)) {
       return false;
     }

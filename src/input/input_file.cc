@@ -93,17 +93,17 @@ Status CheckIsText(std::string_view sample) {
 
 Result<std::unique_ptr<BlockReader>> OpenByContent(const FilePointer& file,
                                                    const CsvOptions& csv_options,
-                                                   arrow::MemoryPool* ipc_pool) {
+                                                   const InputOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Bytes magic, file->ReadAt(0, 8));
   ARROW_ASSIGN_OR_RAISE(const bool is_parquet, IsParquet(*file, ViewBytes(magic)));
-  if (is_parquet) return OpenParquetReader(file);
-  if (ViewBytes(magic).starts_with("ARROW1\0"sv)) return OpenIpcFileReader(file, ipc_pool);
+  if (is_parquet) return OpenParquetReader(file, options.ignored_columns);
+  if (ViewBytes(magic).starts_with("ARROW1\0"sv)) return OpenIpcFileReader(file, options.ipc_pool);
 
   ARROW_ASSIGN_OR_RAISE(StreamPointer stream, OpenDecompressed(file));
   ARROW_ASSIGN_OR_RAISE(const Bytes sample_bytes, stream->Read(kSampleBytes));
   ARROW_ASSIGN_OR_RAISE(stream, OpenDecompressed(file));
   std::string_view sample = ViewBytes(sample_bytes);
-  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(file, ipc_pool);
+  if (sample.starts_with("\xff\xff\xff\xff")) return OpenIpcStreamReader(file, options.ipc_pool);
   if (constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv; sample.starts_with(kByteOrderMark)) {
     ARROW_RETURN_NOT_OK(stream->Advance(kByteOrderMark.size()));
     sample.remove_prefix(kByteOrderMark.size());
@@ -177,7 +177,7 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
                           .keeps_empty_rows = options_.keeps_empty_rows,
                           .is_piped = is_piped_,
                           .stated_types = stated_types_},
-                         options_.ipc_pool);
+                         options_);
   };
   auto reader = open_reader();
   if (!reader.ok()) return Status::Invalid(reader.status().message());

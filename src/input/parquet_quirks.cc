@@ -10,6 +10,8 @@
 #include <parquet/metadata.h>
 #include <parquet/schema.h>
 
+#include "input/column_names.h"
+
 namespace buftree {
 namespace {
 
@@ -50,8 +52,9 @@ bool Has32BitDeltas(const parquet::FileMetaData& metadata) {
 
 }  // namespace
 
-ParquetWriterQuirks::ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata)
-    : metadata_(std::move(metadata)) {
+ParquetWriterQuirks::ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata,
+                                         std::vector<std::string> ignored_columns)
+    : metadata_(std::move(metadata)), ignored_columns_(std::move(ignored_columns)) {
   const auto& footer = metadata_->key_value_metadata();
   if (footer == nullptr) return;
   const std::string spark_version = footer->Get("org.apache.spark.version").ValueOr("");
@@ -78,8 +81,13 @@ Result<std::shared_ptr<arrow::RecordBatch>> ParquetWriterQuirks::CheckRows(
         "Arrow cannot decode, so write the file without that option");
   }
   if (!has_hybrid_timestamps_ || !rows.ok() || *rows == nullptr) return rows;
+  const auto has_column = [&](const std::string& name) {
+    return (*rows)->schema()->GetFieldIndex(name) >= 0;
+  };
   for (int index = 0; index < (*rows)->num_columns(); ++index) {
     if (!HasAmbiguousTime(*(*rows)->column_data(index))) continue;
+    if (FindOptionName(TrimSpace((*rows)->column_name(index)), ignored_columns_, has_column))
+      continue;
     return Status::Invalid(
         "column '", (*rows)->column_name(index),
         "' has a date before 1582-10-15 or a timestamp before 1900, which would change, because "

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <vector>
 
 #include <arrow/type_fwd.h>
 #include <parquet/type_fwd.h>
@@ -12,7 +14,9 @@ namespace buftree {
 // Where the program that wrote a Parquet file departs from what Arrow's reader assumes.
 class ParquetWriterQuirks {
  public:
-  explicit ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata);
+  // The values of `ignored_columns` are not checked.
+  ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata,
+                      std::vector<std::string> ignored_columns);
 
   // Returns `rows` of the file, or Invalid if one of their dates or timestamps means another one in
   // the writer's calendar. Adds the likely cause to an error in `rows`.
@@ -23,6 +27,7 @@ class ParquetWriterQuirks {
   bool HasAmbiguousTime(const arrow::ArrayData& values) const;
 
   std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::vector<std::string> ignored_columns_;
   // Whether these are in the hybrid Julian and Gregorian calendar.
   bool has_hybrid_dates_ = false;
   bool has_hybrid_timestamps_ = false;

@@ -50,6 +50,25 @@ arrow::csv::WriteOptions ChooseCsvOptions(const arrow::Schema& schema) {
   return options;
 }
 
+// Most readers skip empty lines. So the null of a single column is "", unless that is a value.
+Status WriteCsvRows(const arrow::RecordBatch& rows, arrow::ipc::RecordBatchWriter& writer,
+                    arrow::io::OutputStream& output) {
+  const std::shared_ptr<arrow::Array> column = rows.column(0);
+  if (rows.num_columns() > 1 || arrow::is_base_binary_like(column->type_id())) {
+    return writer.WriteRecordBatch(rows);
+  }
+  int64_t first_row = 0;
+  for (int64_t row = 0; row < rows.num_rows(); ++row) {
+    if (column->IsValid(row)) continue;
+    if (row > first_row) {
+      ARROW_RETURN_NOT_OK(writer.WriteRecordBatch(*rows.Slice(first_row, row - first_row)));
+    }
+    ARROW_RETURN_NOT_OK(output.Write("\"\"\n"));
+    first_row = row + 1;
+  }
+  return writer.WriteRecordBatch(*rows.Slice(first_row));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<PartWriter>> PartWriter::Create(const std::filesystem::path& path,
@@ -81,7 +100,7 @@ Status PartWriter::WriteRows(const arrow::RecordBatch& rows) {
   description_.row_count += rows.num_rows();
   if (path_.extension() != ".csv") return AddPathToError(writer_->WriteRecordBatch(rows));
   ARROW_ASSIGN_OR_RAISE(const auto csv_rows, PrepareCsvRows(rows));
-  return AddPathToError(writer_->WriteRecordBatch(*csv_rows));
+  return AddPathToError(WriteCsvRows(*csv_rows, *writer_, *output_));
 }
 
 Result<std::unique_ptr<AtomicFile>> PartWriter::Finish() {

@@ -43,7 +43,8 @@ def test_part_is_read_with_the_types_of_its_manifest(tmp_path: Path, columns: di
     "columns",
     [
         {"id": [1, None, None]},
-        {"id": ["", "a", None, None]},
+        {"id": [date(2024, 1, 31), None]},
+        {"id": [True, None]},
         {"id": ["a", None, None], "note": ["", None, "b"]},
         {"id": ["a", None], "count": pa.nulls(2, pa.int64())},
         {"id": ["a", None, None, None, None], "count": [1, None, 3, None, 4]},
@@ -57,6 +58,13 @@ def test_rows_of_only_nulls_are_read_back(
         path = path.rename(tmp_path / "rows.csv")
     rows = pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet"))
     assert rows.to_pydict() == pa.table(columns).to_pydict()
+
+
+@pytest.mark.parametrize("keys", [pa.array(["", "a", None, None]), pa.nulls(2, pa.int64())])
+def test_manifest_identifies_the_nulls_of_a_single_column(tmp_path: Path, keys: pa.Array) -> None:
+    rows = pa.table({"id": keys})
+    path = _write_csv_part(tmp_path, rows)
+    assert pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet")) == rows
 
 
 def test_truncated_part_is_refused(tmp_path: Path) -> None:

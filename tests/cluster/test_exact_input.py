@@ -393,6 +393,14 @@ def test_times_that_differ_in_the_legacy_calendar_are_refused(tmp_path, footer):
         assert rows["v"].to_pylist() == [early_value, late_value]
 
 
+def test_legacy_calendar_of_an_ignored_column_is_accepted(tmp_path):
+    rows = pa.table({"k": [1], "day": [date.min]}, metadata={"org.apache.spark.version": "2.4.8"})
+    pq.write_table(rows, tmp_path / "in.parquet")
+    options = ("--key=k", "--ignore-column=day", "--output", tmp_path / "sorted")
+    run_buftree("sort", tmp_path / "in.parquet", *options)
+    assert pq.read_table(tmp_path / "sorted").to_pydict() == {"k": [1]}
+
+
 def test_error_for_32_bit_deltas_of_duckdb_names_the_option(tmp_path):
     query = "SELECT k, (hash(k) >> 32)::UINTEGER AS address FROM range(5000) keys(k)"
     duckdb.connect().execute(f"COPY ({query}) TO '{tmp_path}/in.parquet' (PARQUET_VERSION V2)")

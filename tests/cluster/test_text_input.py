@@ -245,6 +245,8 @@ def test_rows_above_the_header_are_not_titles(command):
         "1;Ann\n",
         "1\n2\n",
         "A17,shop\n\n",
+        "A17;shop\n",
+        "#17,shop\n",
         "Ann,shop\nBob,cafe\n",
         "31.01.2024,12:00\n\n",
     ):
@@ -260,6 +262,29 @@ def test_titles_are_skipped(command):
         "Payments,,\n,,\n",
     ):
         assert command.read(titles + "id,note,amount\n3,a,4\n")["id"] == [3], titles
+
+
+def test_titles_with_another_delimiter_are_skipped(command):
+    for title in (
+        "Saldo: 1.234,56 EUR",
+        "Saldo;1.234,56\n",
+        "Total: 1,234 rows",
+        "Q1, 2024",
+        "FY2024 | Payments",
+        "#v2,exported",
+        "#v2;exported",
+    ):
+        assert command.read(f"{title}\nid;note;amount\n3;a;4\n")["id"] == [3], title
+
+
+def test_two_line_values_with_commas_are_not_stray_quotes(command):
+    for note in "Paid 1,200 EUR\nrest 3,400 EUR", "1,5 kg\n2,5 kg", "red,green\nblue,black":
+        assert command.read(f'id,note,amount\n1,"{note}",4\n')["note"] == [note]
+
+
+def test_empty_lines_of_a_single_column_are_skipped(command):
+    for text in "id\n1\n2\n\n\n", "id\r\r\n1\r\r\n2\r\r\n", "id\n1\n\n2\n \n":
+        assert command.read(text)["id"] == [1, 2], text
 
 
 def test_an_ignored_column_does_not_decide_the_separator(command):
