@@ -12,7 +12,7 @@ The constraint is that ordinary files must still load without an option.
 |---|---|---|
 | A delete by the `float64` of 2^53 + 1 removed the record 2^53 | A float from the end of its exact integers fits no integer or decimal column. Its usual text fits no integer column | Checking only keys: a rounded value is wrong too. Refusing every float whose spacing exceeds a decimal's unit: 0.1 would not fit `decimal(38,18)` |
 | Sorting a CSV part again turned `"10"`, `"NA"`, `"1.50"` into `10.00`, null, `1.50` | The manifest's types replace inference | Taking quotes for a string type: writers also quote formatted amounts, which would then sort as text. Converting the part to typed columns at once: a text column of `1.200` would ignore `--decimal-separator` |
-| `hour=10` was applied before `hour=8` | Each directory is ordered by its numbers or dates, or else with digit runs by value | Digit runs by value everywhere: it puts `1.5` before `1.25`, `-2` before `-10`, and the hexadecimal `001a` before `0019` |
+| `hour=10` was applied before `hour=8` | Each directory is ordered by its numbers or dates, and names that differ in one counter by its value. Other names keep text order | Digit runs by value everywhere: it puts `1.5` before `1.25`, `-2` before `-10`, and the hexadecimal `001a` before `0019`. The first fix did that whenever a directory's names differed in length, and so reordered fractions of seconds, ULIDs and `202401311200` |
 | A partition of a Delta table was loaded with its removed files | Every ancestor of every file's real path is checked for the log of a table format | Reading the logs: five formats, with checkpoints and deletion vectors |
 | Rows above a wider header were skipped as titles | The default is reversed: a line is skipped only if it has a form of a title | A third rule for what looks like a row |
 | An ignored column of `3.5` made `1.200` 1.2 | An ignored column counts as a string column: it can raise a doubt, and remove none | Not surveying it: its `0,5` would no longer cause a refusal |
@@ -27,13 +27,17 @@ change its meaning in a part with commas, and so would `""` from a file that quo
 
 [bugs/csv-row-of-nulls.md](bugs/csv-row-of-nulls.md) has the row of only nulls.
 
+The first version of these checks refused valid files: `Total: 1,234 rows` above a header with semicolons, the value
+`"Paid 1,200 EUR\nrest 3,400 EUR"`, a single `d=01-02-2024` directory, and a legacy date in an ignored column.
+It also compared the ranges of exports only for equality; they are now intersected as encoded keys.
+
 ## What remains
 
 - A pipe that ends between two lines equals a complete one.
 - `Ann,shop`, an empty line and then a wider header equal the title `Currency,EUR`.
 - Stray quotes around two or three lines, in a file that has other quoted values, are valid RFC 4180.
 - A CSV part without its manifest has inferred types.
-- Exports of different but overlapping ranges in one command are not compared with each other.
+- A counter after a digit and a point, as in `2024-01-31.10`, equals a fraction and keeps text order.
 
 ## Cost
 
