@@ -15,11 +15,14 @@
 #include "cli/common_options.h"
 #include "cli/text_table.h"
 #include "cluster/control_recovery.h"
+#include "cluster/local_cluster.h"
 #include "cluster/rolling_restart.h"
+#include "cluster/server_process.h"
 #include "console/command.h"
 #include "deploy/deployment.h"
 #include "deploy/machine_control.h"
 #include "deploy/systemd_units.h"
+#include "os/files.h"
 
 namespace buftree {
 namespace {
@@ -62,11 +65,25 @@ Status PrintGateways(const Deployment& deployment, const DeployOptions&) {
   return Status::OK();
 }
 
+// Returns an empty string unless `machine` has a coordinator that has no etcd directory.
+std::string FormatInitAdvice(const Machine& machine, const DeployOptions& options) {
+  const auto is_new_coordinator = [](const DeployedProcess& process) {
+    return process.role == "coordinator" && !PathExists(process.data_directory / "etcd");
+  };
+  if (std::ranges::none_of(machine.processes, is_new_coordinator)) return "";
+  return fmt::format(
+      "If this is a new cluster, start all machines, and then run once: buftree cluster init "
+      "--file {} --machine {}\n",
+      options.file.string(), machine.name);
+}
+
 Status RunStart(const Deployment& deployment, const DeployOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Machine* machine, deployment.FindMachine(options.machine));
+  const std::string advice = FormatInitAdvice(*machine, options);
   ARROW_ASSIGN_OR_RAISE(const auto names, StartMachine(deployment, *machine));
   for (const std::string& name : names) std::cout << "Started " << name << '\n';
   if (names.empty()) std::cout << "Every process of " << machine->name << " is running\n";
+  std::cout << advice;
   return Status::OK();
 }
 
@@ -82,6 +99,7 @@ Status RunSystemd(const Deployment& deployment, const DeployOptions& options) {
                         WriteSystemdUnits(deployment, *machine, options.output_directory));
   for (const std::string& change : changes) std::cout << change << '\n';
   if (changes.empty()) std::cout << "The units of " << machine->name << " are up to date\n";
+  std::cout << FormatInitAdvice(*machine, options);
   return Status::OK();
 }
 
@@ -132,18 +150,83 @@ Status RunRestart(const Deployment& deployment, const DeployOptions& options) {
   return RunRollingRestart(client, steps, restart, options.restart);
 }
 
-Status RunRecover(const Deployment& deployment, const DeployOptions& options) {
+Result<CoordinatorAccess> GetCoordinatorAccess(const Deployment& deployment,
+                                               const std::string& machine_name) {
   std::string credentials = deployment.credentials_pattern;
   if (!credentials.empty()) {
-    ARROW_ASSIGN_OR_RAISE(const Machine* machine, deployment.FindMachine(options.machine));
+    ARROW_ASSIGN_OR_RAISE(const Machine* machine, deployment.FindMachine(machine_name));
     credentials = SubstituteMachine(credentials, machine->name);
   }
-  return RecoverControlLog(deployment.coordinator_addresses, credentials, options.recover);
+  return CoordinatorAccess{deployment.coordinator_addresses, credentials};
+}
+
+Status RunRecover(const Deployment& deployment, const DeployOptions& options) {
+  ARROW_ASSIGN_OR_RAISE(const auto coordinators, GetCoordinatorAccess(deployment, options.machine));
+  return RecoverControlLog(coordinators, options.recover);
+}
+
+// One of `file`, `coordinators` and `directory` names the cluster.
+struct InitOptions {
+  std::filesystem::path file;
+  std::string machine;
+  CoordinatorAccess coordinators;
+  std::filesystem::path directory;
+  Duration timeout = std::chrono::minutes(2);
+};
+
+Status RunInit(InitOptions options) {
+  if (options.directory.empty() && options.coordinators.addresses.empty()) {
+    ARROW_ASSIGN_OR_RAISE(const Deployment deployment, ReadDeployment(options.file));
+    ARROW_ASSIGN_OR_RAISE(options.coordinators, GetCoordinatorAccess(deployment, options.machine));
+  }
+  ARROW_RETURN_NOT_OK(options.directory.empty()
+                          ? InitializeCluster(options.coordinators, options.timeout)
+                          : InitializeLocalCluster(options.directory, options.timeout));
+  std::cout << "Created a new, empty cluster\n";
+  return Status::OK();
+}
+
+void AddInitCommand(CLI::App& cluster_group) {
+  auto options = std::make_shared<InitOptions>();
+  CLI::App& command =
+      AddCommand(cluster_group, "init",
+                 "Create a new, empty cluster, once, after the first start of its coordinators",
+                 "buftree cluster init --file /etc/buftree/cluster.toml\n"
+                 "buftree cluster init --coordinators db0:7000,db1:7000,db2:7000 --credentials "
+                 "/etc/buftree/db0",
+                 [options] { return RunInit(*options); });
+  CLI::App* target = command.add_option_group("Cluster")->require_option(1);
+  CLI::Option* file = target->add_option("--file", options->file, "The cluster file of `deploy`")
+                          ->type_name("FILE");
+  CLI::Option* addresses =
+      target
+          ->add_option("--coordinators", options->coordinators.addresses,
+                       "The addresses of all coordinators, separated by commas")
+          ->delimiter(',')
+          ->check(MakeAddressValidator())
+          ->type_name("HOST:PORT");
+  target
+      ->add_option("--dir", options->directory,
+                   "The directory of a local cluster whose data directories were deleted")
+      ->type_name("DIR");
+  command
+      .add_option("--machine", options->machine,
+                  "This machine's name in the file; by default its host name")
+      ->type_name("NAME")
+      ->needs(file);
+  command
+      .add_option("--credentials", options->coordinators.credentials_directory,
+                  "Use TLS, with this host directory of `buftree credentials`")
+      ->type_name("DIR")
+      ->needs(addresses);
+  AddDurationOption(command, "--timeout", options->timeout, "How long to wait for the coordinators")
+      ->default_str("2m");
 }
 
 }  // namespace
 
 void AddDeployCommands(CLI::App& app) {
+  AddInitCommand(*app.get_subcommand("cluster"));
   CLI::App& group =
       AddCommandGroup(app, "deploy", "Run a cluster of several machines from one TOML file");
   auto options = std::make_shared<DeployOptions>();

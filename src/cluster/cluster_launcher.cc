@@ -6,7 +6,6 @@
 
 #include "client/client.h"
 #include "cluster/cluster_health.h"
-#include "cluster/control_recovery.h"
 #include "cluster/local_process.h"
 #include "cluster/rolling_restart.h"
 #include "console/progress_bar.h"
@@ -38,6 +37,11 @@ struct Obstacle {
   // Waiting does not remove it.
   bool is_permanent = false;
 };
+
+std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory) {
+  if (!IsSecureCluster(cluster_directory)) return {};
+  return GetHostDirectory(GetCredentialsDirectory(cluster_directory), kDefaultHostName);
+}
 
 class ClusterLauncher {
  public:
@@ -123,6 +127,7 @@ class ClusterLauncher {
   Status StartMissingProcesses() {
     for (TrackedProcess& tracked : processes_) {
       if (tracked.handle && !tracked.handle->HasExited()) continue;
+      if (needs_init_ && tracked.process.role != "coordinator") continue;
       if (tracked.is_started_here) {
         return Status::IOError(tracked.process.GetName(), " exited while starting",
                                QuoteLog(options_.directory, tracked.process));
@@ -150,20 +155,24 @@ class ClusterLauncher {
         {.executable = options_.executable, .dies_with_parent = options_.dies_with_parent});
   }
 
+  Status InitializeNewCluster() {
+    const Status status =
+        InitializeCluster(GetCoordinatorAccess(options_.directory, config_), /*timeout=*/{});
+    // Invalid means that an earlier attempt has succeeded.
+    if (!status.IsInvalid()) ARROW_RETURN_NOT_OK(status);
+    ARROW_RETURN_NOT_OK(RemovePath(options_.directory / kInitMarkerFileName));
+    needs_init_ = false;
+    return Status::OK();
+  }
+
   std::optional<Obstacle> FindObstacle() {
     const LocalProcess* coordinator = &processes_.front().process;
+    if (needs_init_) {
+      const Status status = InitializeNewCluster();
+      return Obstacle{status.ok() ? "no node is up" : "init: " + status.message(), coordinator};
+    }
     const Status etcd_status = supervisors_.CheckAllVote();
     if (!etcd_status.ok()) return Obstacle{"etcd: " + etcd_status.message(), coordinator};
-    if (needs_initialization_) {
-      const auto addresses = GetCoordinatorAddresses(config_) |
-                             std::views::transform(&HostPort::ToString) |
-                             std::ranges::to<std::vector>();
-      const Status init_status =
-          InitializeCluster(addresses, FindHostCredentials(options_.directory), /*timeout=*/{});
-      // An attempt whose response was lost may have succeeded.
-      needs_initialization_ = !init_status.ok() && !init_status.IsInvalid();
-      if (needs_initialization_) return Obstacle{"init: " + init_status.message(), coordinator};
-    }
     const Result<nlohmann::json> status = client_.GetStatus();
     if (!status.ok()) return Obstacle{"status: " + status.status().message(), coordinator};
     if (status->at("is_halted") == true) {
@@ -191,7 +200,7 @@ class ClusterLauncher {
   const Client client_;
   SupervisorClient supervisors_;
   std::vector<TrackedProcess> processes_;
-  bool needs_initialization_ = options_.initializes_cluster;
+  bool needs_init_ = PathExists(options_.directory / kInitMarkerFileName);
 };
 
 Status StopGateways(const std::filesystem::path& directory) {
@@ -250,9 +259,11 @@ Result<std::filesystem::path> ReadLastDirectory(ClusterConfig config,
   return directory;
 }
 
-std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory) {
-  if (!IsSecureCluster(cluster_directory)) return {};
-  return GetHostDirectory(GetCredentialsDirectory(cluster_directory), kDefaultHostName);
+CoordinatorAccess GetCoordinatorAccess(const std::filesystem::path& cluster_directory,
+                                       const ClusterConfig& config) {
+  return {GetCoordinatorAddresses(config) | std::views::transform(&HostPort::ToString) |
+              std::ranges::to<std::vector>(),
+          FindHostCredentials(cluster_directory)};
 }
 
 Status RestartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options,

@@ -2,10 +2,16 @@
 
 #include "base/status.h"
 #include "cluster/cluster_config.h"
+#include "cluster/control_recovery.h"
 #include "cluster/local_cluster.h"
 #include "cluster/rolling_restart.h"
 
 namespace buftree {
+
+// Exists from the creation of a cluster's directory until LaunchCluster has initialized the
+// cluster. No node or gateway starts before that, so a directory with this file has never held
+// data.
+constexpr char kInitMarkerFileName[] = "NEEDS_INIT";
 
 // Starts the processes of `config` that are not running, and waits until the cluster is ready.
 // REQUIRES: options.directory is canonical and locked, and options.executable is set.
@@ -19,8 +25,8 @@ Status StartClusterProcesses(const ClusterConfig& config, const LocalClusterOpti
 Result<std::filesystem::path> ReadLastDirectory(ClusterConfig config,
                                                 const LocalClusterOptions& options);
 
-// Returns the directory of the processes' credentials, or an empty path without TLS.
-std::filesystem::path FindHostCredentials(const std::filesystem::path& cluster_directory);
+CoordinatorAccess GetCoordinatorAccess(const std::filesystem::path& cluster_directory,
+                                       const ClusterConfig& config);
 
 // Stops the processes with these names, and then does as LaunchCluster. REQUIRES: as above.
 Status RestartClusterProcesses(const ClusterConfig& config, const LocalClusterOptions& options,

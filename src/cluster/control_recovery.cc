@@ -4,6 +4,7 @@
 #include <iostream>
 #include <optional>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
@@ -34,7 +35,12 @@ Result<T> CallCoordinators(const std::filesystem::path& credentials_directory,
     ARROW_ASSIGN_OR_RAISE(const auto credentials, HostCredentials::Load(credentials_directory));
     ARROW_ASSIGN_OR_RAISE(network.tls, MakeTlsContext(credentials, TlsPeers::kProcesses));
   }
-  std::signal(SIGPIPE, SIG_IGN);
+  // A command with a temporary cluster continues after the call.
+  const absl::Cleanup restore_settings = [handler = std::signal(SIGPIPE, SIG_IGN),
+                                          level = spdlog::get_level()] {
+    std::signal(SIGPIPE, handler);
+    spdlog::set_level(level);
+  };
   // The transport would log the connection failures of coordinators that are starting.
   spdlog::set_level(spdlog::level::off);
   AsioRuntime runtime;
@@ -83,30 +89,28 @@ void AddRecoverOptions(CLI::App& command, RecoverOptions& options) {
       ->default_str("2m");
 }
 
-Status RecoverControlLog(const std::vector<std::string>& coordinator_addresses,
-                         const std::filesystem::path& credentials_directory,
-                         const RecoverOptions& options) {
+Status RecoverControlLog(const CoordinatorAccess& coordinators, const RecoverOptions& options) {
   const auto recover = [&](Rpc& rpc) -> Task<Result<Response>> {
     const auto progress = std::make_shared<ProgressBar>("Recovering");
-    return RequestRecovery(rpc, coordinator_addresses, options.allows_missing_hosts,
+    return RequestRecovery(rpc, coordinators.addresses, options.allows_missing_hosts,
                            options.timeout, [progress](const Status& reason) {
                              progress->SetProgress(std::nullopt, reason.message());
                            });
   };
   ARROW_ASSIGN_OR_RAISE(const Response response,
-                        CallCoordinators<Response>(credentials_directory, recover));
+                        CallCoordinators<Response>(coordinators.credentials_directory, recover));
   PrintRecovery(response, options.prints_json);
   // The caller may go on to start processes.
   std::cout.flush();
   return Status::OK();
 }
 
-Status InitializeCluster(const std::vector<std::string>& coordinator_addresses,
-                         const std::filesystem::path& credentials_directory, Duration timeout) {
+Status InitializeCluster(const CoordinatorAccess& coordinators, Duration timeout) {
   const auto create = [&](Rpc& rpc) {
-    return RequestClusterCreation(rpc, coordinator_addresses, timeout, [](const Status&) {});
+    return RequestClusterCreation(rpc, coordinators.addresses, timeout, [](const Status&) {});
   };
-  return CallCoordinators<wire::CreateCluster::Response>(credentials_directory, create).status();
+  return CallCoordinators<wire::CreateCluster::Response>(coordinators.credentials_directory, create)
+      .status();
 }
 
 }  // namespace buftree

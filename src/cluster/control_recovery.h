@@ -10,9 +10,15 @@
 #include "base/runtime.h"
 #include "base/status.h"
 
-// What `cluster recover` and `deploy recover` share.
+// The operator's requests that end a halt: `cluster init`, `cluster recover` and `deploy recover`.
 
 namespace buftree {
+
+struct CoordinatorAccess {
+  std::vector<std::string> addresses;
+  // A host's, or empty without TLS.
+  std::filesystem::path credentials_directory;
+};
 
 struct RecoverOptions {
   bool allows_missing_hosts = false;
@@ -24,15 +30,11 @@ struct RecoverOptions {
 void AddRecoverOptions(CLI::App& command, RecoverOptions& options);
 
 // Has the coordinators rebuild a lost control log from the nodes' backup, and prints the outcome.
-// `credentials_directory` is a host's, or empty without TLS. Returns Status::Invalid, and changes
-// nothing, if the log is intact.
-Status RecoverControlLog(const std::vector<std::string>& coordinator_addresses,
-                         const std::filesystem::path& credentials_directory,
-                         const RecoverOptions& options);
+// Returns Status::Invalid, and changes nothing, if the log is intact.
+Status RecoverControlLog(const CoordinatorAccess& coordinators, const RecoverOptions& options);
 
 // Has the coordinators create a cluster in their empty store. Returns Status::Invalid, and changes
 // nothing, if there is one already.
-Status InitializeCluster(const std::vector<std::string>& coordinator_addresses,
-                         const std::filesystem::path& credentials_directory, Duration timeout);
+Status InitializeCluster(const CoordinatorAccess& coordinators, Duration timeout);
 
 }  // namespace buftree

@@ -126,17 +126,19 @@ Status CreateCredentials(const std::filesystem::path& directory) {
 }  // namespace
 
 Result<std::vector<std::string>> StartLocalCluster(const LocalClusterOptions& options) {
-  ARROW_ASSIGN_OR_RAISE(LocalClusterOptions resolved, ResolvePaths(options));
+  ARROW_ASSIGN_OR_RAISE(const LocalClusterOptions resolved, ResolvePaths(options));
   // Invalid options must not leave a new directory behind.
   if (!PathExists(resolved.directory)) {
     ARROW_RETURN_NOT_OK(ApplyClusterOptions(std::nullopt, resolved));
     ARROW_RETURN_NOT_OK(CreateDirectory(resolved.directory));
   }
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
-  resolved.initializes_cluster = !PathExists(resolved.directory / kClusterConfigFileName);
   ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
   if (options.is_secure && !IsSecureCluster(resolved.directory)) {
     ARROW_RETURN_NOT_OK(CreateCredentials(resolved.directory));
+  }
+  if (!PathExists(resolved.directory / kClusterConfigFileName)) {
+    ARROW_RETURN_NOT_OK(ReplaceFile(resolved.directory / kInitMarkerFileName, ""));
   }
   ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved, config));
   ARROW_RETURN_NOT_OK(LaunchCluster(config, resolved));
@@ -158,17 +160,23 @@ Status StopLocalCluster(const std::filesystem::path& directory) {
   return StopProcesses(handles);
 }
 
+Status InitializeLocalCluster(const std::filesystem::path& directory, Duration timeout) {
+  ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, timeout));
+  ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
+  ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
+  ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved, config));
+  ARROW_RETURN_NOT_OK(StartClusterProcesses(config, resolved));
+  ARROW_RETURN_NOT_OK(InitializeCluster(GetCoordinatorAccess(resolved.directory, config), timeout));
+  return LaunchCluster(config, resolved);
+}
+
 Status RecoverLocalCluster(const std::filesystem::path& directory, const RecoverOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const auto resolved, ResolveExistingCluster(directory, options.timeout));
   ARROW_ASSIGN_OR_RAISE(const Descriptor lock, LockCluster(resolved.directory));
   ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
   ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved, config));
   ARROW_RETURN_NOT_OK(StartClusterProcesses(config, resolved));
-  const auto addresses = GetCoordinatorAddresses(config) |
-                         std::views::transform(&HostPort::ToString) |
-                         std::ranges::to<std::vector>();
-  ARROW_RETURN_NOT_OK(
-      RecoverControlLog(addresses, FindHostCredentials(resolved.directory), options));
+  ARROW_RETURN_NOT_OK(RecoverControlLog(GetCoordinatorAccess(resolved.directory, config), options));
   // Those that had a control state exit now, and no service manager starts them again.
   ARROW_ASSIGN_OR_RAISE(ProcessHandles handles, FindRunningProcesses(resolved.directory));
   std::erase_if(handles, [](const auto& entry) { return entry.first.starts_with("coordinator"); });

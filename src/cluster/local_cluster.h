@@ -19,9 +19,6 @@ struct LocalClusterOptions {
   // Holds the configuration, logs/, and one data directory per process.
   std::filesystem::path directory;
 
-  // Runs `cluster init`. StartLocalCluster sets it if `directory` holds no cluster yet.
-  bool initializes_cluster = false;
-
   // Required for a new cluster. Neither count may decrease.
   std::optional<uint32_t> node_count;
   // By default one per 4 nodes, and at least 2.
@@ -73,6 +70,10 @@ Status StopLocalCluster(const std::filesystem::path& directory);
 // Restarts the processes of one host at a time; see rolling_restart.h.
 struct RestartOptions;
 Status RestartLocalCluster(const std::filesystem::path& directory, const RestartOptions& options);
+
+// Starts the processes that are not running, creates a new cluster in their empty control store,
+// and returns once it is ready. StartLocalCluster does that only for a directory that it creates.
+Status InitializeLocalCluster(const std::filesystem::path& directory, Duration timeout);
 
 // Starts the processes that are not running, rebuilds a lost control log (see control_recovery.h),
 // and returns once the cluster is ready.

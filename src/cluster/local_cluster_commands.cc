@@ -126,8 +126,8 @@ void AddRecoverCommand(CLI::App& group) {
 }  // namespace
 
 void AddLocalClusterCommands(CLI::App& app) {
-  CLI::App& group =
-      AddCommandGroup(app, "cluster", "Start, stop, restart or recover a cluster on this machine");
+  CLI::App& group = AddCommandGroup(app, "cluster",
+                                    "Run a cluster on this machine, or initialize any new cluster");
   AddStartCommand(group);
   AddStopCommand(group);
   AddRestartCommand(group);
