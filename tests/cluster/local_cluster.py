@@ -107,6 +107,10 @@ class LocalCluster:
         run_buftree("cluster", "start", "--dir", self.directory, "--nodes", node_count, *options)
         self._record_pids()
 
+    def initialize(self) -> None:
+        """Starts a new cluster after `remove_data_directories`."""
+        run_buftree("cluster", "init", "--dir", self.directory)
+
     def restart(self, *options: object) -> str:
         """Returns the output of a rolling restart."""
         self._expected_pids.clear()

@@ -59,9 +59,17 @@ class Deployment:
     def append_text(self, text: str) -> None:
         self.path.write_text(self.path.read_text() + text)
 
-    def start_machine(self, machine: str) -> None:
+    def start_machine(self, machine: str) -> str:
         run_buftree("credentials", "--dir", self.directory / "secrets", "--host", machine)
-        self.run("start", "--machine", machine)
+        return self.run("start", "--machine", machine)
+
+    def create_cluster(self) -> list[str]:
+        """Returns the machines."""
+        machines = self.run("machines").split()
+        for machine in machines:
+            self.start_machine(machine)
+        run_buftree("cluster", "init", "--file", self.path, "--machine", machines[0])
+        return machines
 
     def run_client(self, *arguments: object) -> str:
         credentials = self.directory / "secrets/clients/writer"
@@ -85,10 +93,19 @@ def deployment(tmp_path: Path) -> Iterator[Deployment]:
         deployment.run("stop", "--machine", line.split()[0])
 
 
+def test_start_creates_no_cluster_and_names_the_command(deployment: Deployment) -> None:
+    outputs = [deployment.start_machine(machine) for machine in deployment.run("machines").split()]
+    assert "buftree cluster init" in deployment.run_client("status", "--retry-timeout=4m")
+    command = shlex.split(outputs[0].partition("run once: buftree ")[2])
+    assert command[:2] == ["cluster", "init"]
+    run_buftree(*command)
+    wait_until(lambda: len(deployment.get_processes()) == 11, deployment.get_processes)
+    assert "nothing was changed" in run_buftree(*command, expected_exit_code=2).stderr
+    assert "cluster init" not in deployment.run("start", "--machine", command[-1])
+
+
 def test_life_cycle_under_load(deployment: Deployment) -> None:
-    machines = deployment.run("machines").split()
-    for machine in machines:
-        deployment.start_machine(machine)
+    machines = deployment.create_cluster()
     wait_until(lambda: len(deployment.get_processes()) == 11, deployment.get_processes)
     assert "is running" in deployment.run("start", "--machine", machines[0])
     processes = deployment.get_processes()
@@ -133,9 +150,7 @@ def test_life_cycle_under_load(deployment: Deployment) -> None:
 
 
 def test_recovery_after_the_loss_of_every_etcd_directory(deployment: Deployment) -> None:
-    machines = deployment.run("machines").split()
-    for machine in machines:
-        deployment.start_machine(machine)
+    machines = deployment.create_cluster()
     wait_until(lambda: len(deployment.get_processes()) == 11, deployment.get_processes)
     assert "intact" in deployment.run("recover", "--machine", machines[0], expected_exit_code=2)
     processes = deployment.get_processes()
