@@ -16,12 +16,8 @@ namespace buftree {
 //   etcd.previous/   the files that a rebuild replaces, until the replacement is verified
 //   IDENTITY-<coordinator id>-<cluster id>[-all]
 //                    empty; its name is the ClusterIdentity, and is replaced atomically
-//   INODE            the inode number and change time of a sentinel, and then of etcd/member/;
-//                    without the last from a start of etcd until the member is verified;
-//                    "copy" after a rebuild from a copied store, until the control log is verified
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
-//   SENTINEL-0, -1   empty; each write of INODE creates them again, which no restore can undo
 //   SURVIVOR         exists from when this member became the only voter until all members vote
 //   TLS              exists if the member's peer URL is https
 class MemberDirectory {
@@ -37,20 +33,6 @@ class MemberDirectory {
 
   // Returns {0, 0} while the directory is marked for a rebuild. Thread-safe.
   Result<RaftPosition> ReadPosition() const;
-
-  // Returns whether etcd's files are missing, or are other ones than at the last RecordInode, as
-  // after a restore from a copy, or have no such record. A rollback of the whole file system goes
-  // unnoticed.
-  bool AreFilesReplaced() const;
-  // Returns whether etcd's files and a record of RecordInode both exist, and differ by more than
-  // a recursive chown or chmod explains.
-  bool AreFilesCopied() const;
-  bool HasEtcdFiles() const { return PathExists(GetMemberPath()); }
-  Status RecordInode() const;
-  // Makes any files of etcd count as copied until the next RecordInode.
-  Status MarkAsCopy() const { return ReplaceFile(GetInodePath(), "copy\n"); }
-  // Each start of etcd sets the change time, so only the inode counts until the next RecordInode.
-  Status ForgetChangeTime() const;
 
   bool HasTlsPeerUrl() const { return PathExists(GetTlsMarkerPath()); }
   Status SetTlsPeerUrl(bool uses_tls) const;
@@ -82,14 +64,6 @@ class MemberDirectory {
   // Returns an empty string if there is none.
   Result<std::string> FindIdentityName() const;
 
-  // Returns an empty string unless INODE has a change time. Version 0.2.0 wrote no INODE, and 0.3.0
-  // left one without a change time after an interrupted start.
-  std::string ReadInodeRecord() const;
-  bool HaveOnlyAttributesChanged() const;
-  Status WriteInodeRecord(const std::string& member_inode) const;
-
-  std::filesystem::path GetMemberPath() const { return GetEtcdPath() / "member"; }
-  std::filesystem::path GetInodePath() const { return path_ / "INODE"; }
   std::filesystem::path GetPreviousPath() const { return path_ / "etcd.previous"; }
   std::filesystem::path GetMarkerPath() const { return path_ / "REJOINING"; }
   std::filesystem::path GetSurvivorMarkerPath() const { return path_ / "SURVIVOR"; }

@@ -40,8 +40,6 @@ constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kAuditInterval = std::chrono::seconds(5);
 constexpr Duration kAuditRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kCommonIndexInterval = std::chrono::minutes(1);
-// A restore in place is detected if the member has run for this long after the copy.
-constexpr Duration kInodeRecordInterval = std::chrono::seconds(5);
 constexpr Duration kIdentityRetryDelay = std::chrono::milliseconds(100);
 // A member that has not named a leader for this long is not reported as a voter.
 constexpr Duration kVoterTimeout = std::chrono::seconds(2);
@@ -127,10 +125,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       : options_(std::move(options)),
         directory_(std::move(directory)),
         handle_refusal_(std::move(handle_refusal)),
-        is_restored_(recovery != EtcdRecovery::kNone || directory_.AreFilesReplaced()),
-        has_copied_files_(directory_.AreFilesCopied()),
-        has_replaced_log_(directory_.HasEtcdFiles() && directory_.AreFilesReplaced()),
-        is_store_copied_(is_restored_),
         identity_(identity),
         recovery_(recovery),
         supervisors_(options_.coordinator_addresses, stop_.get_token(), options_.credentials),
@@ -166,9 +160,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
 
   bool IsVoter() const override { return is_verified_ && has_leader_ && IsLeaderPollRecent(); }
   bool NeedsRebuild() const override { return IsFailing() || directory_.IsMarkedForRebuild(); }
-  bool IsRestored() const override { return is_restored_; }
-  bool IsStoreCopied() const override { return is_store_copied_ && !is_log_verified_; }
-  void RecordLogVerification() override { is_log_verified_ = true; }
   int GetDamageCount() const override { return damage_count_; }
   bool IsLeader() const override { return is_voter_running_ && is_leader_ && IsLeaderPollRecent(); }
 
@@ -204,7 +195,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       response->set_retained_term(retained_position.term);
       response->set_retained_index(retained_position.index);
     }
-    response->set_has_copied_files(has_copied_files_ && !is_log_verified_);
     response->set_stop_id(stop_id_);
     const std::scoped_lock lock(mutex_);
     response->mutable_observed_stop_ids()->Assign(observed_stop_ids_.begin(),
@@ -277,7 +267,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   Status RunMember() {
     const EtcdRecovery recovery = std::exchange(recovery_, EtcdRecovery::kNone);
     if (recovery != EtcdRecovery::kNone || !rejoin_client_) {
-      RecordStoreOrigin(has_copied_files_);
       return RunOnOwnDirectory(/*forces_new_cluster=*/recovery == EtcdRecovery::kSoleSurvivor);
     }
     ARROW_ASSIGN_OR_RAISE(StartMode mode, ChooseStartMode());
@@ -292,17 +281,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     }
     is_voter_running_ = false;
     return RunAsLearner();
-  }
-
-  // Only the first call counts: later ones may lack the states of stopped members.
-  void RecordStoreOrigin(bool is_copied) {
-    if (!std::exchange(is_store_origin_known_, true)) is_store_copied_ = is_copied;
-  }
-
-  // A member that is rebuilt from a copied store is a copy too, also after a restart.
-  Status MarkAsCopy() {
-    has_copied_files_ = is_store_copied_ = has_replaced_log_ = true;
-    return directory_.MarkAsCopy();
   }
 
   // Returns an error if the member must wait.
@@ -343,7 +321,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   // REQUIRES: etcd is not running.
   Result<std::vector<MemberState>> ObserveStates() {
     ARROW_ASSIGN_OR_RAISE(std::vector<MemberState> states, CollectOwnClusterStates());
-    RecordStoreOrigin(DependsOnCopiedFiles(states));
     const std::scoped_lock lock(mutex_);
     observed_stop_ids_.clear();
     for (const MemberState& state : states) observed_stop_ids_.push_back(state.stop_id);
@@ -431,13 +408,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       // Not Invalid, whose exit code stops restarts: the others may be the ones that are wrong.
       return refusal_ = Status::IOError(MakeForeignDirectoryError(options_).message());
     }
-    const bool is_source_copied = std::ranges::any_of(states, &MemberState::has_copied_files);
-    states[options_.id].has_copied_files = has_copied_files_;
-    RecordStoreOrigin(DependsOnCopiedFiles(states));
     if (position == RaftPosition{} || IsFailing() || !voter_ids.contains(options_.id)) {
-      if (!is_log_verified_ && (is_store_copied_ || is_source_copied)) {
-        ARROW_RETURN_NOT_OK(MarkAsCopy());
-      }
       ARROW_RETURN_NOT_OK(SaveIdentity(identity));
       return StartMode::kRebuild;
     }
@@ -453,7 +424,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
         MakeEtcdCommand(options_, directory_.GetEtcdPath(), directory_.HasTlsPeerUrl());
     if (forces_new_cluster) command.arguments.emplace_back("--force-new-cluster");
     spdlog::info("starting etcd on its own directory");
-    ReportDelay(directory_.ForgetChangeTime());
     if (NeedsTlsPeerUrl()) spdlog::warn("etcd's peer port has no TLS until all coordinators run");
     is_voter_running_ = true;
     is_forcing_new_cluster_ = forces_new_cluster;
@@ -514,7 +484,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       ARROW_RETURN_NOT_OK(AuditOwnMember());
       next_audit_time_ = Clock::now() + (is_verified_ ? kAuditInterval : kAuditRetryDelay);
     }
-    if (is_verified_ && Clock::now() >= next_inode_record_time_) UpdateInodeRecord();
     if (is_verified_ && Clock::now() >= next_identity_time_) {
       const Status status = RecordIdentity();
       if (status.IsInvalid()) return refusal_ = status;
@@ -523,14 +492,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     }
     return IsNextToTurnOnTls() ? Status::Cancelled("it restarts to turn on TLS for its peers")
                                : Status::OK();
-  }
-
-  void UpdateInodeRecord() {
-    if (has_replaced_log_ && !is_log_verified_) return;
-    if (const Status status = directory_.RecordInode(); !status.ok()) {
-      spdlog::warn("cannot record the inode of etcd's directory: {}", status.message());
-    }
-    next_inode_record_time_ = Clock::now() + kInodeRecordInterval;
   }
 
   Status SaveIdentity(ClusterIdentity identity) {
@@ -595,7 +556,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     } else if (decision == AuditDecision::kVerified && !is_verified_) {
       failure_count_ = std::min<int>(failure_count_, kMaxFailureCount - 1);
       ReportDelay(directory_.RemovePreviousFiles());
-      UpdateInodeRecord();
       last_leader_time_ = Clock::now();
       has_leader_ = true;
       is_verified_ = true;
@@ -675,13 +635,6 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   const MemberOptions options_;
   const MemberDirectory directory_;
   const RefusalHandler handle_refusal_;
-  const bool is_restored_;
-  // These two describe the directory at the start of the supervisor, or at MarkAsCopy.
-  std::atomic<bool> has_copied_files_;
-  bool has_replaced_log_;
-  // Equals `is_restored_` until RecordStoreOrigin, since the coordinator may be active before.
-  std::atomic<bool> is_store_copied_;
-  std::atomic<bool> is_log_verified_ = false;
   std::stop_source stop_;
   std::atomic<bool> is_voter_running_ = false;
   std::atomic<bool> is_verified_ = false;
@@ -704,12 +657,10 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   MemberAuditor auditor_;
   HedgedClient own_member_;
   Status refusal_;
-  bool is_store_origin_known_ = false;
   // Whether `identity_` has been read from etcd since its start.
   bool is_identity_current_ = false;
   Clock::time_point next_identity_time_;
   Clock::time_point next_common_index_time_;
-  Clock::time_point next_inode_record_time_;
   Clock::time_point next_audit_time_;
   std::optional<Clock::time_point> stall_start_time_;
   Clock::time_point next_leader_poll_time_;

@@ -62,18 +62,6 @@ class MemberSupervisor {
   // Returns whether the directory is known to be faulty and is not yet rebuilt. Thread-safe.
   virtual bool NeedsRebuild() const = 0;
 
-  // Returns whether the log may be older than when this member last ran: at its start, etcd's files
-  // were replaced or missing, or an EtcdRecovery was given.
-  virtual bool IsRestored() const = 0;
-
-  // Returns whether etcd has started from copied directories (see DependsOnCopiedFiles), until
-  // RecordLogVerification. Thread-safe.
-  virtual bool IsStoreCopied() const = 0;
-
-  // Call once the control log is known not to be an old copy. Until then the directory keeps the
-  // evidence of a restore, so that a restart finds it again. Thread-safe.
-  virtual void RecordLogVerification() = 0;
-
   // Returns how often this supervisor has found the directory damaged. Thread-safe.
   virtual int GetDamageCount() const = 0;
 

@@ -270,8 +270,7 @@ Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_positi
       .identity = {response->identity().id(), response->identity().is_in_every_directory()},
       .log = {{response->last_request().index(), response->last_request().hash()},
               response->common_index(),
-              response->control_cluster_id()},
-      .has_copied_files = response->has_copied_files()};
+              response->control_cluster_id()}};
 }
 
 }  // namespace buftree

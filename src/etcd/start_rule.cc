@@ -100,13 +100,6 @@ Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> sta
       "Correct --dir or the mounts");
 }
 
-bool DependsOnCopiedFiles(std::span<const MemberState> states) {
-  const size_t original_count = std::ranges::count_if(
-      states, [](const MemberState& state) { return HasLog(state) && !state.has_copied_files; });
-  return original_count <= states.size() / 2 &&
-         std::ranges::any_of(states, &MemberState::has_copied_files);
-}
-
 bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id) {
   const bool is_new_cluster = std::ranges::all_of(
       states, [](const MemberState& state) { return state.position.term <= kBootstrapTerm; });

@@ -44,8 +44,6 @@ struct MemberState {
   CommittedLogSummary log = {};
   // Its own entries at the indexes of the other members' `log.last_request`, as far as it has them.
   std::vector<EntryFingerprint> compared_entries = {};
-  // Whether its supervisor started on a copy, and the control log has not been verified since.
-  bool has_copied_files = false;
 };
 
 // Returns whether the directories of two members cannot belong to one cluster, by their identities
@@ -64,9 +62,6 @@ bool IsAheadOfAllOthers(std::span<const MemberState> states, size_t id);
 // Returns the member whose directory is of another cluster than those of all others, or nothing if
 // there is only one cluster. Fails if there are several, but no such member.
 Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> states);
-
-// Returns whether a member has copied files, and no majority has its original log.
-bool DependsOnCopiedFiles(std::span<const MemberState> states);
 
 // Decides whether member `id` may start on its own directory when the others have no quorum.
 // `states` holds all members, in id order, as observed after that member stopped.

@@ -10,6 +10,15 @@ from typing import Any
 from bounded_cluster import BoundedCluster, open_bounded_cluster
 
 
+def clear_directory(directory: Path) -> None:
+    shutil.rmtree(directory)
+    directory.mkdir()
+
+
+def _is_log_refused(error: str) -> bool:
+    return "too few nodes have started" in error or "halted because etcd" in error
+
+
 class RestoreScenario:
     def __init__(self, cluster: BoundedCluster) -> None:
         self.cluster = cluster
@@ -17,15 +26,12 @@ class RestoreScenario:
         cluster.create_table("records")
         self._command_lines = cluster.read_command_lines()
         self.directories = sorted(cluster.directory.glob("coordinator?"))
-        # A new member records its inode once it is verified.
-        while not all((directory / "INODE").exists() for directory in self.directories):
-            cluster.sleep_before_retry()
 
     def launch_servers(self, node_ids: set[int], survivor_id: int | None = None) -> None:
-        """Also launches all coordinators and gateways, and waits until the nodes have registered.
-
-        Coordinator `survivor_id` gets --etcd-sole-survivor.
+        """Also launches all coordinators and gateways, and waits until the nodes with a nonempty
+        directory have registered. Coordinator `survivor_id` gets --etcd-sole-survivor.
         """
+        awaited_ids = {item for item in node_ids if any(self.get_node_directory(item).iterdir())}
         stopped_nodes = {f"node{node_id}" for node_id in set(range(4)) - node_ids}
         names = self._command_lines.keys() - stopped_nodes
         command_lines = {name: list(self._command_lines[name]) for name in names}
@@ -37,9 +43,12 @@ class RestoreScenario:
         def have_nodes_registered(status: dict[str, Any]) -> bool:
             nodes = [item for item in status["processes"] if item["role"] == "node"]
             registered_ids = {node["id"] for node in nodes if node["pid"] in pids}
-            return status["is_halted"] or registered_ids == node_ids
+            return status["is_halted"] or registered_ids >= awaited_ids
 
         self.cluster.wait_for_status(have_nodes_registered)
+
+    def get_node_directory(self, node_id: int) -> Path:
+        return self.cluster.directory / f"node{node_id}"
 
     def copy_directories(self) -> None:
         for directory in self.directories:
@@ -53,7 +62,7 @@ class RestoreScenario:
             shutil.rmtree(directory.with_suffix(".copy"))
 
     def submit_batch(self, retry_seconds: int = 5) -> int | None:
-        """Returns the sequence number, or None if the control log is refused as unverified."""
+        """Returns the sequence number, or None if the control log is unverified or halted."""
         while True:
             # An empty batch needs no replica, so the table's placement does not matter.
             arguments = ("submit", "records", "-", f"--retry-timeout={retry_seconds}s")
@@ -61,13 +70,14 @@ class RestoreScenario:
             assert process
             if process.returncode == 0:
                 return json.loads(process.stdout)["sequence"]
-            if "too few nodes have started" in process.stderr:
+            if _is_log_refused(process.stderr):
                 return None
             self.cluster.sleep_before_retry()
 
-    def wait_for_commit(self) -> None:
-        while self.submit_batch() is None:
+    def wait_for_commit(self) -> int:
+        while (sequence := self.submit_batch()) is None:
             self.cluster.sleep_before_retry()
+        return sequence
 
     def stop_with_all_nodes_up(self) -> None:
         self.cluster.wait_for_status(
@@ -85,8 +95,11 @@ class RestoreScenario:
 
     def assert_refusal_on_nodes(self, node_ids: set[int]) -> None:
         self.launch_servers(node_ids)
-        # The retries outlast the 15 s after which a log without evidence of a restore serves.
         assert self.submit_batch(retry_seconds=40) is None, "a sequence number was issued twice"
+        output_directory = self.cluster.directory.with_name("export")
+        export = self.cluster.try_command("export", "records", "--output", output_directory)
+        assert export
+        assert export.returncode != 0, "an old table was exported"
         self.cluster.kill_servers()
 
 

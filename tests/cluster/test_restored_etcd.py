@@ -69,14 +69,14 @@ def test_restored_etcd_reuses_no_sequence_number(tmp_path: Path) -> None:
         for directory in directories:
             shutil.copytree(directory, directory.with_suffix(".copy"))
 
-        # A cluster that was not restored serves without two hosts.
-        with _run_servers(cluster, command_lines, {"node1", "node3"}):
+        # A cluster that was not restored serves without one host.
+        with _run_servers(cluster, command_lines, {"node3"}):
             assert is_submitted()
 
         for directory in directories:
             shutil.rmtree(directory)
             directory.with_suffix(".copy").rename(directory)
-        with _run_servers(cluster, command_lines, {"node0", "node2"}), connect() as client:
+        with _run_servers(cluster, command_lines, {"node0", "node1", "node2"}), connect() as client:
             assert not is_submitted()
             status = client.get_status()
             assert (status["is_log_unverified"], status["sequence"]) == (True, 0)

@@ -1,14 +1,12 @@
 // Lost, old and damaged directories of real etcd members.
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <fstream>
 #include <functional>
 #include <random>
 
 #include "etcd/etcd_cluster.h"
 #include "etcd/member_directory.h"
+#include "etcd/sync_blocker.h"
 
 namespace buftree {
 namespace {
@@ -126,16 +124,17 @@ TEST_F(DirectoryFaultTest, DamagedMemberStopsAndKeepsItsFilesWithoutAQuorum) {
   ExpectRebuildOf(0, 30);
 }
 
-// Opening a FIFO without a reader blocks, as a write to a hung disk does.
-TEST_F(DirectoryFaultTest, MemberIsNoVoterWhileItsSupervisorIsBlockedInAWrite) {
+// Unlike a paused member, it still answers that it has a leader.
+TEST_F(DirectoryFaultTest, MemberIsNoVoterWhileItsDiskHangs) {
+  cluster_.Kill(0);
+  SyncBlocker blocker([&] { cluster_.Start(0); });
   const MemberSupervisor& supervisor = cluster_.GetSupervisor(0);
-  const std::filesystem::path path = cluster_.GetDirectory(0) / "INODE.tmp";
-  WaitUntil([&] { return supervisor.IsVoter() && mkfifo(path.c_str(), S_IRWXU) == 0; });
-  WaitUntil([&] { return !supervisor.IsVoter() && !supervisor.IsLeader(); });
-
-  const Descriptor reader = OpenDescriptor(path, O_RDONLY | O_NONBLOCK).ValueOrDie();
-  std::filesystem::remove(path);
   WaitUntil([&] { return supervisor.IsVoter(); });
+  blocker.SetBlocking(true);
+  WaitUntil([&] { return !supervisor.IsVoter() && !supervisor.IsLeader(); });
+  blocker.SetBlocking(false);
+  WaitUntil([&] { return supervisor.IsVoter(); });
+  cluster_.Kill(0);
 }
 
 TEST_F(DirectoryFaultTest, ClientLeavesAMemberWhoseHeadFailsItsChecksum) {

@@ -155,16 +155,6 @@ TEST(ForeignMemberTest, ControlClusterIdIsEvidenceOnlyForALaggingLog) {
   EXPECT_EQ(find_foreign_member(make_state(4, 5000, 7)), 2);
 }
 
-TEST(StartRuleTest, StoreIsACopyOnlyWithoutAMajorityOfOriginalLogs) {
-  const MemberState original{.position = kFresh};
-  const MemberState copy{.position = kStale, .has_copied_files = true};
-  const MemberState empty;
-  EXPECT_FALSE(DependsOnCopiedFiles(std::array{original, original, copy}));
-  EXPECT_FALSE(DependsOnCopiedFiles(std::array{original, empty, empty}));
-  EXPECT_TRUE(DependsOnCopiedFiles(std::array{original, copy, empty}));
-  EXPECT_TRUE(DependsOnCopiedFiles(std::array{copy, copy, copy}));
-}
-
 TEST(ForeignMemberTest, OneMemberKnowsThatEveryDirectoryHasTheIdentity) {
   const std::vector<MemberState> states = {{.position = {3, 900}, .identity = {1, true}},
                                            {.position = {3, 900}, .identity = {1, false}},
