@@ -119,9 +119,13 @@ Status RunCoordinator(CoordinatorArguments arguments) {
     arguments.store.endpoints = GetEtcdEndpoints(member.coordinator_addresses);
     std::swap(arguments.store.endpoints.front(), arguments.store.endpoints[id]);
   }
-  arguments.store.may_have_single_voter =
-      arguments.store.endpoints.size() == 1 || GetRecovery(arguments) != EtcdRecovery::kNone;
-  arguments.store.asks_second_member = supervisor && !arguments.store.may_have_single_voter;
+  const bool has_one_endpoint = arguments.store.endpoints.size() == 1;
+  // Any member can become the only voter, but only while no other one votes.
+  arguments.store.may_have_single_voter = [&] {
+    return has_one_endpoint || (supervisor && !supervisor->IsVoter());
+  };
+  arguments.store.asks_second_member =
+      supervisor && !has_one_endpoint && GetRecovery(arguments) == EtcdRecovery::kNone;
   arguments.store.credentials = process->credentials();
   if (!arguments.etcd_credentials_directory.empty()) {
     ARROW_ASSIGN_OR_RAISE(arguments.store.credentials,

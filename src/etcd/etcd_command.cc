@@ -60,7 +60,8 @@ std::string GetPeerUrl(const HostPort& coordinator_address, bool uses_tls) {
 }
 
 SpawnOptions MakeEtcdCommand(const MemberOptions& options, const std::filesystem::path& etcd_path,
-                             bool has_tls_peer_url, const PeerUrls& existing_members) {
+                             bool has_tls_peer_url, uint64_t cluster_token,
+                             const PeerUrls& existing_members) {
   std::string members;
   for (uint32_t id = 0; id < options.coordinator_addresses.size(); ++id) {
     if (!existing_members.empty() && !existing_members.contains(id)) continue;
@@ -86,7 +87,8 @@ SpawnOptions MakeEtcdCommand(const MemberOptions& options, const std::filesystem
               "--initial-cluster=" + members,
               existing_members.empty() ? "--initial-cluster-state=new"
                                        : "--initial-cluster-state=existing",
-              "--initial-cluster-token=buftree",
+              "--initial-cluster-token=buftree" +
+                  (cluster_token == 0 ? "" : std::to_string(cluster_token)),
               "--heartbeat-interval=30",
               "--election-timeout=300",
               "--pre-vote",

@@ -49,9 +49,11 @@ std::string GetPeerUrl(const HostPort& coordinator_address, bool uses_tls);
 using PeerUrls = std::map<uint32_t, std::string>;
 
 // Returns the command that runs the member on `etcd_path`. If that directory is empty, the member
-// founds a cluster of all coordinators, or, if `existing_members` is not empty, joins those.
+// founds a cluster of all coordinators, whose id etcd derives from `cluster_token`, or, if
+// `existing_members` is not empty, joins those.
 // `has_tls_peer_url` must match the member's entry in etcd's member list.
 SpawnOptions MakeEtcdCommand(const MemberOptions& options, const std::filesystem::path& etcd_path,
-                             bool has_tls_peer_url, const PeerUrls& existing_members = {});
+                             bool has_tls_peer_url, uint64_t cluster_token = 0,
+                             const PeerUrls& existing_members = {});
 
 }  // namespace buftree

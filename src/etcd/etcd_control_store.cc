@@ -76,6 +76,15 @@ Result<LogHead> DecodeHead(const etcd::RangeResponse& response) {
   return DecodeFixed<LogHead>(response.pairs(0));
 }
 
+Status CheckValues(const etcd::RangeResponse& range) {
+  for (const etcd::KeyValue& pair : range.pairs()) ARROW_RETURN_NOT_OK(DecodeValue(pair));
+  return Status::OK();
+}
+
+bool StartsWithKey(const etcd::RangeResponse& range, const std::string& key) {
+  return !range.pairs().empty() && range.pairs(0).key() == key;
+}
+
 uint64_t GenerateId() {
   thread_local std::random_device random;
   return std::uniform_int_distribution<uint64_t>()(random);
@@ -175,9 +184,12 @@ class EtcdControlStore final : public ControlStore {
       ARROW_RETURN_NOT_OK(DecodeHead(response.responses(1).read()));
       return CountAnswer(answer_count);
     };
+    const bool had_single_voter = may_have_single_voter_();
     ARROW_RETURN_NOT_OK(client_.CallUntilAccepted<etcd::TransactionResponse>(
         etcd::kTransactionMethod, request, record_outcome));
-    if (may_have_single_voter_) ARROW_RETURN_NOT_OK(ReadRange(head_key_));
+    if (is_appended && (had_single_voter || may_have_single_voter_())) {
+      ARROW_RETURN_NOT_OK(ConfirmAppend(entry_key, append_id));
+    }
     if (is_appended || has_entry) return is_appended;
 
     ARROW_ASSIGN_OR_RAISE(const StoredManifest stored, ReadManifest());
@@ -187,9 +199,9 @@ class EtcdControlStore final : public ControlStore {
 
   Result<std::vector<std::string>> ReadEntries(uint64_t first_index) override {
     const std::string first_key = GetEntryKey(first_index);
-    auto response = ReadRange(first_key, GetEntryKey(first_index + kPageEntryCount));
+    auto response = ReadImmutableRange(first_key, GetEntryKey(first_index + kPageEntryCount));
     if (IsRefusal(response.status())) {
-      response = ReadRange(first_key, GetEntryKey(first_index + kLargeEntryPageCount));
+      response = ReadImmutableRange(first_key, GetEntryKey(first_index + kLargeEntryPageCount));
     }
     ARROW_RETURN_NOT_OK(response.status());
     std::vector<std::string> entries;
@@ -261,14 +273,42 @@ class EtcdControlStore final : public ControlStore {
   }
 
   Result<etcd::RangeResponse> ReadRange(const std::string& key, const std::string& end_key = "") {
+    if (read_revision_ != 0) return ReadUnloggedRange(key, end_key);
     int answer_count = 0;
-    const auto check_values = [&](const etcd::RangeResponse& response) -> Status {
-      for (const etcd::KeyValue& pair : response.pairs()) ARROW_RETURN_NOT_OK(DecodeValue(pair));
-      const bool has_key = !response.pairs().empty() && response.pairs(0).key() == key;
-      return has_key ? Status::OK() : CountAnswer(answer_count);
+    etcd::RangeResponse range;
+    const auto record_range = [&](const etcd::TransactionResponse& response) -> Status {
+      ARROW_ASSIGN_OR_RAISE(range, etcd::GetLoggedReadResult(response));
+      ARROW_RETURN_NOT_OK(CheckValues(range));
+      return StartsWithKey(range, key) ? Status::OK() : CountAnswer(answer_count);
     };
+    ARROW_RETURN_NOT_OK(client_.CallUntilAccepted<etcd::TransactionResponse>(
+        etcd::kTransactionMethod, etcd::MakeLoggedRead(key, end_key), record_range));
+    return range;
+  }
+
+  // Costs no sync, but may be stale after an election.
+  Result<etcd::RangeResponse> ReadUnloggedRange(const std::string& key,
+                                                const std::string& end_key) {
     return client_.CallUntilAccepted<etcd::RangeResponse>(etcd::kRangeMethod,
-                                                          MakeRead(key, end_key), check_values);
+                                                          MakeRead(key, end_key), CheckValues);
+  }
+
+  // Entries and chunks never change, so a stale answer is wrong only if it lacks `key`.
+  Result<etcd::RangeResponse> ReadImmutableRange(const std::string& key,
+                                                 const std::string& end_key = "") {
+    ARROW_ASSIGN_OR_RAISE(etcd::RangeResponse range, ReadUnloggedRange(key, end_key));
+    if (StartsWithKey(range, key)) return range;
+    return ReadRange(key, end_key);
+  }
+
+  // A single voter may have restarted without the entry since it acknowledged it.
+  Status ConfirmAppend(const std::string& entry_key, uint64_t append_id) {
+    ARROW_ASSIGN_OR_RAISE(const auto range, ReadImmutableRange(entry_key));
+    for (const etcd::KeyValue& pair : range.pairs()) {
+      ARROW_ASSIGN_OR_RAISE(const auto stored_id, DecodeFixed<uint64_t>(pair));
+      if (stored_id == append_id) return Status::OK();
+    }
+    return MakeUnknownOutcome("etcd acknowledged key ", entry_key, ", but no longer has it");
   }
 
   Result<StoredManifest> ReadManifest() {
@@ -301,7 +341,7 @@ class EtcdControlStore final : public ControlStore {
   Result<std::optional<std::string>> ReadChunks(const Manifest& manifest) {
     std::string contents;
     for (uint64_t number = 0; number < manifest.chunk_count; ++number) {
-      ARROW_ASSIGN_OR_RAISE(const auto response, ReadRange(GetChunkKey(manifest, number)));
+      ARROW_ASSIGN_OR_RAISE(const auto response, ReadImmutableRange(GetChunkKey(manifest, number)));
       if (response.pairs().empty()) return std::nullopt;
       ARROW_ASSIGN_OR_RAISE(const std::string_view chunk, DecodeValue(response.pairs(0)));
       contents.append(chunk);
@@ -313,7 +353,7 @@ class EtcdControlStore final : public ControlStore {
   const std::string prefix_;
   const std::string head_key_;
   const std::string manifest_key_;
-  const bool may_have_single_voter_;
+  const std::function<bool()> may_have_single_voter_;
   const bool asks_second_member_;
   const int64_t read_revision_;
 };

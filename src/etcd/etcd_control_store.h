@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -21,10 +22,10 @@ struct EtcdStoreOptions {
   std::stop_token stop_token;
   // With these, connections use mutual TLS.
   std::optional<HostCredentials> credentials;
-  // Set it if etcd may have a single voter. The bundled version then acknowledges a write before
-  // syncing it, so each append is followed by a read, which waits for that sync. It is off
-  // otherwise, because the read adds a round trip. See journal/library-audit.md.
-  bool may_have_single_voter = false;
+  // Returns whether etcd may have a single voter now. The bundled version then acknowledges a write
+  // before syncing it, so each append is followed by a read, which waits for that sync and adds a
+  // round trip. Thread-safe. See journal/library-audit.md.
+  std::function<bool()> may_have_single_voter = [] { return false; };
   // Set it if `endpoints` lists all of several voters. A member that has diverged gives valid but
   // old answers, so the head, a missing key and a failed comparison then count only once a second
   // member has answered. It is off otherwise, because that one may not exist. See journal/etcd.md.

@@ -75,6 +75,10 @@ Result<RaftPosition> MemberDirectory::ReadPosition() const {
   return ReadRaftPosition(GetEtcdPath());
 }
 
+uint64_t MemberDirectory::ReadClusterToken() const {
+  return ParseNumber<uint64_t>(ReadWholeFile(GetTokenPath()).ValueOr("")).value_or(0);
+}
+
 Status MemberDirectory::SetTlsPeerUrl(bool uses_tls) const {
   return uses_tls ? ReplaceFile(GetTlsMarkerPath(), "") : RemovePath(GetTlsMarkerPath());
 }

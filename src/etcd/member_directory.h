@@ -19,6 +19,7 @@ namespace buftree {
 //   REJOINING        exists while etcd/ must not be used for voting; not empty if etcd/ still has
 //                    the log with which the member last voted
 //   SURVIVOR         exists from when this member became the only voter until all members vote
+//   TOKEN            the --initial-cluster-token with which the member founded its cluster
 //   TLS              exists if the member's peer URL is https
 class MemberDirectory {
  public:
@@ -33,6 +34,12 @@ class MemberDirectory {
 
   // Returns {0, 0} while the directory is marked for a rebuild. Thread-safe.
   Result<RaftPosition> ReadPosition() const;
+
+  // Returns 0 if none is saved.
+  uint64_t ReadClusterToken() const;
+  Status WriteClusterToken(uint64_t token) const {
+    return ReplaceFile(GetTokenPath(), std::to_string(token));
+  }
 
   bool HasTlsPeerUrl() const { return PathExists(GetTlsMarkerPath()); }
   Status SetTlsPeerUrl(bool uses_tls) const;
@@ -68,6 +75,7 @@ class MemberDirectory {
   std::filesystem::path GetMarkerPath() const { return path_ / "REJOINING"; }
   std::filesystem::path GetSurvivorMarkerPath() const { return path_ / "SURVIVOR"; }
   std::filesystem::path GetTlsMarkerPath() const { return path_ / "TLS"; }
+  std::filesystem::path GetTokenPath() const { return path_ / "TOKEN"; }
 
   std::filesystem::path path_;
   uint32_t member_id_;

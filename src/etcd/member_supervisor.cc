@@ -125,6 +125,9 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       : options_(std::move(options)),
         directory_(std::move(directory)),
         handle_refusal_(std::move(handle_refusal)),
+        cluster_token_(PathExists(directory_.GetEtcdPath() / "member/wal")
+                           ? directory_.ReadClusterToken()
+                           : GenerateNonzeroId()),
         identity_(identity),
         recovery_(recovery),
         supervisors_(options_.coordinator_addresses, stop_.get_token(), options_.credentials),
@@ -195,6 +198,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       response->set_retained_term(retained_position.term);
       response->set_retained_index(retained_position.index);
     }
+    response->set_cluster_token(cluster_token_);
     response->set_stop_id(stop_id_);
     const std::scoped_lock lock(mutex_);
     response->mutable_observed_stop_ids()->Assign(observed_stop_ids_.begin(),
@@ -315,6 +319,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     }
     foreign.position = foreign.retained_position = {};
     foreign.log = {};
+    foreign.cluster_token = states[(*foreign_id + 1) % states.size()].cluster_token;
     return states;
   }
 
@@ -357,6 +362,10 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
       if (HasOutlivedMember(states, id, options_.id)) {
         return Status::IOError("waiting for the member of coordinator ", id, " to restart");
       }
+    }
+    if (states[options_.id].position == RaftPosition{}) {
+      cluster_token_ = ChooseClusterToken(states);
+      ARROW_RETURN_NOT_OK(directory_.WriteClusterToken(cluster_token_));
     }
     return StartMode::kOwnDirectory;
   }
@@ -420,8 +429,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   }
 
   Status RunOnOwnDirectory(bool forces_new_cluster) {
-    SpawnOptions command =
-        MakeEtcdCommand(options_, directory_.GetEtcdPath(), directory_.HasTlsPeerUrl());
+    SpawnOptions command = MakeEtcdCommand(options_, directory_.GetEtcdPath(),
+                                           directory_.HasTlsPeerUrl(), cluster_token_);
     if (forces_new_cluster) command.arguments.emplace_back("--force-new-cluster");
     spdlog::info("starting etcd on its own directory");
     if (NeedsTlsPeerUrl()) spdlog::warn("etcd's peer port has no TLS until all coordinators run");
@@ -438,7 +447,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const bool uses_tls = options_.credentials.has_value();
     ARROW_RETURN_NOT_OK(directory_.SetTlsPeerUrl(uses_tls));
     ARROW_ASSIGN_OR_RAISE(const PeerUrls members, rejoin_client_->ReplaceWithLearner());
-    return RunEtcd(MakeEtcdCommand(options_, directory_.GetEtcdPath(), uses_tls, members));
+    return RunEtcd(
+        MakeEtcdCommand(options_, directory_.GetEtcdPath(), uses_tls, cluster_token_, members));
   }
 
   Status RunEtcd(const SpawnOptions& command) {
@@ -635,6 +645,7 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
   const MemberOptions options_;
   const MemberDirectory directory_;
   const RefusalHandler handle_refusal_;
+  std::atomic<uint64_t> cluster_token_;
   std::stop_source stop_;
   std::atomic<bool> is_voter_running_ = false;
   std::atomic<bool> is_verified_ = false;

@@ -56,7 +56,8 @@ class MemberSupervisor {
   virtual std::optional<int> GetEtcdPid() const = 0;
 
   // Returns whether etcd votes, has caught up and passed the audit since its start, and has
-  // recently answered that it has a leader. Thread-safe.
+  // recently answered that it has a leader. Unless there is only one coordinator, the audit proves
+  // that etcd has a second voter. Thread-safe.
   virtual bool IsVoter() const = 0;
 
   // Returns whether the directory is known to be faulty and is not yet rebuilt. Thread-safe.

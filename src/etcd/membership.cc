@@ -52,20 +52,21 @@ Status ChangeMember(HedgedClient& client, const std::string& method, const etcd:
   return client.Call<etcd::Empty>(method, request, kSingleCall).status();
 }
 
+Status CommitProbe(HedgedClient& client) {
+  etcd::PutRequest request;
+  request.set_key(kProbeKey);
+  return client.Call<etcd::Empty>(etcd::kPutMethod, request, kProbeCall).status();
+}
+
 }  // namespace
 
 RejoinClient::RejoinClient(const MemberOptions& options, const std::stop_token& stop_token)
     : options_(options),
+      stop_token_(stop_token),
       other_members_(GetOtherEndpoints(options), stop_token, options.credentials) {}
 
-Status RejoinClient::CommitProbe() {
-  etcd::PutRequest request;
-  request.set_key(kProbeKey);
-  return other_members_.Call<etcd::Empty>(etcd::kPutMethod, request, kProbeCall).status();
-}
-
 Result<std::set<uint32_t>> RejoinClient::ListVoters() {
-  ARROW_RETURN_NOT_OK(CommitProbe());
+  ARROW_RETURN_NOT_OK(CommitProbe(other_members_));
   ARROW_ASSIGN_OR_RAISE(const auto response, ListMembers(other_members_));
   std::set<uint32_t> ids;
   for (uint32_t id = 0; id < options_.coordinator_addresses.size(); ++id) {
@@ -90,7 +91,7 @@ Result<PeerUrls> RejoinClient::ReplaceWithLearner() {
   if (old_member) {
     ARROW_RETURN_NOT_OK(ChangeMember(other_members_, etcd::kMemberRemoveMethod, *old_member));
     // The leader drops a membership change until it has applied the previous one.
-    ARROW_RETURN_NOT_OK(CommitProbe());
+    ARROW_RETURN_NOT_OK(CommitProbe(other_members_));
   }
   etcd::MemberAddRequest request;
   request.add_peer_urls(
@@ -102,13 +103,19 @@ Result<PeerUrls> RejoinClient::ReplaceWithLearner() {
   for (uint32_t id = 0; id < options_.coordinator_addresses.size(); ++id) {
     if (const auto member = FindMember(response, options_.coordinator_addresses[id])) {
       peer_urls[id] = member->peer_urls(0);
+      if (member->is_learner()) continue;
+      // Until a voter has applied the removal, it sends the old member's Raft messages to this URL,
+      // and the bundled etcd would accept them. A member answers a write once it has applied it.
+      HedgedClient voter({GetEtcdEndpoints(options_.coordinator_addresses)[id]}, stop_token_,
+                         options_.credentials);
+      ARROW_RETURN_NOT_OK(CommitProbe(voter));
     }
   }
   return peer_urls;
 }
 
 Status RejoinClient::PromoteLearner(RaftPosition own_position) {
-  ARROW_RETURN_NOT_OK(CommitProbe());
+  ARROW_RETURN_NOT_OK(CommitProbe(other_members_));
   ARROW_ASSIGN_OR_RAISE(const auto member, ReadMember(other_members_, options_));
   if (!member) return Status::IOError("the learner is not in the member list");
   if (member->is_learner()) {
@@ -123,7 +130,7 @@ Status RejoinClient::PromoteLearner(RaftPosition own_position) {
   }
   // Members sync their commit index only with a later entry. Without one, a power loss could make
   // them forget the promotion.
-  return CommitProbe();
+  return CommitProbe(other_members_);
 }
 
 Status CheckOwnRaftId(HedgedClient& own_member, const MemberOptions& options) {
@@ -270,7 +277,8 @@ Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_positi
       .identity = {response->identity().id(), response->identity().is_in_every_directory()},
       .log = {{response->last_request().index(), response->last_request().hash()},
               response->common_index(),
-              response->control_cluster_id()}};
+              response->control_cluster_id()},
+      .cluster_token = response->cluster_token()};
 }
 
 }  // namespace buftree

@@ -34,7 +34,7 @@ class RejoinClient {
   Status SetTlsPeerUrl();
 
   // Removes this member if it is one, and adds it as a learner with a new Raft id. Returns the
-  // URLs of all members.
+  // URLs of all members, once every voter has applied both changes.
   Result<PeerUrls> ReplaceWithLearner();
 
   // Promotes the learner if `own_position` includes all that was committed at the previous call.
@@ -43,9 +43,8 @@ class RejoinClient {
   Status PromoteLearner(RaftPosition own_position);
 
  private:
-  Status CommitProbe();
-
   const MemberOptions& options_;
+  const std::stop_token stop_token_;
   HedgedClient other_members_;
   std::optional<uint64_t> previous_commit_index_;
 };

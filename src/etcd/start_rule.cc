@@ -123,6 +123,12 @@ bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id) {
   });
 }
 
+uint64_t ChooseClusterToken(std::span<const MemberState> states) {
+  const auto founder = std::ranges::find_if(
+      states, [](const MemberState& state) { return state.position != RaftPosition{}; });
+  return (founder == states.end() ? states.front() : *founder).cluster_token;
+}
+
 bool HasOutlivedMember(std::span<const MemberState> states, size_t running_id, size_t stopped_id) {
   const std::vector<uint64_t>& stop_ids = states[running_id].observed_stop_ids;
   return running_id != stopped_id && states[running_id].is_running &&

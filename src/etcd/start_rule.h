@@ -10,8 +10,8 @@
 
 namespace buftree {
 
-// Tells apart the etcd clusters that have run at the same addresses, whose own ids are equal. A
-// directory records it once its member has been verified.
+// Tells apart the etcd clusters that have run at the same addresses, before etcd starts on the
+// directory of a wrong one. A directory records it once its member has been verified.
 struct ClusterIdentity {
   // Random. 0 until it is recorded, and in a directory of version 0.2.0 or older.
   uint64_t id = 0;
@@ -44,6 +44,8 @@ struct MemberState {
   CommittedLogSummary log = {};
   // Its own entries at the indexes of the other members' `log.last_request`, as far as it has them.
   std::vector<EntryFingerprint> compared_entries = {};
+  // The token with which it founded its cluster, or else 0. Without a log, a random proposal.
+  uint64_t cluster_token = 0;
 };
 
 // Returns whether the directories of two members cannot belong to one cluster, by their identities
@@ -71,6 +73,10 @@ Result<std::optional<size_t>> FindForeignMember(std::span<const MemberState> sta
 // starts, and a staler one only if it is needed to complete the first quorum, so that the staler
 // members can never form a quorum by themselves. journal/etcd.md has the proof.
 bool MayStartOnOwnDirectory(std::span<const MemberState> states, size_t id);
+
+// Returns the token with which a member without a log founds a cluster. etcd ignores the messages
+// of members that were founded with another token. REQUIRES: no member has left kBootstrapTerm.
+uint64_t ChooseClusterToken(std::span<const MemberState> states);
 
 // Returns whether member `running_id` has run together with an earlier etcd process of the stopped
 // member `stopped_id`. It may then hold, in memory only, a vote or an acknowledgement that the

@@ -142,6 +142,33 @@ TEST_P(ClusterIdentityTest, LongerLogOfAnEarlierClusterIsRefusedAndKept) {
   ExpectEqualMembers(cluster_, 10);
 }
 
+TEST_F(ClusterIdentityTest, ClustersAtTheSameAddressesHaveDifferentRaftIds) {
+  cluster_.StartAll();
+  const std::set<uint64_t> earlier_ids = cluster_.GetRaftIds();
+  cluster_.KillAll();
+  for (uint32_t id = 0; id < EtcdCluster::kMemberCount; ++id) {
+    std::filesystem::remove_all(cluster_.GetDirectory(id) / "etcd");
+  }
+  cluster_.StartAll();
+  for (const uint64_t id : cluster_.GetRaftIds()) EXPECT_FALSE(earlier_ids.contains(id));
+}
+
+// Member 1 has written the initial membership, with a token that coordinator 0 has forgotten.
+TEST_P(ClusterIdentityTest, InterruptedFoundingContinuesWithItsToken) {
+  for (const uint32_t id : {0, 2}) cluster_.StartWithoutEtcd(id);
+  if (GetParam() == Origin::kSupervised) {
+    cluster_.Start(1);
+  } else {
+    cluster_.StartUnsupervised(1);
+  }
+  WaitUntil([&] { return ReadPosition(1).term == kBootstrapTerm; });
+  cluster_.KillAll();
+  cluster_.StartAll();
+  AppendThrough(*store_, 5);
+  ExpectEqualMembers(cluster_, 5);
+  EXPECT_EQ(cluster_.GetSupervisor(1).GetDamageCount(), 0);
+}
+
 TEST_F(ClusterIdentityTest, ClustersWithoutIdentitiesAreToldApart) {
   CreateCluster(Origin::kUnsupervised, 200);
   MoveAllDirectoriesAside();

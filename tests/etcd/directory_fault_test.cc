@@ -205,6 +205,24 @@ TEST_F(SharedDamageTest, MembersThatBothCrashAreRebuiltFromTheThird) {
   ExpectRecovery(60);
 }
 
+// The coordinators rely on this to confirm their appends.
+TEST_F(SharedDamageTest, NoSupervisorReportsAVoterWhileEtcdHasOnlyOne) {
+  AppendWithoutMemberOne(60);
+  for (const uint32_t id : {0, 2}) {
+    ASSERT_TRUE(MemberDirectory::Open(cluster_.GetDirectory(id), id)->MarkAsDamaged().ok());
+    cluster_.StartWithoutEtcd(id);
+  }
+  cluster_.Start(1);
+  WaitUntil([&] { return HasFile(0, "etcd.previous") && HasFile(2, "etcd.previous"); });
+  AppendThrough(*store_, 200);
+  for (uint32_t id = 0; id < kMemberCount; ++id) {
+    EXPECT_FALSE(cluster_.GetSupervisor(id).IsVoter()) << id;
+  }
+  for (const uint32_t id : {0, 2}) cluster_.Kill(id);
+  cluster_.StartAll();
+  ExpectRecovery(200);
+}
+
 TEST_F(SharedDamageTest, KillsAtEveryStepOfTheRecoveryLoseNothing) {
   AppendWithoutMemberOne(60);
   for (const uint32_t id : {0, 2}) {

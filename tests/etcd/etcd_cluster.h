@@ -77,6 +77,13 @@ class EtcdCluster {
         GetOptions(id), recovery, [this, id](const Status&) { is_refused_[id] = true; });
   }
 
+  // Starts a supervisor that answers the others, but finds no executable.
+  void StartWithoutEtcd(uint32_t id) {
+    MemberOptions options = GetOptions(id);
+    options.executable = GetDirectory(id) / "absent";
+    supervisors_[id] = *MemberSupervisor::Start(options);
+  }
+
   bool IsRefused(uint32_t id) const { return is_refused_[id]; }
 
   // Starts etcd on whatever the directory holds, as a plain service manager would.

@@ -19,18 +19,19 @@
 namespace buftree {
 namespace {
 
-// Ends each call with the status that `get_status` returns for its method. Transactions succeed.
+// Ends each call with the status that `handle_call` returns for its method, and with the serialized
+// response that it sets.
 class FakeServer {
  public:
-  using StatusFunction = std::function<grpc::Status(const std::string& method)>;
+  using CallHandler = std::function<grpc::Status(const std::string& method, std::string& response)>;
 
-  explicit FakeServer(const StatusFunction& get_status) {
+  explicit FakeServer(const CallHandler& handle_call, const std::string& address = "127.0.0.1:0") {
     grpc::ServerBuilder builder;
-    builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_);
+    builder.AddListeningPort(address, grpc::InsecureServerCredentials(), &port_);
     builder.RegisterAsyncGenericService(&service_);
     queue_ = builder.AddCompletionQueue();
     server_ = builder.BuildAndStart();
-    thread_ = std::thread(&FakeServer::ServeCalls, this, get_status);
+    thread_ = std::thread(&FakeServer::ServeCalls, this, handle_call);
   }
 
   ~FakeServer() {
@@ -49,16 +50,16 @@ class FakeServer {
     return queue_->Next(&tag, &is_ok) && is_ok;
   }
 
-  void ServeCalls(const StatusFunction& get_status) {
+  void ServeCalls(const CallHandler& handle_call) {
     while (true) {
       grpc::GenericServerContext context;
       grpc::GenericServerAsyncReaderWriter stream(&context);
       service_.RequestCall(&context, &stream, queue_.get(), queue_.get(), this);
       if (!WaitForEvent()) return;
-      etcd::TransactionResponse response;
-      response.set_succeeded(context.method() == etcd::kTransactionMethod);
-      const grpc::Slice bytes(response.SerializeAsString());
-      stream.WriteAndFinish(grpc::ByteBuffer(&bytes, 1), {}, get_status(context.method()), this);
+      std::string response;
+      const grpc::Status status = handle_call(context.method(), response);
+      const grpc::Slice bytes(response);
+      stream.WriteAndFinish(grpc::ByteBuffer(&bytes, 1), {}, status, this);
       WaitForEvent();
     }
   }
@@ -71,24 +72,78 @@ class FakeServer {
 };
 
 TEST(FakeServerTest, PassesOverAMemberThatLags) {
-  const FakeServer lagging([](const std::string&) {
+  const FakeServer lagging([](const std::string&, std::string&) {
     return grpc::Status(grpc::RESOURCE_EXHAUSTED, "etcdserver: too many requests");
   });
-  const FakeServer healthy([](const std::string&) { return grpc::Status::OK; });
+  const FakeServer healthy([](const std::string&, std::string&) { return grpc::Status::OK; });
   HedgedClient client({lagging.GetAddress(), healthy.GetAddress()});
   const CallOptions options{.timeout = std::chrono::minutes(2)};
   EXPECT_EQ(client.Call<etcd::Empty>(etcd::kPutMethod, etcd::Empty(), options).status(),
             Status::OK());
 }
 
-TEST(FakeServerTest, AppendToASingleVoterFailsWithoutItsRead) {
-  const FakeServer server([](const std::string& method) {
-    return method == etcd::kRangeMethod ? grpc::Status(grpc::RESOURCE_EXHAUSTED, "no read")
-                                        : grpc::Status::OK;
+// Returns a successful transaction whose read has found no key.
+std::string MakeTransactionResponse() {
+  etcd::TransactionResponse response;
+  response.set_succeeded(true);
+  response.add_responses()->mutable_read();
+  return response.SerializeAsString();
+}
+
+Status AppendToSingleVoter(const grpc::Status& read_status) {
+  const FakeServer server([&](const std::string& method, std::string& response) {
+    if (method == etcd::kRangeMethod) return read_status;
+    response = MakeTransactionResponse();
+    return grpc::Status::OK;
   });
-  const auto store =
-      CreateEtcdControlStore({.endpoints = {server.GetAddress()}, .may_have_single_voter = true});
-  EXPECT_FALSE(store->CompareAndAppend({}, 1, "entry").ok());
+  const auto store = CreateEtcdControlStore(
+      {.endpoints = {server.GetAddress()}, .may_have_single_voter = [] { return true; }});
+  return store->CompareAndAppend({}, 1, "entry").status();
+}
+
+TEST(FakeServerTest, AppendToASingleVoterFailsWithoutItsRead) {
+  EXPECT_FALSE(AppendToSingleVoter({grpc::RESOURCE_EXHAUSTED, "no read"}).ok());
+}
+
+TEST(FakeServerTest, AppendToASingleVoterFailsIfARestartHasLostIt) {
+  EXPECT_FALSE(AppendToSingleVoter(grpc::Status::OK).ok());
+}
+
+TEST(FakeServerTest, PlainReadDoesNotProveThatAKeyIsAbsent) {
+  const FakeServer server([](const std::string& method, std::string&) {
+    return method == etcd::kRangeMethod ? grpc::Status::OK
+                                        : grpc::Status(grpc::RESOURCE_EXHAUSTED, "no quorum");
+  });
+  const auto store = CreateEtcdControlStore({.endpoints = {server.GetAddress()}});
+  EXPECT_FALSE(store->ReadHead().ok());
+  EXPECT_FALSE(store->ReadEntries(1).ok());
+  EXPECT_FALSE(store->ReadCheckpoint().ok());
+}
+
+TEST(FakeServerTest, LearnerWaitsUntilEveryVoterHasAppliedTheRemoval) {
+  const EtcdCluster cluster;
+  const MemberOptions options = cluster.GetOptions(2);
+  etcd::MemberAddResponse members;
+  for (const HostPort& address : options.coordinator_addresses) {
+    members.add_members()->add_peer_urls(GetPeerUrl(address, /*uses_tls=*/false));
+  }
+  members.mutable_members(2)->set_is_learner(true);
+  const auto handle_call = [&](const std::string& method, std::string& response) {
+    if (method == etcd::kMemberAddMethod) response = members.SerializeAsString();
+    return grpc::Status::OK;
+  };
+  std::atomic<bool> is_lagging = true;
+  const FakeServer current(handle_call, cluster.GetEndpoints()[0]);
+  const FakeServer lagging(
+      [&](const std::string& method, std::string& response) {
+        return is_lagging ? grpc::Status(grpc::UNAVAILABLE, "etcdserver: request timed out")
+                          : handle_call(method, response);
+      },
+      cluster.GetEndpoints()[1]);
+  RejoinClient client(options, {});
+  EXPECT_FALSE(client.ReplaceWithLearner().ok());
+  is_lagging = false;
+  EXPECT_EQ(RetryUntilOk([&] { return client.ReplaceWithLearner(); }).size(), 3);
 }
 
 class SlowDiskSupervisor final : public supervisor::v2::Supervisor::Service {
