@@ -60,3 +60,15 @@ suspends its own threads.
 | Then wait 0.1 s, if such a thread has ever called | not run | 0 of 120 abort |
 
 The client cannot prevent every abort: a program without buftree that abandons a scan of a Python generator aborted in 9 of 9 runs.
+
+## Faults of the first version
+
+An independent test found these.
+
+| Fault | Fix |
+|---|---|
+| Ctrl-C inside `Condition.__enter__`, which is Python code, left the lock held | Conditions and futures enter their lock in C |
+| Ctrl-C or `SystemExit` in a blocked source dropped the acknowledgements that had arrived | They are delivered first |
+| After one long outage, every later result of a pipeline had that error | A failed result stream is replaced |
+| `close` cancelled the results of batches before a failed one, or from a callback, but called them readable | It waits for those. A discarded result is `ResultExpiredError` |
+| A future's `InvalidInputError` left `with` as an unknown outcome, and `Client.close` hid a failed commit | The error passes unchanged, and `close` raises it |

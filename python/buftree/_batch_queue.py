@@ -4,7 +4,6 @@ import collections
 import dataclasses
 import itertools
 import math
-import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Self
@@ -12,6 +11,7 @@ from typing import Self
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._exit import call_gate
 from buftree._owned_batch import OwnedBatch
+from buftree._threads import InterruptSafeCondition, create_future
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,7 +36,7 @@ class BatchQueue:
         self.max_in_flight = max_in_flight
         self.result_deadline = result_deadline
         # Guards the attributes below.
-        self._changed = threading.Condition()
+        self._changed = InterruptSafeCondition()
         self._batches: collections.deque[OwnedBatch] = collections.deque()
         self._futures: collections.deque[Future[Acknowledgement]] = collections.deque()
         self._acknowledged_count = 0
@@ -54,7 +54,7 @@ class BatchQueue:
 
     def add_batch(self, batch: OwnedBatch) -> Future[Acknowledgement]:
         """Does not block. The future's callbacks run under the queue's lock."""
-        future: Future[Acknowledgement] = Future()
+        future: Future[Acknowledgement] = create_future()
         with self._changed:
             self.check_is_open()
             self._batches.append(batch)
@@ -130,6 +130,12 @@ class BatchQueue:
         except BaseException as interrupt:
             self._abort_commits(interrupt)
             raise
+        self.raise_unreported_error(active_error)
+
+    def raise_unreported_error(self, active_error: BaseException | None) -> None:
+        if self._error and active_error is self._error:
+            # A future has raised it.
+            self._report_batches(self._error)
         if self._is_error_reported:
             return
         if self._error and isinstance(active_error, Exception):
@@ -150,11 +156,10 @@ class BatchQueue:
     def _abort_commits(self, interrupt: BaseException) -> None:
         self.fail_batches(UnknownOutcomeError("the submission was interrupted"))
         self._is_error_reported = True
-        if self._batches:
-            interrupt.add_note(
-                f"buftree: {self._acknowledged_count} batches are saved, "
-                f"and the outcome of the next {len(self._batches)} is unknown"
-            )
+        interrupt.add_note(
+            f"buftree: {self._acknowledged_count} batches are saved, "
+            f"and the outcome of the next {len(self._batches)} is unknown"
+        )
 
     def _report_batches(self, error: BuftreeError, sequence: int | None = None) -> BuftreeError:
         """Completes a new exception.

@@ -20,7 +20,7 @@ from buftree._errors import (
     ResultExpiredError,
     create_result_error,
 )
-from buftree._executor import BatchExecutor, Outcome, wait_for_commits
+from buftree._executor import BatchExecutor, Outcome, list_open_queues
 from buftree._exit import exit_handlers
 from buftree._export import Export
 from buftree._gateways import GatewayPool, JsonObject
@@ -348,7 +348,7 @@ class Client:
         self._call_fenced_action("set_node_mode", node=node, mode=mode)
 
     def close(self) -> None:
-        """First waits until the batches that its pipelines have taken are saved, or have failed."""
+        """First saves the batches that its open pipelines have taken, or raises their error."""
         self.__exit__(None, None, None)
 
     def __enter__(self) -> Self:
@@ -357,7 +357,11 @@ class Client:
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         with contextlib.closing(self._gateways):
             if not isinstance(error, KeyboardInterrupt):
-                wait_for_commits(self._gateways)
+                queues = list_open_queues(self._gateways)
+                for queue in queues:
+                    queue.wait_for_commits()
+                for queue in queues:
+                    queue.raise_unreported_error(error)
 
 
 @contextlib.contextmanager

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from buftree._batch_queue import Acknowledgement, BatchQueue
 from buftree._committer import BatchCommitter, open_temporary_session
-from buftree._errors import InvalidInputError, create_result_error
+from buftree._errors import InvalidInputError, ResultExpiredError, create_result_error
 from buftree._exit import exit_handlers
 from buftree._fork import fork_detector
 from buftree._gateways import GatewayPool
@@ -19,7 +19,7 @@ from buftree._owned_batch import Batch, copy_batch
 from buftree._result_stream import ResultStream
 from buftree._results import create_empty_result
 from buftree._selection import ResultColumns
-from buftree._threads import BoundedPool, ClientThread
+from buftree._threads import BoundedPool, ClientThread, create_future
 
 
 @dataclasses.dataclass(frozen=True)
@@ -56,7 +56,10 @@ class BatchExecutor:
             else BatchCommitter(gateways, session, resume=False)
         )
         self._empty_result = create_empty_result(table)
-        self._stream = ResultStream(gateways, table)
+        self._table = table
+        # All but the last have failed.
+        self._streams = [ResultStream(gateways, table)]
+        self._are_results_discarded = False
         self._confirmer = BoundedPool(1, "buftree-confirm")
         self._unconfirmed_sequences: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._untaken_sequences: set[int] = set()
@@ -70,16 +73,19 @@ class BatchExecutor:
 
     def request_outcome(self, commit: Future[Acknowledgement]) -> Future[Outcome]:
         """The future fails only if `commit` does."""
-        outcome: Future[Outcome] = Future()
+        outcome: Future[Outcome] = create_future()
         outcome.add_done_callback(lambda _: self.queue.notify_waiters())
         commit.add_done_callback(functools.partial(self._subscribe_to_result, outcome))
         return outcome
 
     def take_result(self, outcome: Outcome) -> pa.Table:
-        """Returns the result, or raises an error whose `sequence` stays readable."""
+        """Returns the result, or raises an error that has its `sequence`."""
         sequence = outcome.acknowledgement.sequence
         self._untaken_sequences.discard(sequence)
         if isinstance(outcome.result, BaseException):
+            if self._are_results_discarded:
+                message = "it was discarded when its pipeline ended"
+                raise create_result_error(sequence, ResultExpiredError(message))
             self._has_reported_sequence = True
             raise create_result_error(sequence, outcome.result) from outcome.result
         return outcome.result
@@ -103,7 +109,8 @@ class BatchExecutor:
             try:
                 self._release_results(is_complete)
             finally:
-                self._stream.close()
+                for stream in self._streams:
+                    stream.close()
                 self._is_closed = True
                 exit_handlers.pop(self, None)
 
@@ -134,7 +141,9 @@ class BatchExecutor:
             return
         self._untaken_sequences.add(acknowledgement.sequence)
         try:
-            future = self._stream.subscribe(acknowledgement.sequence)
+            if self._streams[-1].has_ended:
+                self._streams.append(ResultStream(self.gateways, self._table))
+            future = self._streams[-1].subscribe(acknowledgement.sequence)
         except Exception as error:
             # The stream keeps the error, whose traceback would keep the caller's frames.
             set_outcome(error.with_traceback(None))
@@ -146,6 +155,7 @@ class BatchExecutor:
         self.gateways.confirm_returned_results([sequences.get() for _ in range(sequences.qsize())])
 
     def _release_results(self, is_complete: bool) -> None:
+        self._are_results_discarded = self._is_temporary
         if self._is_temporary and not is_complete and not self._has_reported_sequence:
             self._committer.close_session(cancels_queries=True)
             return
@@ -156,8 +166,10 @@ class BatchExecutor:
                 self.gateways.release_resource("cancel", sequences=sequences)
 
 
-def wait_for_commits(gateways: GatewayPool) -> None:
-    """Waits for the batches that the open executors of `gateways` have taken so far."""
-    for owner in exit_handlers.copy():
-        if isinstance(owner, BatchExecutor) and owner.gateways is gateways:
-            owner.queue.wait_for_commits()
+def list_open_queues(gateways: GatewayPool) -> list[BatchQueue]:
+    """Returns the queues of the open executors of `gateways`."""
+    return [
+        owner.queue
+        for owner in exit_handlers.copy()
+        if isinstance(owner, BatchExecutor) and owner.gateways is gateways
+    ]

@@ -13,7 +13,7 @@ from buftree._batch_queue import Acknowledgement
 from buftree._executor import BatchExecutor, Outcome
 from buftree._fork import fork_detector
 from buftree._owned_batch import Batch, copy_batch
-from buftree._threads import BoundedPool
+from buftree._threads import BoundedPool, create_future
 
 _T = TypeVar("_T")
 _U = TypeVar("_U")
@@ -37,6 +37,7 @@ class Pipeline:
         # Completes the caller's futures, so that their callbacks cannot block a commit.
         self._notifier = BoundedPool(1, "buftree-futures")
         self._submit_lock = threading.Lock()
+        self._submitted_count = 0
         self._incomplete_outcomes: set[Future[Outcome]] = set()
 
     def submit(self, batch: Batch) -> Submission:
@@ -59,6 +60,7 @@ class Pipeline:
             result = self._chain_future(outcome, self._deliver_result)
             self._incomplete_outcomes.add(outcome)
             outcome.add_done_callback(self._remove_outcome)
+            self._submitted_count += 1
         return Submission(acknowledgement, result)
 
     def close(self) -> None:
@@ -69,17 +71,27 @@ class Pipeline:
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        """After an exception it waits only for the commits, and discards incomplete results."""
+        """After the caller's own exception, saves the batches and discards incomplete results."""
         if fork_detector.is_forked:
             return
         try:
-            if error is None:
-                with self._executor:
-                    self._queue.wait_until(lambda: not self._incomplete_outcomes)
-                    self._notifier.shutdown()
-            else:
-                self._executor.close(error)
+            # The results of the batches before a failed one are still due.
+            if error is None or (self._queue.has_failed and isinstance(error, Exception)):
+                self._wait_for_futures()
+        except BaseException as interrupt:
+            self._executor.close(interrupt)
+            raise
+        else:
+            self._executor.close(error)
         finally:
+            self._notifier.shutdown()
+
+    def _wait_for_futures(self) -> None:
+        """Also waits for those of the batches that callbacks submit meanwhile."""
+        awaited_count = None
+        while awaited_count != self._submitted_count:
+            awaited_count = self._submitted_count
+            self._queue.wait_until(lambda: not self._incomplete_outcomes)
             self._notifier.shutdown()
 
     def _has_space(self) -> bool:
@@ -96,7 +108,7 @@ class Pipeline:
         return result
 
     def _chain_future(self, source: Future[_T], convert_value: Callable[[_T], _U]) -> Future[_U]:
-        target: Future[_U] = Future()
+        target: Future[_U] = create_future()
         target.set_running_or_notify_cancel()
 
         def complete_target(completed_source: Future[_T]) -> None:

@@ -28,7 +28,7 @@ from buftree._gateways import (
 from buftree._results import RawResult, RawRows, build_results, take_group
 from buftree._schema import format_table_reference
 from buftree._selection import ResultColumns
-from buftree._threads import BoundedPool, ClientThread
+from buftree._threads import BoundedPool, ClientThread, InterruptSafeCondition, create_future
 
 _MAX_SORT_THREAD_COUNT = 16
 
@@ -57,7 +57,7 @@ class ResultStream:
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
         self._sorters = BoundedPool(thread_count, "buftree-sort")
         # Guards the attributes below.
-        self._changed = threading.Condition()
+        self._changed = InterruptSafeCondition()
         self._futures: dict[int, Future[pa.Table]] = {}
         # The complete batches that wait for a sorter, and their futures in the same order.
         self._unsorted_results: collections.deque[RawResult] = collections.deque()
@@ -69,6 +69,10 @@ class ResultStream:
         # pyarrow crashes if a call fails after the interpreter has been finalized.
         exit_handlers[self] = self.close
 
+    @property
+    def has_ended(self) -> bool:
+        return self._error is not None
+
     def subscribe(self, sequence: int) -> Future[pa.Table]:
         """Requests the result of a batch with queries. Does not block or confirm it."""
         sequence = operator.index(sequence)
@@ -77,7 +81,7 @@ class ResultStream:
             if self._error:
                 raise self._error
             if sequence not in self._futures:
-                self._futures[sequence] = Future()
+                self._futures[sequence] = create_future()
                 self._futures[sequence].set_running_or_notify_cancel()
                 if self._call:
                     self._call.unsubscribed_sequences.append(sequence)

@@ -41,8 +41,6 @@ class Session:
         self, table: str, batch: Batch, *, result_deadline: float | None = None
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
-        if batch is None:
-            raise TypeError("batch must be Arrow data or a function, not None")
         return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
 
     def submit_many(

@@ -79,10 +79,20 @@ def _generate_values(
                 break
             if batch is not None:
                 futures.append(submit_batch(batch))
+            elif isinstance(batches, list | tuple):
+                raise TypeError("a batch must be Arrow data or a function, not None")
         except Exception:
             # The error reports a batch as unsaved, so it is also raised if the loop is closed.
             with contextlib.suppress(GeneratorExit):
                 yield from deliver_pending_values()
+            raise
+        except (KeyboardInterrupt, SystemExit) as interrupt:
+            if isinstance(interrupt, SystemExit):
+                queue.wait_for_commits()
+            # These values arrived while the source blocked.
+            with contextlib.suppress(GeneratorExit):
+                while can_deliver() and not futures[0].exception():
+                    yield take_value()
             raise
         read_credit_seconds = max(read_credit_seconds, 0) - (time.monotonic() - start_time)
         if batch is None:

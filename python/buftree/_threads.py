@@ -6,9 +6,9 @@ thread has returned, although other threads still run.
 
 import collections
 import functools
+import operator
 import queue
 import threading
-import weakref
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
@@ -16,6 +16,20 @@ from typing import Any, TypeVar
 _T = TypeVar("_T")
 
 _IDLE_TIMEOUT_SECONDS = 1.0
+
+
+class InterruptSafeCondition(threading.Condition):
+    """Its `with` runs no Python code, in which a KeyboardInterrupt could leave the lock held."""
+
+    __enter__: Any = property(operator.attrgetter("_lock.__enter__"))
+    __exit__: Any = property(operator.attrgetter("_lock.__exit__"))
+
+
+def create_future() -> Future[Any]:
+    """Returns a future whose lock an interrupted caller cannot leave held."""
+    future: Future[Any] = Future()
+    future._condition = InterruptSafeCondition()
+    return future
 
 
 class ClientThread(threading.Thread):
@@ -56,11 +70,12 @@ class DaemonPool:
         self._thread_name = thread_name
         self._tasks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         # Counts the idle threads for which no task is queued.
-        self._idle_threads = threading.Semaphore(0)
+        self._idle_count = 0
+        self._idle_lock = threading.Lock()
 
     def start_call(self, function: Callable[[], _T]) -> Future[_T]:
-        future: Future[_T] = Future()
-        if not self._idle_threads.acquire(blocking=False):
+        future: Future[_T] = create_future()
+        if not self._reserve_idle_thread():
             ClientThread(self._run_tasks, self._thread_name).start()
         self._tasks.put(functools.partial(_run_call, function, future))
         return future
@@ -70,12 +85,20 @@ class DaemonPool:
             try:
                 task = self._tasks.get(timeout=_IDLE_TIMEOUT_SECONDS)
             except queue.Empty:
-                if self._idle_threads.acquire(blocking=False):
+                if self._reserve_idle_thread():
                     return
                 continue
             task()
             del task
-            self._idle_threads.release()
+            with self._idle_lock:
+                self._idle_count += 1
+
+    def _reserve_idle_thread(self) -> bool:
+        with self._idle_lock:
+            if self._idle_count == 0:
+                return False
+            self._idle_count -= 1
+            return True
 
 
 class BoundedPool(Executor):
@@ -89,12 +112,12 @@ class BoundedPool(Executor):
         self._has_task = threading.Condition(self._lock)
         self._is_idle = threading.Condition(self._lock)
         self._tasks: collections.deque[Callable[[], None]] = collections.deque()
-        self._threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+        self._threads: set[threading.Thread] = set()
         self._thread_count = 0
         self._unfinished_count = 0
 
     def submit(self, function: Callable[..., _T], /, *args: Any, **kwargs: Any) -> Future[_T]:
-        future: Future[_T] = Future()
+        future: Future[_T] = create_future()
         call = functools.partial(function, *args, **kwargs)
         with self._lock:
             if self._thread_count < min(self._unfinished_count + 1, self._max_thread_count):
@@ -126,4 +149,5 @@ class BoundedPool(Executor):
             if self._has_task.wait_for(lambda: self._tasks, _IDLE_TIMEOUT_SECONDS):
                 return self._tasks.popleft()
             self._thread_count -= 1
+            self._threads.remove(threading.current_thread())
             return None

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import itertools
 import pickle
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 
@@ -15,6 +16,7 @@ from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 from model import read_export
 
 import buftree
+from buftree._batch_queue import BatchQueue
 from buftree._upload import upload_batch
 
 _SCHEMA = pa.schema({"id": pa.int64()})
@@ -372,3 +374,56 @@ def test_loop_that_is_collected_on_its_upload_thread_saves_its_batches(
     del cycle
     is_garbage.set()
     wait_until(lambda: _read_ids(client, id_table) == [0, 1], threading.enumerate)
+
+
+@with_each_method
+def test_none_in_a_list_is_no_batch(client: buftree.Client, id_table: str, method: str) -> None:
+    with pytest.raises(TypeError, match="not None"):
+        _run_loop(client, method, id_table, [_create_batch(0), None, _create_batch(1)], bool)
+    assert _read_ids(client, id_table) == [0]
+
+
+@pytest.mark.parametrize("interrupt", [KeyboardInterrupt, SystemExit])
+def test_interrupted_source_delivers_the_acknowledgements_that_have_arrived(
+    client: buftree.Client,
+    id_table: str,
+    read_ahead: Callable,
+    monkeypatch: pytest.MonkeyPatch,
+    interrupt: type[BaseException],
+) -> None:
+    arrived, delivered = [], []
+    acknowledge_first_batch = BatchQueue.acknowledge_first_batch
+
+    def record_arrival(queue: BatchQueue, acknowledgement: buftree.Acknowledgement) -> None:
+        acknowledge_first_batch(queue, acknowledgement)
+        arrived.append(acknowledgement)
+
+    def generate_batches() -> Iterator[buftree.Batch]:
+        yield from read_ahead(map(_create_batch, range(3)))
+        wait_until(lambda: len(arrived) == 3, arrived.copy)
+        raise interrupt
+
+    monkeypatch.setattr(BatchQueue, "acknowledge_first_batch", record_arrival)
+    with pytest.raises(interrupt):
+        client.submit_many(id_table, generate_batches(), on_acknowledgement=delivered.append)
+    assert delivered == arrived
+
+
+@with_each_method
+def test_calling_thread_takes_no_lock_that_an_interrupt_would_leak(
+    client: buftree.Client, id_table: str, method: str
+) -> None:
+    """Condition.__enter__ is Python code, which a signal can interrupt once it has the lock."""
+    callers = set()
+
+    def record_caller(frame, *_: object) -> None:
+        if frame.f_code is threading.Condition.__enter__.__code__:
+            callers.add(frame.f_back.f_code.co_qualname)
+
+    sys.setprofile(record_caller)
+    try:
+        _run_loop(client, method, id_table, [_LOOKUP] * 20, bool)
+    finally:
+        sys.setprofile(None)
+    # Thread.start waits for an event of its own.
+    assert callers <= {"Event.wait"}

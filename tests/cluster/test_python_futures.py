@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
-from local_cluster import TIMEOUT_SECONDS
+from local_cluster import TIMEOUT_SECONDS, LocalCluster
 from model import read_export
 
 import buftree
@@ -127,3 +127,67 @@ def test_result_that_cannot_be_built_stays_readable(
     error = submission.result.exception(0)
     assert isinstance(error, buftree.UnknownOutcomeError)
     assert client.read_result(counters, error.sequence)["count"].to_pylist() == [0]
+
+
+def test_error_of_a_future_leaves_the_context_unchanged(
+    client: buftree.Client, counters: str
+) -> None:
+    pipeline = client.open_pipeline(counters)
+    first, second = map(pipeline.submit, [_create_batch(0), pa.table({"unknown": [1]})])
+    with pytest.raises(buftree.InvalidInputError) as raised, pipeline:
+        second.result.result(TIMEOUT_SECONDS)
+    assert raised.value.acknowledged_count == 1
+    assert _get_counts(first) == []
+
+
+def test_closing_the_client_raises_the_error_of_an_open_pipeline(
+    cluster: LocalCluster, counters: str
+) -> None:
+    client = buftree.connect(cluster.directory)
+    pipeline = client.open_pipeline(counters)
+    pipeline.submit(pa.table({"unknown": [1]}))
+    with pytest.raises(buftree.InvalidInputError, match="unknown"):
+        client.close()
+    pipeline.close()
+
+
+def test_close_waits_for_the_batches_of_callbacks(client: buftree.Client, counters: str) -> None:
+    submissions = []
+
+    def submit_next_batch(_: object) -> None:
+        if len(submissions) < 4:
+            submissions.append(pipeline.submit(_create_batch(len(submissions))))
+            submissions[-1].result.add_done_callback(submit_next_batch)
+
+    with client.open_pipeline(counters) as pipeline:
+        submit_next_batch(None)
+    assert list(map(_get_counts, submissions)) == [[], [0], [1], [2]]
+
+
+def test_discarded_result_has_expired(
+    client: buftree.Client, counters: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(buftree.ResultStream, "_send_subscription", lambda *_: None)
+    pipeline = client.open_pipeline(counters)
+    submission = pipeline.submit(_create_batch(0))
+    with pytest.raises(KeyError), pipeline:
+        raise KeyError
+    assert isinstance(submission.result.exception(0), buftree.ResultExpiredError)
+
+
+def test_results_resume_after_an_outage(
+    cluster: LocalCluster, counters: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse_call(*_: object) -> None:
+        raise buftree.RefusedError("injected")
+
+    with buftree.connect(cluster.directory) as client:
+        with monkeypatch.context() as patch:
+            patch.setattr(client._gateways, "retry_timeout", 0)
+            patch.setattr(buftree.ResultStream, "_read_from_gateway", refuse_call)
+            pipeline = client.open_pipeline(counters)
+            error = pipeline.submit(_create_batch(0)).result.exception(TIMEOUT_SECONDS)
+        with pipeline:
+            submission = pipeline.submit(_create_batch(1))
+        assert _get_counts(submission) == [0]
+        assert client.read_result(counters, error.sequence).num_rows == 0
