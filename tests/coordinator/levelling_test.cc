@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/balancing/level_planner.h"
 #include "coordinator/placement_fixture.h"
@@ -95,6 +96,22 @@ class LevellingTest : public PlacementFixture {
   LevelEstimator estimator_;
   TrafficMonitor traffic_{state_, options_};
 };
+
+TEST_F(LevellingTest, KeysThatAStripingHasReplacedAreNoExcess) {
+  StartCluster();
+  const std::string prefix = GetTableRange(1).lower;
+  ReplicaChooser chooser(state_, loads_);
+  ApplyCommand(MakeLayoutChange({prefix + "100006", prefix + "100007"}, 8, 80, 1, chooser).value());
+  SetBytes(2, 2, 2);
+  SetBytes(3, 2, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(PlanMoves(), IsEmpty()), "PlanMoves");
+  // A node that lacks bytes is still filled.
+  SetBytes(7, 0.5, 1);
+  EXPECT_THAT(PlanMoves(), testing::Contains(testing::Field(&Move::to, 7)));
+  SetBytes(7, 1, 1);
+  state_.layout_changes.clear();
+  EXPECT_THAT(PlanMoves(), testing::Contains(testing::Field(&Move::from, 2)));
+}
 
 TEST_F(LevellingTest, SmallDifferenceInStoredBytesIsHalvedByOneMove) {
   StartCluster();

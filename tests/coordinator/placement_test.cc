@@ -203,6 +203,30 @@ TEST_F(PlacementTest, TableOfSmallBatchesIsLevelForALaterFlood) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.queried, 1.15), "imbalance");
 }
 
+TEST_F(PlacementTest, TakeoverBeforeTheFinalPlacementOnlyPostponesIt) {
+  AddNodes(64);
+  const uint32_t table_id = AddTable();
+  CommitBatch(MakeZipfBatch(table_id, 3000));
+  AddCommittedBytes(table_id, 63 * kMiB);
+  placer_.Reset();
+  for (int count = 0; count < 40; ++count) CommitBatch(MakeSampledBatch(table_id, 20'000, 256));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(RouteKeys(10'000, [&] { return MakeZipfKey(table_id, 10); }).stored, 1.3),
+      "stored");
+}
+
+TEST_F(PlacementTest, SparselySampledBatchDoesNotThinTheOthers) {
+  AddNodes(256, 16);
+  const uint32_t table_id = AddTable();
+  for (int count = 0; count < 20; ++count) {
+    placer_.AddBatch(MakeSampledBatch(table_id, 120'000, count == 1 ? 500 : 5000), now_);
+  }
+  while (placer_.DelaysCommits(table_id)) ApplyNextEntry(std::chrono::seconds(1));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(RouteKeys(4000, [&] { return MakeZipfKey(table_id, 100); }).stored, 1.15),
+      "stored");
+}
+
 TEST_F(PlacementTest, PlacementFromFewSamplesIsRepeated) {
   AddNodes(256, 16);
   const uint32_t table_id = AddTable();

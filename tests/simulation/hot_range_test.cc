@@ -4,6 +4,8 @@
 #include <chrono>
 #include <ranges>
 
+#include <gtest/gtest-spi.h>
+
 #include "block/entry.h"
 #include "coordinator/balancing/move_planner.h"
 #include "simulation/cluster_fixture.h"
@@ -179,6 +181,47 @@ TEST_F(HotRangeTest, FewBatchesForOneMerchantChangeNothing) {
   EXPECT_EQ(after["shard_count"], before["shard_count"]);
   submit_merchant(16, 3500);
   EXPECT_THAT(GetStatus()["hot_ranges"], testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(HotRangeTest, BurstLargerThanItsTableIsSpread) {
+  const std::vector<std::vector<uint64_t>> merchant_lists = {
+      {1000}, {1000, 1000, 1000, 1001}, {500, 2500}};
+  std::vector<double> imbalances;
+  imbalances.reserve(merchant_lists.size());
+  for (const std::vector<uint64_t>& merchants : merchant_lists) {
+    // The default ratio of the cooling period to a round.
+    StartLoadedCluster(HotRangePolicy::kMixed, 0, 8 * kMiB);
+    SeededRandom& random = cluster_->random();
+    Batch burst = MakeInserts(0, 3 * kColdKeyCount);
+    for (Operation& operation : burst) {
+      const uint64_t merchant = merchants[random.GenerateBelow(merchants.size())];
+      operation.key = MakeHotKey(merchant, random.GenerateBelow(100'000));
+    }
+    imbalances.push_back(MeasureImbalance([&] { SubmitUntilSaved(burst); }));
+    ReadWholeTable();
+    CheckRecordedHistory();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(imbalances, testing::Each(testing::Lt(1.2))), "imbalances");
+}
+
+TEST_F(HotRangeTest, LoadInKeyOrderIsStripedOnce) {
+  StartLoadedCluster(HotRangePolicy::kMixed, 0, 4 * kMiB);
+  const auto submit_batches = [this](int batch_count) {
+    for (int count = 0; count < batch_count; ++count) {
+      Batch batch = MakeInserts(0, 150);
+      for (Operation& operation : batch) {
+        // One merchant has most of the records before the overload is found.
+        const uint64_t index = next_time_++;
+        const uint64_t merchant = index < 750 ? std::min<uint64_t>(index, 100) : index;
+        operation.key = MakeHotKey(kColdKeyCount + merchant, index);
+      }
+      SubmitUntilSaved(batch);
+    }
+  };
+  submit_batches(7);
+  submit_batches(40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(GetStatus()["hot_ranges"], testing::SizeIs(1)), "hot_ranges");
+  ReadWholeTable();
 }
 
 TEST_F(HotRangeTest, StripedIntervalIsSeveralExportEndpoints) {

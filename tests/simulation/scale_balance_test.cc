@@ -1,5 +1,6 @@
 // Nodes apply equal shares of a flood however its table began, and of a burst wherever it goes.
 
+#include <algorithm>
 #include <chrono>
 
 #include <gtest/gtest-spi.h>
@@ -46,6 +47,12 @@ double MeasureFloodImbalance(TableStart table_start, bool shares_merchants) {
   return report.fullest_node_ratio;
 }
 
+// Returns the higher imbalance of clients with their own merchants and with shared ones.
+double MeasureFloodImbalance(TableStart table_start) {
+  return std::max(MeasureFloodImbalance(table_start, /*shares_merchants=*/false),
+                  MeasureFloodImbalance(table_start, /*shares_merchants=*/true));
+}
+
 // The burst has twice the bytes of the flood's table.
 double MeasureBurstImbalance(BurstTarget target) {
   ScaleRunOptions options = MakeOptions();
@@ -55,29 +62,24 @@ double MeasureBurstImbalance(BurstTarget target) {
   return report.fullest_node_ratio;
 }
 
-// The parameter tells whether the clients share their merchants.
-class FloodBalanceTest : public testing::TestWithParam<bool> {};
-
-TEST_P(FloodBalanceTest, ClientsStartTogether) {
-  EXPECT_LT(MeasureFloodImbalance(TableStart::kTogether, GetParam()), kMaxImbalance);
+TEST(FloodBalanceTest, ClientsStartTogether) {
+  EXPECT_LT(MeasureFloodImbalance(TableStart::kTogether), kMaxImbalance);
 }
 
-TEST_P(FloodBalanceTest, OneClientStartsEarly) {
-  const double imbalance = MeasureFloodImbalance(TableStart::kUneven, GetParam());
+TEST(FloodBalanceTest, OneClientStartsEarly) {
+  const double imbalance = MeasureFloodImbalance(TableStart::kUneven);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
 }
 
-TEST_P(FloodBalanceTest, TableBeginsWithSmallBatches) {
-  const double imbalance = MeasureFloodImbalance(TableStart::kTrickle, GetParam());
+TEST(FloodBalanceTest, TableBeginsWithSmallBatches) {
+  const double imbalance = MeasureFloodImbalance(TableStart::kTrickle);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
 }
 
-TEST_P(FloodBalanceTest, TableIsLoadedInKeyOrder) {
-  const double imbalance = MeasureFloodImbalance(TableStart::kKeyOrder, GetParam());
+TEST(FloodBalanceTest, TableIsLoadedInKeyOrder) {
+  const double imbalance = MeasureFloodImbalance(TableStart::kKeyOrder);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
 }
-
-INSTANTIATE_TEST_SUITE_P(SharesMerchants, FloodBalanceTest, testing::Bool());
 
 TEST(BurstBalanceTest, BurstIntoEmptyTable) {
   EXPECT_LT(MeasureBurstImbalance(BurstTarget::kEmptyTable), kMaxImbalance);

@@ -16,7 +16,7 @@ class ScaleTest : public ClusterFixture {
 
 TEST_F(ScaleTest, NodesTalkToFewPeersAndShareTheTable) { RunWorkload(10); }
 
-// Takes minutes; see docs/scaling.md.
+// Takes minutes; see docs/internals/scale-simulation.md.
 TEST_F(ScaleTest, DISABLED_ThousandNodes) { RunWorkload(32); }
 
 void ScaleTest::RunWorkload(uint32_t group_size) {
