@@ -47,4 +47,10 @@ uint32_t CountMissingCopies(const ControlState& state, const wire::SegmentRecord
   return ComputeShortfall(state, CountHosts(state, segment.holders(), is_counted));
 }
 
+bool IsKnownToHaveCheckpoint(const ControlState& state, NodeId node) {
+  return state.IsUp(node) ||
+         (state.entry_version >= 4 && !state.IsDown(node) &&
+          !state.directory->FindRanges(ReplicaRole::kCompleteReplica, {node}).IsEmpty());
+}
+
 }  // namespace buftree

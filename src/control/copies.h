@@ -24,4 +24,8 @@ uint32_t CountMissingCopies(const ControlState& state, const wire::Shard& shard,
 uint32_t CountMissingCopies(const ControlState& state, const wire::SegmentRecord& segment,
                             const NodeFilter& is_counted);
 
+// Returns whether `node` runs and has a checkpoint from which a restart would replay the log. Its
+// replica of an empty table is then a copy without a backfill.
+bool IsKnownToHaveCheckpoint(const ControlState& state, NodeId node);
+
 }  // namespace buftree

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "block/entry.h"
+#include "control/copies.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -102,11 +103,10 @@ void DiscardReplica(const ControlState& state, wire::Shard& shard, NodeId node) 
 void SetReplicas(ControlState& state, const wire::SetReplicas& command) {
   if (!IsValidReplicaSet(state, command.nodes())) return;
   const KeyRange range = FromWire(command.range());
-  // An empty table's replicas are complete at once, provided that each node is up and so is known
-  // to have a checkpoint.
+  // An empty table's replicas are complete at once, provided that each node has a checkpoint.
   const bool is_table_empty = IsInEmptyTable(state, range);
   const bool is_empty = is_table_empty && std::ranges::all_of(command.nodes(), [&](NodeId node) {
-                          return state.IsUp(node);
+                          return IsKnownToHaveCheckpoint(state, node);
                         });
   if (state.entry_version == 1 && is_table_empty && !is_empty) return;
   EditShards(state, RangeSet(range), [&](wire::Shard& shard) {

@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "block/entry.h"
+#include "control/copies.h"
 #include "control/revision_fence.h"
 #include "control/sequence_history.h"
 #include "control/transitions.h"
@@ -45,6 +46,19 @@ uint64_t FindSequenceWithUpdates(const ControlState& state, const wire::TableRec
   return record == state.history.end() ? state.cluster.last_sequence() + 1 : record->sequence();
 }
 
+// If too few hosts are up, joining nodes take the further replicas, as one with a full disk must.
+std::vector<NodeId> ChooseTableNodes(const ControlState& state, uint32_t table_id) {
+  std::vector<NodeId> nodes = state.ChooseNodes({}, table_id);
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    if (nodes.empty() || nodes.size() == state.cluster.replication_factor()) break;
+    if (state.IsActiveAndNotDown(node) && !state.SharesHost(node, nodes) &&
+        IsKnownToHaveCheckpoint(state, node)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Status MakeMissingTableError(const std::string& name) {
@@ -61,7 +75,7 @@ Status CreateTable(ControlState& state, const wire::TableRecord& command) {
   }
   if (state.entry_version >= 3) ARROW_RETURN_NOT_OK(CheckSchemaQuota(state, command));
   const uint32_t table_id = state.cluster.last_table_id() + 1;
-  const std::vector<NodeId> nodes = state.ChooseNodes({}, table_id);
+  const std::vector<NodeId> nodes = ChooseTableNodes(state, table_id);
   if (nodes.size() < state.cluster.replication_factor()) {
     return MakeRefusal("only ", nodes.size(), " hosts are up, but replication_factor is ",
                        state.cluster.replication_factor());

@@ -98,10 +98,23 @@ void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
   while (holders.size() < link_.state().cluster.replication_factor()) {
     const std::optional<NodeId> node = ChooseHolder(*write, holders);
     if (!node) return;
-    write->copies.push_back(std::make_shared<Copy>(*node, now));
+    write->copies.push_back(std::make_shared<Copy>(*node, now, AllowsMemoryCopy(*write, holders)));
     scope_.Spawn(RunCopy(write, write->copies.back(), holders.empty()));
     holders.push_back(*node);
   }
+}
+
+bool SegmentWriter::AllowsMemoryCopy(const Write& write, const std::vector<NodeId>& holders) const {
+  const ControlState& state = link_.state();
+  if (!write.request.holds_queries() || write.retry_times.empty() || holders.empty() ||
+      holders.size() + 1 < state.cluster.replication_factor() ||
+      std::ranges::any_of(write.copies, &Copy::may_stay_in_memory)) {
+    return false;
+  }
+  return std::ranges::all_of(std::views::keys(state.nodes), [&](NodeId node) {
+    return write.retry_times.contains(node) || !state.IsActiveAndNotDown(node) ||
+           !IsAdmittedHolder(state.nodes.at(node)) || state.SharesHost(node, holders);
+  });
 }
 
 std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
@@ -201,6 +214,7 @@ void SegmentWriter::RecordLatency(NodeLoad& load, Time start_time) {
 Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy> copy,
                               bool is_first_holder) {
   wire::StoreSegment request = write->request;
+  request.set_may_stay_in_memory(copy->may_stay_in_memory);
   request.set_is_first_holder(is_first_holder);
   request.set_term(link_.state().GetPosition().term());
   const auto byte_count = static_cast<uint64_t>(write->contents->size());
@@ -226,9 +240,14 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
   } else {
     copy->result = response.ok() ? Status::IOError("node ", copy->node, " has changed its address")
                                  : response.status();
-    load.retry_time = now + kRetryDelay;
     if (response.status().IsIOError()) link_.prober().StartProbing(copy->node, copy->start_time);
-    if (IsReserveUsed(response.status())) write->retry_times[copy->node] = now + kReserveRetryDelay;
+    if (IsReserveUsed(response.status()) || IsDiskFull(response.status())) {
+      // The second attempt for queries differs from the first: it may allow a copy in memory.
+      const bool is_due = request.holds_queries() && !write->retry_times.contains(copy->node);
+      write->retry_times[copy->node] = is_due ? now : now + kReserveRetryDelay;
+    } else {
+      load.retry_time = now + kRetryDelay;
+    }
   }
   write->changed.NotifyAll();
 }

@@ -22,13 +22,15 @@ class SegmentWriter {
 
   SegmentWriter(Rpc& rpc, ClusterLink& link) : rpc_(rpc), link_(link), scope_(rpc.runtime()) {}
 
-  // Returns replication_factor holders that have synced the segment.
+  // Returns replication_factor holders that have synced the segment. If all other hosts lack disk
+  // space, one holder of a query segment may have it only in memory.
   Task<Result<Holders>> WriteSegment(wire::StoreSegment request, Bytes contents);
 
  private:
   struct Copy {
     NodeId node = 0;
     Time start_time{};
+    bool may_stay_in_memory = false;
     std::optional<Result<wire::StoreSegment::Response>> result;
     bool is_probed = false;
   };
@@ -60,6 +62,8 @@ class SegmentWriter {
   bool IsPartitioned() const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
+  // Returns whether the copy that follows those on `holders` may stay in memory.
+  bool AllowsMemoryCopy(const Write& write, const std::vector<NodeId>& holders) const;
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);
   // Lists the nodes again if the control state has changed.
   void UpdateMembership();

@@ -22,7 +22,22 @@ void SegmentCache::AddLoadedSegment(SegmentId id, Bytes contents) {
   AddSegment(id, std::move(contents), loaded_ids_);
 }
 
+bool SegmentCache::PinSegment(SegmentId id, Bytes contents) {
+  if (IsPinned(id)) return true;
+  const size_t byte_count = contents->size() + kItemOverheadBytes;
+  if (pinned_byte_count_ + byte_count > capacity_bytes_) return false;
+  pinned_byte_count_ += byte_count;
+  AddSegment(id, std::move(contents), pinned_ids_);
+  return true;
+}
+
+bool SegmentCache::IsPinned(SegmentId id) const {
+  const auto item = items_.find(id);
+  return item != items_.end() && item->second.queue == &pinned_ids_;
+}
+
 void SegmentCache::AddSegment(SegmentId id, Bytes contents, Queue& queue) {
+  if (IsPinned(id)) return;
   EraseSegment(id);
   byte_count_ += contents->size() + kItemOverheadBytes;
   items_[id] = {std::move(contents), &queue, queue.insert(queue.end(), id)};
@@ -32,7 +47,9 @@ void SegmentCache::AddSegment(SegmentId id, Bytes contents, Queue& queue) {
 void SegmentCache::EraseSegment(SegmentId id) {
   const auto item = items_.extract(id);
   if (item.empty()) return;
-  byte_count_ -= item.mapped().contents->size() + kItemOverheadBytes;
+  const size_t byte_count = item.mapped().contents->size() + kItemOverheadBytes;
+  byte_count_ -= byte_count;
+  if (item.mapped().queue == &pinned_ids_) pinned_byte_count_ -= byte_count;
   item.mapped().queue->erase(item.mapped().position);
 }
 

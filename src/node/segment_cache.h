@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "log/segment_log.h"
@@ -26,6 +27,10 @@ class SegmentCache {
   void AddNewSegment(SegmentId id, Bytes contents);
   // For a segment that one node's round has needed, and the other nodes will need soon.
   void AddLoadedSegment(SegmentId id, Bytes contents);
+  // Keeps the segment until it is erased. Returns false if the pinned ones leave no room for it.
+  bool PinSegment(SegmentId id, Bytes contents);
+  bool IsPinned(SegmentId id) const;
+  std::vector<SegmentId> ListPinnedSegments() const { return {std::from_range, pinned_ids_}; }
   void EraseSegment(SegmentId id);
 
  private:
@@ -46,7 +51,9 @@ class SegmentCache {
   // Oldest first.
   Queue new_ids_;
   Queue loaded_ids_;
+  Queue pinned_ids_;
   size_t byte_count_ = 0;
+  size_t pinned_byte_count_ = 0;
 };
 
 }  // namespace buftree

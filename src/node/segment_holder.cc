@@ -57,6 +57,19 @@ wire::LogPosition SegmentHolder::GetRecoveredPosition() const {
   return position;
 }
 
+Task<Status> SegmentHolder::StoreSegment(const wire::StoreSegment& request, Bytes contents) {
+  const SegmentId id{request.upload_id(), request.index()};
+  Status status = reserve_guard_.AdmitSegment(request, contents->size());
+  const bool is_admitted = status.ok();
+  if (is_admitted) status = co_await AppendSegment(id, request.holds_queries(), contents);
+  if (status.ok() && request.is_first_holder()) cache_.AddNewSegment(id, contents);
+  const bool lacks_space = !is_admitted || IsDiskFull(status);
+  if (lacks_space && request.may_stay_in_memory() && cache_.PinSegment(id, contents)) {
+    co_return Status::OK();
+  }
+  co_return status;
+}
+
 Task<Status> SegmentHolder::AppendSegment(SegmentId id, bool holds_queries, Bytes contents) {
   const wire::LogPosition position = state_.GetPosition();
   log_->SetOrigin(
@@ -70,8 +83,6 @@ Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSeg
   if (log_->GetQueuedBytes() > local_.memory().log_queue_bytes) {
     co_return MakeRefusal("the log of node ", local_.id(), " is overloaded");
   }
-  BUFTREE_CO_RETURN_NOT_OK(
-      reserve_guard_.AdmitSegment(request.body, request.payloads.front()->size()));
   const SegmentId id{request.body.upload_id(), request.body.index()};
   // The origin must cover the gateway's registration and term, or an older control log could issue
   // the upload id again without a halt.
@@ -86,9 +97,7 @@ Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSeg
   if (request.body.term() != state_.GetPosition().term()) {
     co_return MakeRefusal("node ", local_.id(), " has fenced the term that the gateway follows");
   }
-  const Bytes& contents = request.payloads.front();
-  BUFTREE_CO_RETURN_NOT_OK(co_await AppendSegment(id, request.body.holds_queries(), contents));
-  if (request.body.is_first_holder()) cache_.AddNewSegment(id, contents);
+  BUFTREE_CO_RETURN_NOT_OK(co_await StoreSegment(request.body, request.payloads.front()));
   Message<wire::StoreSegment::Response> response;
   response.body.set_node(local_.id());
   response.body.set_incarnation(local_.incarnation());
@@ -149,6 +158,7 @@ Task<> SegmentHolder::RemoveDeadSegments() {
     if (local_.incarnation() == 0 || state_.cluster.is_halted()) continue;
     std::vector<SegmentId> ids = log_->ListSegments();
     ids.append_range(log_->ListDamagedSegments());
+    ids.append_range(cache_.ListPinnedSegments());
     std::erase_if(ids, [this](SegmentId id) { return !IsDead(id); });
     if (ids.empty()) continue;
     co_await local_.WaitForBackup();
@@ -195,7 +205,7 @@ wire::MissingSegments SegmentHolder::ListMissingSegments() {
         batch.segments(static_cast<int>(id.index)).holds_queries()
             ? !std::ranges::all_of(batch.subscriptions(), &wire::Subscription::is_complete)
             : IsPending(id);
-    if (!is_needed) continue;
+    if (!is_needed || cache_.IsPinned(id)) continue;
     if (segments.ids_size() == kMaxReportedSegmentCount) {
       segments.set_is_truncated(true);
       break;
@@ -236,7 +246,9 @@ Task<> SegmentHolder::CopyMissingSegments() {
     for (const SegmentId id : std::set(missing_ids_)) {
       // The reserve is for deletes.
       if (local_.GetSpareDiskBytes() == 0) break;
-      if ((co_await CopySegment(id)).ok()) missing_ids_.erase(id);
+      if (!(co_await CopySegment(id)).ok()) continue;
+      missing_ids_.erase(id);
+      if (cache_.IsPinned(id)) cache_.EraseSegment(id);
     }
   }
 }

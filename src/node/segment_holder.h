@@ -16,7 +16,8 @@
 namespace buftree {
 
 // Stores segments for gateways, and keeps the log equal to what the control state assigns to this
-// node: it deletes the segments that are dead and copies those that are missing.
+// node: it deletes the segments that are dead and copies those that are missing. A segment that
+// is pinned in the cache, because the disk had no space, is readable but counts as missing.
 class SegmentHolder {
  public:
   SegmentHolder(Rpc& rpc, LocalReplica& local, std::unique_ptr<SegmentLog> log);
@@ -39,6 +40,7 @@ class SegmentHolder {
   Task<Reply<wire::StoreSegment>> ServeStore(Message<wire::StoreSegment> request);
   Task<Reply<wire::CopySegment>> ServeCopy(wire::CopySegment request);
 
+  Task<Status> StoreSegment(const wire::StoreSegment& request, Bytes contents);
   Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents);
 
   // Returns the segment if it is committed, live and assigned to this node.

@@ -183,10 +183,12 @@ TEST_F(FullDiskExclusionTest, EndsWhenTheOtherReplicaIsDamaged) {
   EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
 }
 
-TEST_F(FullDiskExclusionTest, EndsWithTheLastResultIfNewTablesNeedTheHost) {
+TEST_F(FullDiskExclusionTest, EndsWithTheLastTable) {
   state_.nodes[2].set_state(wire::NODE_STATE_DOWN);
   EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
   state_.subscribed_sequences.clear();
+  EXPECT_EQ(SendReports(), wire::NODE_STATE_JOINING);
+  state_.directory->EditShards({}, [](wire::Shard& shard) { shard.clear_replicas(); });
   EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
   EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
 }

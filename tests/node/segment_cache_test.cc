@@ -47,6 +47,18 @@ TEST_F(SegmentCacheTest, KeepsALoadedSegmentUntilItIsDelivered) {
   EXPECT_THAT(ListCachedIds(), ElementsAre(1, 5, 6));
 }
 
+TEST_F(SegmentCacheTest, PinnedSegmentsEvictOthersAndStayUntilErased) {
+  for (uint64_t id = 0; id < 3; ++id) cache_.AddNewSegment({id}, MakeContents());
+  for (uint64_t id = 2; id < 5; ++id) EXPECT_TRUE(cache_.PinSegment({id}, MakeContents()));
+  EXPECT_TRUE(cache_.PinSegment({4}, MakeContents()));
+  EXPECT_FALSE(cache_.PinSegment({5}, MakeContents()));
+  cache_.AddNewSegment({4}, MakeContents());
+  cache_.AddLoadedSegment({6}, MakeContents());
+  EXPECT_THAT(ListCachedIds(), ElementsAre(2, 3, 4));
+  cache_.EraseSegment({2});
+  EXPECT_TRUE(cache_.PinSegment({5}, MakeContents()));
+}
+
 TEST_F(SegmentCacheTest, DropsASegmentAboveItsCapacity) {
   cache_.AddLoadedSegment({0}, MakeBytes(std::string(kMiB, 'x')));
   EXPECT_THAT(ListCachedIds(), ElementsAre());

@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -99,6 +101,19 @@ TEST_F(ControlStateLimitTest, NodeWithAFullDiskDoesNotStopCommits) {
   EXPECT_TRUE(Submit(MakeInserts(0, 100)));
   GetNode(1).disk.SetCapacity(kGiB);
   ExpectNodeToReturn(1);
+}
+
+// Known issue; see journal/bugs/node-without-checkpoints-stops-commits.md.
+TEST_F(ControlStateLimitTest, FullDiskDoesNotStopCommitsWithoutASpareHost) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10), /*node_count=*/2);
+  WaitForRepair();
+  GetNode(1).disk.SetCapacity(0);
+  cluster_->Spawn(RunLookups());
+  RunFor(std::chrono::minutes(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_count_, kBatchCount), "saved_count_");
+  EXPECT_EQ(GetStatus()["commit_wait_reason"], "control_state");
+  cluster_->AddNode();
+  ExpectCommitsAndTruncation();
 }
 
 TEST_F(ControlStateLimitTest, NodeThatReachesNoOtherNodeDoesNotStopCommits) {

@@ -323,6 +323,8 @@ wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit,
     process.lag_allowance_bytes = GetLagBytes(applied_round);
     return wire::NODE_STATE_JOINING;
   }
+  // Without replicas it holds no queries, and a new table may need it.
+  if (!state_.directory->HasReplicas(node)) excluded_nodes_.erase(node);
   if (excluded_nodes_.contains(node) || IsFullWithoutReplicas(process.report) ||
       NeedsInboundProbe(node)) {
     return wire::NODE_STATE_JOINING;
@@ -401,12 +403,8 @@ void ProcessMonitor::SelectExcludedNodes(const std::vector<const wire::ProcessRe
 bool ProcessMonitor::NeedsFullDiskExclusion(const wire::ProcessReport& report,
                                             bool was_excluded) const {
   if (!HasFullDisk(report)) return false;
-  // The exclusion outlasts the stall, which the next large batch would cause again. But it ends
-  // with the last result if tables cannot be created without this node.
-  if (state_.subscribed_sequences.empty() &&
-      (!was_excluded || state_.ChooseNodes({}, 0).size() < state_.cluster.replication_factor())) {
-    return false;
-  }
+  // The exclusion outlasts the stall, which the next large batch would cause again.
+  if (state_.subscribed_sequences.empty() && !was_excluded) return false;
   // A single stream that fills the outbox waits only for its own reader.
   const bool is_stalled =
       report.result_stall() == wire::RESULT_STALL_WRITE ||
