@@ -3,8 +3,9 @@
 namespace buftree {
 namespace {
 
-// A batch or a round takes about 400 bytes of the control state, and so do the references of a
-// round's directory to this many shards.
+// A batch or a round takes about kRecordBytes of the control state, and so do the references of a
+// round's directory to kShardsPerRecord shards.
+constexpr size_t kRecordBytes = 400;
 constexpr size_t kShardsPerRecord = 25;
 constexpr size_t kMaxRetainedRecords = 4096;
 
@@ -12,7 +13,9 @@ bool IsRetentionCheap(const ControlState& state) {
   const size_t record_count =
       state.batches.size() + state.rounds.size() * (1 + state.directory->size() / kShardsPerRecord);
   const uint64_t byte_count = state.cluster.committed_bytes() - state.cluster.durable_bytes();
-  return record_count <= kMaxRetainedRecords && (byte_count == 0 || state.HasDiskSpace(byte_count));
+  return record_count <= kMaxRetainedRecords &&
+         record_count * kRecordBytes <= state.cluster.state_limit_bytes() / 2 &&
+         (byte_count == 0 || state.HasDiskSpace(byte_count));
 }
 
 // The second condition covers suspended backfills.
