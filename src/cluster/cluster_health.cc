@@ -58,6 +58,9 @@ std::string FindProblem(const json& process) {
   if (const std::string fault = process.value("disk_fault", "none"); fault != "none") {
     return fault + " disk";
   }
+  if (process.value("is_port_closed", false)) return "answers no call to its port";
+  if (process.value("stall", "") == "rounds") return "applies no rounds";
+  if (process.value("stall", "") == "checkpoints") return "cannot checkpoint on its full disk";
   if (!IsProcessServing(process)) return process.at("state");
   if (HasNonzeroCounter(process, "unverified_bytes")) return "verifying a damaged disk";
   if (HasNonzeroCounter(process, "needs_etcd_rebuild")) return "etcd is being rebuilt";

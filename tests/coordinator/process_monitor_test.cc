@@ -26,6 +26,7 @@ class SlowNodeTest : public testing::Test {
     for (NodeId node = 0; node <= kSlowNode; ++node) {
       state_.nodes[node].set_incarnation(node + 1);
       state_.nodes[node].set_state(wire::NODE_STATE_UP);
+      monitor_.RecordInboundProbe(node, node + 1, /*is_answered=*/true, now_);
     }
     state_.directory->EditShards({}, [](wire::Shard& shard) {
       shard.add_replicas()->set_node(kSlowNode);
@@ -93,6 +94,7 @@ class FullDiskExclusionTest : public testing::Test {
       state_.nodes[node].set_incarnation(node + 1);
       state_.nodes[node].set_state(wire::NODE_STATE_UP);
       state_.nodes[node].mutable_process()->set_host(std::to_string(node));
+      monitor_.RecordInboundProbe(node, node + 1, /*is_answered=*/true, now_);
       reports_[node].set_id(node);
       reports_[node].set_incarnation(node + 1);
       reports_[node].set_has_checkpoint(true);

@@ -1,8 +1,6 @@
-// Added nodes that reach the cluster, but that no other process can call.
+// Nodes that reach the cluster, but that no other process can call.
 
 #include <chrono>
-
-#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster_fixture.h"
 
@@ -76,7 +74,6 @@ TEST_F(ClosedPortTest, ReplacedNodeStaysJoiningUntilItsPortIsOpen) {
   ReadTable();
 }
 
-// Known issue; see journal/bugs/levelling-to-unreachable-nodes.md.
 TEST_F(ClosedPortTest, RestartedNodeStaysJoiningWhileItsPortIsClosed) {
   StartCluster();
   SubmitUntilSaved(MakeInserts(0, kKeyCount));
@@ -85,7 +82,24 @@ TEST_F(ClosedPortTest, RestartedNodeStaysJoiningWhileItsPortIsClosed) {
   cluster_->network().CloseInboundPort(GetNode(3).address);
   cluster_->StartProcess(GetNode(3));
   RunFor(seconds(60));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountNodes(GetStatus(), "joining"), 1), "joining");
+  const Json status = GetStatus();
+  EXPECT_EQ(CountNodes(status, "joining"), 1);
+  EXPECT_EQ(status["processes"][3]["is_port_closed"], true);
+
+  cluster_->network().Heal();
+  WaitForStatus([](const Json& current) { return CountNodes(current, "up") == 4; });
+}
+
+TEST_F(ClosedPortTest, StatusShowsAPortThatClosesInAnIdleCluster) {
+  StartCluster();
+  cluster_->network().CloseInboundPort(GetNode(3).address);
+  RunFor(seconds(10));
+  const Json status = GetStatus();
+  for (const int id : {0, 1, 2, 3}) EXPECT_EQ(status["processes"][id]["is_port_closed"], id == 3);
+
+  cluster_->network().Heal();
+  RunFor(seconds(10));
+  EXPECT_EQ(GetStatus()["processes"][3]["is_port_closed"], false);
 }
 
 }  // namespace

@@ -2,53 +2,73 @@
 
 #include <chrono>
 #include <cstdint>
-#include <ranges>
-#include <utility>
+#include <string>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
+#include "control/control_timeouts.h"
 #include "control/scan_count.pb.h"
 
 namespace buftree {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
-constexpr CallTimeouts kProbeTimeouts = {std::chrono::seconds(2), std::chrono::seconds(2)};
+constexpr CallTimeouts kProbeTimeouts = {.hedge = std::chrono::seconds(2),
+                                         .call = std::chrono::seconds(2),
+                                         .stall = kControlStallTimeout};
 constexpr Duration kWarningInterval = std::chrono::seconds(30);
 
 }  // namespace
 
 Task<> InboundProber::Run() {
-  for (Time warning_time = Time::min();; co_await Sleep(rpc_.runtime(), kProbeInterval)) {
-    co_await replica_.changed().WaitUntil([this] { return !ListUnprobedNodes().empty(); });
+  scope_.Spawn(ProbeNodesInTurn());
+  while (true) {
+    co_await replica_.changed().Wait();
+    if (!sequencer_.is_active()) continue;
+    for (const auto& [node, record] : replica_.state().nodes) {
+      if (monitor_.NeedsInboundProbe(node)) StartProbing(record);
+    }
+  }
+}
+
+Task<> InboundProber::ProbeNodesInTurn() {
+  for (NodeId last_node = 0;;) {
+    co_await Sleep(rpc_.runtime(), kProbeInterval);
+    const auto& nodes = replica_.state().nodes;
+    if (!sequencer_.is_active() || nodes.empty()) continue;
+    auto next = nodes.upper_bound(last_node);
+    if (next == nodes.end()) next = nodes.begin();
+    last_node = next->first;
+    StartProbing(next->second);
+  }
+}
+
+void InboundProber::StartProbing(const wire::NodeRecord& record) {
+  if (!pending_incarnations_.insert(record.incarnation()).second) return;
+  scope_.Spawn(ProbeUntilAnswered(record.process().id(), record.incarnation()));
+}
+
+Task<> InboundProber::ProbeUntilAnswered(NodeId node, uint64_t incarnation) {
+  const ControlState& state = replica_.state();
+  Time warning_time = Time::min();
+  while (sequencer_.is_active() && !state.IsDown(node) &&
+         state.nodes.at(node).incarnation() == incarnation) {
+    const std::vector<std::string> addresses = state.GetAddresses({&node, 1});
+    // A node serves this call without any I/O.
+    const wire::CountScans request;
+    const auto response = co_await rpc_.CallAny(addresses, request, kProbeTimeouts);
     const Time now = rpc_.runtime().GetTime();
-    const bool logs_failure = now >= warning_time;
-    if (logs_failure) warning_time = now + kWarningInterval;
-    std::vector<Task<>> probes;
-    for (const NodeId node : ListUnprobedNodes()) probes.push_back(ProbeNode(node, logs_failure));
-    co_await AwaitAll(rpc_.runtime(), std::move(probes));
+    monitor_.RecordInboundProbe(node, incarnation, response.ok(), now);
+    if (response.ok()) break;
+    if (monitor_.HasClosedPort(node) && now >= warning_time) {
+      warning_time = now + kWarningInterval;
+      spdlog::warn("node {} reports, but answers no call to {}: {}", node, addresses.front(),
+                   response.status().message());
+    }
+    co_await Sleep(rpc_.runtime(), kProbeInterval);
   }
-}
-
-std::vector<NodeId> InboundProber::ListUnprobedNodes() const {
-  if (!sequencer_.is_active()) return {};
-  return std::views::keys(replica_.state().nodes) |
-         std::views::filter([this](NodeId node) { return monitor_.NeedsInboundProbe(node); }) |
-         std::ranges::to<std::vector>();
-}
-
-Task<> InboundProber::ProbeNode(NodeId node, bool logs_failure) {
-  const wire::NodeRecord record = replica_.state().nodes.at(node);
-  // Every version serves this call, without any I/O.
-  const wire::CountScans request;
-  const auto response =
-      co_await rpc_.CallAny(replica_.state().GetAddresses({&node, 1}), request, kProbeTimeouts);
-  if (response.ok()) {
-    monitor_.RecordInboundProbe(node, record.incarnation());
-  } else if (logs_failure) {
-    spdlog::warn("node {} stays joining until it answers calls to {}: {}", node,
-                 record.process().address(), response.status().message());
-  }
+  pending_incarnations_.erase(incarnation);
 }
 
 }  // namespace buftree

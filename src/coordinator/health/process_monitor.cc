@@ -110,14 +110,32 @@ bool ProcessMonitor::HasJustReported(NodeId node, Time now) const {
   return process != nullptr && now - process->report_time <= kMinPauseDuration;
 }
 
+void ProcessMonitor::RecordInboundProbe(NodeId node, uint64_t incarnation, bool is_answered,
+                                        Time now) {
+  if (incarnation != GetIncarnation(wire::ROLE_NODE, node)) return;
+  InboundProbe& probe = inbound_probes_[node];
+  if (is_answered || probe.incarnation != incarnation) probe = {.incarnation = incarnation};
+  if (!is_answered && !probe.failure_time) probe.failure_time = now;
+}
+
+const ProcessMonitor::InboundProbe* ProcessMonitor::FindInboundProbe(NodeId node) const {
+  const auto probe = inbound_probes_.find(node);
+  const bool is_current = probe != inbound_probes_.end() &&
+                          probe->second.incarnation == GetIncarnation(wire::ROLE_NODE, node);
+  return is_current ? &probe->second : nullptr;
+}
+
 bool ProcessMonitor::NeedsInboundProbe(NodeId node) const {
-  const wire::NodeRecord& record = state_.nodes.at(node);
-  if (record.state() != wire::NODE_STATE_JOINING || state_.tables.empty() ||
-      (state_.directory->HasReplicas(node) && !record.was_reset())) {
-    return false;
-  }
-  const auto probed = probed_incarnations_.find(node);
-  return probed == probed_incarnations_.end() || probed->second != record.incarnation();
+  if (state_.nodes.at(node).state() != wire::NODE_STATE_JOINING) return false;
+  const InboundProbe* probe = FindInboundProbe(node);
+  return probe == nullptr || probe->failure_time.has_value();
+}
+
+bool ProcessMonitor::HasClosedPort(NodeId node) const {
+  const InboundProbe* probe = FindInboundProbe(node);
+  const Process* process = FindProcess(wire::ROLE_NODE, node);
+  return probe != nullptr && process != nullptr && !state_.IsDown(node) &&
+         process->report_time > probe->failure_time.value_or(Time::max());
 }
 
 bool ProcessMonitor::IsStalledSince(Time time, Duration min_duration) const {

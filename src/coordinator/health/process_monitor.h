@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -44,12 +45,11 @@ class ProcessMonitor {
   // The same within a few heartbeats, however long node_timeout is.
   bool HasJustReported(NodeId node, Time now) const;
 
-  // Returns whether `node` would get replicas once it is up, and has answered no call yet. It stays
-  // joining until it has.
+  void RecordInboundProbe(NodeId node, uint64_t incarnation, bool is_answered, Time now);
+  // Returns whether `node` stays joining until it answers a probe.
   bool NeedsInboundProbe(NodeId node) const;
-  void RecordInboundProbe(NodeId node, uint64_t incarnation) {
-    probed_incarnations_[node] = incarnation;
-  }
+  // Returns whether `node` has reported since its probes began to fail.
+  bool HasClosedPort(NodeId node) const;
 
   NodeStall GetStall(NodeId node) const;
   // Returns whether a stall of `node` has kept the log from being truncated for the repair delay.
@@ -95,6 +95,14 @@ class ProcessMonitor {
     uint64_t target_round = 0;
   };
 
+  struct InboundProbe {
+    uint64_t incarnation = 0;
+    // Of the first failure since the last answer.
+    std::optional<Time> failure_time;
+  };
+
+  // Returns null unless the current incarnation of `node` has been probed.
+  const InboundProbe* FindInboundProbe(NodeId node) const;
   const Process* FindProcess(wire::Role role, uint32_t id) const;
   uint64_t GetIncarnation(wire::Role role, uint32_t id) const;
   uint64_t GetAppliedRound(NodeId node) const;
@@ -144,8 +152,7 @@ class ProcessMonitor {
   // Nodes with a slow or full disk that are kept joining, so that other replicas answer the queries
   // which they hold.
   std::set<NodeId> excluded_nodes_;
-  // By node: the last incarnation that has answered a call of this coordinator.
-  std::map<NodeId, uint64_t> probed_incarnations_;
+  std::map<NodeId, InboundProbe> inbound_probes_;
   std::map<std::pair<wire::Role, uint32_t>, Process> processes_;
 };
 

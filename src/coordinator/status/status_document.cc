@@ -9,6 +9,7 @@
 #include <ranges>
 #include <set>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -25,6 +26,8 @@ using Json = nlohmann::ordered_json;
 
 // By wire::DiskFault.
 constexpr std::array kDiskFaultNames = {"none", "hung", "unreadable"};
+// By NodeStall.
+constexpr std::array kStallNames = {"none", "rounds", "checkpoints"};
 
 // After a takeover, a node that has died is up in the control state until its timeout passes.
 bool IsKnownUp(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
@@ -110,6 +113,8 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     process["is_slow"] = monitor.GetDiskCapacity(id) < 1;
     process["capacity_percent"] = std::lround(100 * monitor.GetDiskCapacity(id));
     process["disk_fault"] = kDiskFaultNames.at(monitor.GetDiskFault(id));
+    process["stall"] = kStallNames.at(std::to_underlying(monitor.GetStall(id)));
+    process["is_port_closed"] = monitor.HasClosedPort(id);
     process["mode"] = "active";
     if (node.mode() == wire::NODE_MODE_ACTIVE) continue;
     if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
