@@ -71,8 +71,8 @@ DirectoryStatus ClassifyDirectory(const ControlState& state, const wire::Registe
 
 // Returns an error if a new process whose directory is not the current one would evict a running
 // node, or discard the copies of a replacement machine.
-Status CheckSuccession(const wire::NodeRecord& record, const wire::RegisterNode& command,
-                       const DirectoryStatus& status) {
+Status CheckSuccession(const ControlState& state, const wire::NodeRecord& record,
+                       const wire::RegisterNode& command, const DirectoryStatus& status) {
   if (status.is_current || command.nonce() == record.nonce()) return Status::OK();
   const wire::ProcessInfo& process = record.process();
   if (status.IsReset() && command.has_checkpoint() &&
@@ -83,7 +83,10 @@ Status CheckSuccession(const wire::NodeRecord& record, const wire::RegisterNode&
                            ", and this data directory is outdated; to use this "
                            "machine again, stop that node and start on an empty directory");
   }
-  if (record.state() == wire::NODE_STATE_DOWN) return Status::OK();
+  // The erased directory of a drained node must not count as up when the drain is cancelled.
+  const bool is_drained =
+      record.mode() != wire::NODE_MODE_ACTIVE && !state.directory->HasReplicas(process.id());
+  if (is_drained || state.IsDown(process.id())) return Status::OK();
   return Status::Invalid("the data directory of node ", process.id(),
                          " is not its current one, and is admitted only once process ",
                          process.pid(), " on host ", process.host(), " is down");
@@ -261,7 +264,7 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   }
   const DirectoryStatus status = ClassifyDirectory(state, command);
   if (state.entry_version >= 4 && previous != nullptr) {
-    ARROW_RETURN_NOT_OK(CheckSuccession(*previous, command, status));
+    ARROW_RETURN_NOT_OK(CheckSuccession(state, *previous, command, status));
   }
   ARROW_RETURN_NOT_OK(CheckPlacement(state, command.process(), status));
   // Another directory lacks the positions that the node has seen, so it cannot fence the term.
