@@ -18,15 +18,15 @@ on a disk that is not, the coordinator makes it `joining`, as it does for a slow
 while two or more streams wait. A long sweep is none of these waits, and a disk at its reserve is not full: that means at most 4% free, and at most `--memory`.
 
 The node stays `joining` until its disk has space, because each return and stall would repeat all its queries. It returns earlier if a shard has no other
-replica, or if it is no longer stalled and another replica's disk is full. Where `create-table` needs its host, it is `joining` only while results are awaited.
+replica, or if it is no longer stalled and another replica's disk is full.
 
 **Not chosen.** A timeout on the answered round cannot tell a stall from a long sweep. Keeping the queries and rows in memory would exceed `--memory`.
 
-**Cost.** Results wait 5 s, and the queries are then answered again. The report has a new field, which older coordinators ignore. With only
-`replication_factor` hosts, `create-table` is refused while the node is `joining`.
+**Cost.** Results wait 5 s, and the queries are then answered again. The report has a new field, which older coordinators ignore.
 
-**Open.** If the node has the last running replica of some keys, or their other replicas' disks are full too, results still wait for space. They also wait
+**Open.** If the node has the last running replica of some keys, or their other replicas' disks are full too, results wait until the keys have been
+[copied to a disk with space](node-without-checkpoints-stops-commits.md), or else for space. They also wait
 if writes fail because of a quota that the file system's free space does not show; that case is from reading the code.
 
 **Tests.** `FullDiskResultsTest` has one test for each wait, which fails without the report of that wait, and the expected failure
-`QueriesAreAnsweredWhileBothReplicasAreFull`. `FullDiskExclusionTest` has the coordinator's conditions.
+`QueriesAreAnsweredWhileAllDisksAreFull`. `FullDiskExclusionTest` has the coordinator's conditions.

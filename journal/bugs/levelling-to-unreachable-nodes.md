@@ -21,5 +21,10 @@
 - **Cost.** A node that catches up takes no share of the log writes; not measured.
 - **Not covered.** A node that is up before the first table exists is not probed. The gateways' probes then make `status` degraded.
 - **Tests.** The other cases of `ClosedPortTest`.
-- **Open.** A node that restarts with its replicas is not probed, so it is up behind a closed port, and an idle cluster is healthy. Probing those too would open a connection
-  from the coordinator to every node after each start of the cluster, which was not tried. `ClosedPortTest.RestartedNodeStaysJoiningWhileItsPortIsClosed` has the expected failure.
+
+## A node that restarted with its replicas was not probed
+
+- **Symptom.** It was up behind a closed port, and an idle cluster was healthy, although exports could not read that copy.
+- **Fix.** Every registration is probed, each by a task of its own, so that a closed port delays no other node. The coordinator also probes one node in turn every 250 ms.
+  A node that reports after its probe has failed has `is_port_closed`, and the cluster is degraded. A node that is up stays up, because it still answers queries.
+- **Cost.** One call per registration, and four per second at any size. With 1,000 nodes, a port that closes later is therefore noticed only within 250 s.

@@ -1,4 +1,4 @@
-# A running node that cannot checkpoint stops all commits in the end (open)
+# A running node that cannot checkpoint stopped all commits in the end
 
 **Found by** an independent test of recorded histories, on three nodes.
 
@@ -9,11 +9,20 @@ the same effect. Nothing was lost.
 **Cause.** `ProcessMonitor::ComputeDurableRound` waits for the checkpoint of every node with replicas, so all later rounds stay in the control state.
 `IsLost` has only nodes replaced that are down, and this one is `up` or `joining`.
 
-**Proposed fix**, not tried. Declare a node down if its durable round has stood still for `--repair-delay` while commits wait for it and other replicas can
-serve. It would register again at once, which restarts the repair delay, so it must also stay down until it can write and fetch again, as with a failed disk.
-That policy discards copies, and can fill the other disks with the repair. No time was left for an independent test of it.
+**Fix.** `ProcessMonitor::NeedsReplacement` holds for a node that has trailed the closed round without progress, or has had a full disk and no checkpoint, for
+`--repair-delay` and at least 5 node timeouts. `RepairPlanner` treats its replicas as leaving, and a backfill to it no longer occupies its source. Once it has no
+replicas, the log is truncated without it. A node whose next round is truncated registers again, which resets it. No transition or format changes.
 
-**Workaround.** Free space or restore the links, or stop the node so that it is replaced.
+| Option | Why not |
+|---|---|
+| Declare the node down | It registers again at once, which restarts the repair delay. Without a spare host, every batch would be refused |
+| A timeout on the durable round alone | A working node's durable round stands still for most of `--flush-interval`, or longer, and the coordinator does not know that option |
+| Declare it down only when its next round is truncated | Tried. `UplinkTest.MemberThatIsCutOffFromItsAggregatorsStaysUp` failed: a node that reports must not be down |
 
-**Tests.** `ControlStateLimitTest.NodeWithAFullDiskDoesNotStopCommits` and `NodeThatReachesNoOtherNodeDoesNotStopCommits` expect the failure, and check that
-commits resume once the node is stopped.
+**A second cause.** The log is also kept for a former data directory during a refill, up to 4,096 records whatever `--control-state-limit` is. With a limit of 32 KiB, an
+isolated node's refill stopped commits after 35 batches. No further round was planned, so the node never looked stalled. That retention now ends at half of the limit.
+
+**Open.** With no spare host, or no disk with space, nothing can replace the node, and commits wait as before. Truncating the log anyway would leave its unflushed updates
+on one disk. From reading the code: a quota that the free space does not show is noticed only when the node's memory is full, which lookups alone do not cause.
+
+**Tests.** `ControlStateLimitTest`, in which `FullDiskDoesNotStopCommitsWithoutASpareHost` is the expected failure, and `StallStatusTest`.

@@ -217,3 +217,22 @@ def test_log_is_truncated_after_a_full_node_is_drained(tmp_path: Path) -> None:
         cluster.wait_for_status(lambda status: status["durable_round"] > drained_round)
         # The node is now joining, which does not delay a start.
         cluster.run_command("cluster", "start")
+
+
+def test_one_of_two_full_disks_refuses_no_lookup_or_table_command(tmp_path: Path) -> None:
+    with _open_cluster_on_small_disks(tmp_path, [150, 150]) as cluster:
+        for lookup_count in (100_000, 2):
+            fill_disk(cluster.directory / "node0" / "other")
+            output_directory = tmp_path / f"results{lookup_count}"
+            lookups = "".join(f"lookup,{key}\n" for key in range(lookup_count))
+            cluster.run_command(
+                "submit",
+                "other",
+                "-",
+                "--results",
+                output_directory,
+                input_text=f"op,id\n{lookups}",
+            )
+            assert pq.read_table(output_directory)["id"].to_pylist() == [1]
+        cluster.create_table("new")
+        cluster.run_command("drop-table", "new")

@@ -1,0 +1,24 @@
+# A replaced machine evicted its replacement
+
+**Symptom.** A lost machine booted again after its node ids had been started elsewhere. The old node registered with its outdated directory, the replacement exited, and all its shards lacked a copy.
+
+**Cause.** The latest registration always won, for gateways too.
+
+**Fix**, for entries of control version 4:
+
+1. A new process whose directory is not the node's current one is refused until the node is down.
+2. The outdated directory of another host is refused even then, so a restart of the replacement is no opportunity.
+3. A replacement may have the same host name, where rule 2 cannot apply. So a refused process with a replaced directory calls the registered one, and stops trying if that answers. It does not exit,
+   because a service manager would start it again.
+4. A gateway is refused while its id is registered on another host and has not expired.
+
+**Rejected.** Exempting a restart at the same address from rule 1. The documented procedure gives the new machine the old one's name, and so its address.
+
+**Cost.** A node that restarts on an empty or damaged directory at once waits for `--node-timeout` and up to 2 s more. A gateway that moves to another host waits for up to 10 node timeouts.
+
+**A regression of rule 1**, found by `simulate --drains --seed 6`. A drained node was erased and restarted, and its drain was cancelled while it waited. Its previous process still counted as up, and
+became a complete replica of a shard. Its empty directory was then refused while the other replica's host was down. A drained node has no copies to protect, so it is exempt.
+
+**Open.** Under the same host name, an old node that starts while its replacement is down is admitted and refilled, and two gateways still evict each other.
+
+**Tests.** `ReplacedMachineTest`.
