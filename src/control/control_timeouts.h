@@ -24,8 +24,10 @@ constexpr CallTimeouts kCoordinatorCallTimeouts = {.hedge = std::chrono::millise
 constexpr CallTimeouts kAggregatorCallTimeouts = {.hedge = std::chrono::milliseconds(400),
                                                   .call = std::chrono::milliseconds(1500),
                                                   .stall = kControlStallTimeout};
-// For this long after such a failure, calls go on to the coordinator without that wait.
-constexpr Duration kAggregatorBypassDuration = std::chrono::seconds(3);
+// For this long after such a failure, calls go on to the coordinator without that wait. Each wait
+// makes a group's hosts late for a node timeout, and so extends that timeout. Silent aggregators
+// are declared down only in the time that remains until the next wait.
+constexpr Duration kAggregatorBypassDuration = std::chrono::seconds(6);
 // An aggregator refuses its members once its own calls have failed for this long.
 constexpr Duration kAggregatorFailureTimeout = std::chrono::milliseconds(500);
 
