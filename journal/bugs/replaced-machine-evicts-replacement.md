@@ -7,7 +7,7 @@
 **Fix**, for entries of control version 4:
 
 1. A new process whose directory is not the node's current one is refused until the node is down.
-2. The outdated directory of another host is refused even then, so a restart of the replacement is no opportunity.
+2. The outdated or damaged directory of another host is refused even then, so a restart of the replacement is no opportunity.
 3. A replacement may have the same host name, where rule 2 cannot apply. So a refused process with a replaced directory calls the registered one, and stops trying if that answers. It does not exit,
    because a service manager would start it again.
 4. A gateway is refused while its id is registered on another host and has not expired.
@@ -19,6 +19,7 @@
 **A regression of rule 1**, found by `simulate --drains --seed 6`. A drained node was erased and restarted, and its drain was cancelled while it waited. Its previous process still counted as up, and
 became a complete replica of a shard. Its empty directory was then refused while the other replica's host was down. A drained node has no copies to protect, so it is exempt.
 
-**Open.** Under the same host name, an old node that starts while its replacement is down is admitted and refilled, and two gateways still evict each other.
+**Open.** Under the same host name, an old node that starts while its replacement is down is admitted and refilled, and the replacement is then refused: it looks like a directory that returns after
+a missing mount. Two such gateways still evict each other. A machine id in the registration would tell them apart; it was not tried.
 
 **Tests.** `ReplacedMachineTest`.

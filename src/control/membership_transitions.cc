@@ -75,8 +75,9 @@ Status CheckSuccession(const ControlState& state, const wire::NodeRecord& record
                        const wire::RegisterNode& command, const DirectoryStatus& status) {
   if (status.is_current || command.nonce() == record.nonce()) return Status::OK();
   const wire::ProcessInfo& process = record.process();
-  if (status.IsReset() && command.has_checkpoint() &&
-      command.directory_id() != record.directory_id() &&
+  // A directory with a damaged tree has no checkpoint.
+  const bool has_data = command.has_checkpoint() || command.forbids_reset();
+  if (status.IsReset() && has_data && command.directory_id() != record.directory_id() &&
       command.process().host() != process.host()) {
     return Status::Invalid("host ", process.host(), " has replaced this machine as node ",
                            process.id(),

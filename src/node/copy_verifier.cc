@@ -34,7 +34,8 @@ Task<bool> CopyVerifier::IsReplacementRunning() {
   std::set<uint64_t> incarnations;
   co_await FetchIncarnation(local_.id(), incarnations);
   const wire::NodeRecord* record = state_.FindNode(local_.id());
-  co_return record != nullptr&& incarnations.contains(record->incarnation());
+  if (record == nullptr || record->incarnation() == local_.incarnation()) co_return false;
+  co_return incarnations.contains(record->incarnation());
 }
 
 Task<RangeSet> CopyVerifier::FindUnconfirmedRanges(RangeSet ranges) {

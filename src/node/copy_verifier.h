@@ -18,8 +18,8 @@ class CopyVerifier {
   // Returns the keys among `ranges` that belong to a table, and of which no other node that answers
   // now has a complete replica.
   Task<RangeSet> FindUnconfirmedRanges(RangeSet ranges);
-  // Returns whether the process that is registered under this node's id answers.
-  // REQUIRES: one is registered, and it is not this process.
+  // Returns whether another process is registered under this node's id, and answers.
+  // REQUIRES: the control state has a record of the node.
   Task<bool> IsReplacementRunning();
 
  private:

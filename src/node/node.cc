@@ -203,9 +203,9 @@ class NodeProcess final : public Node {
           backup.cluster_id == state_.cluster.cluster_id()) {
         RaiseSeenPosition(backup.position, command);
       }
-      const bool is_replaced = registration->has_checkpoint() && record != nullptr &&
-                               registration->directory_id() != record->directory_id();
       const bool has_data = registration->has_checkpoint() || local_->has_damaged_tree();
+      const bool is_replaced =
+          has_data && record != nullptr && registration->directory_id() != record->directory_id();
       registration->set_forbids_reset(has_data && !std::exchange(has_other_copies, false));
       const bool awaited_fence = state_.cluster.awaits_fence();
       const auto outcome = co_await links_->client.Propose(std::move(command));

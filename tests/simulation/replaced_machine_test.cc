@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -74,6 +76,22 @@ TEST_F(ReplacedMachineTest, OldNodeDoesNotEvictAReplacementWithTheSameHostName) 
 TEST_F(ReplacedMachineTest, OldNodeIsNotAdmittedWhileItsReplacementIsDown) {
   Process& old_node = GetNode(kReplacedId);
   ExpectToReturnAfterDowntime(ReplaceProcess(old_node, kNewHost), old_node);
+}
+
+TEST_F(ReplacedMachineTest, OldNodeWithADamagedTreeIsNotAdmitted) {
+  Process& old_node = GetNode(kReplacedId);
+  Process& replacement = ReplaceProcess(old_node, kNewHost);
+  old_node.disk.FlipBit("tree-manifest", 0);
+  ExpectToReturnAfterDowntime(replacement, old_node);
+}
+
+// Known issue; see journal/bugs/replaced-machine-evicts-replacement.md.
+TEST_F(ReplacedMachineTest, OldNodeIsNotAdmittedWhileAReplacementWithTheSameHostNameIsDown) {
+  Process& old_node = GetNode(kReplacedId);
+  cluster_->KillProcess(ReplaceProcess(old_node, old_node.host));
+  cluster_->StartProcess(old_node);
+  RunFor(seconds(20));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsUp(GetStatus(), old_node)), "IsUp");
 }
 
 TEST_F(ReplacedMachineTest, EmptyDirectoryIsAdmittedOnlyOnceTheNodeIsDown) {
