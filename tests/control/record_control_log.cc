@@ -55,6 +55,9 @@ class LogRecorder {
 #if __has_include("control/revision_fence.h")
         DrawVersion3Fields(command);
 #endif
+#if __has_include("control/holder_set.h")
+        DrawVersion4Command(command);
+#endif
       }
       RecordEntry(entry);
       if (index % kSnapshotInterval != 0) continue;
@@ -374,6 +377,27 @@ class LogRecorder {
     } else if (request.commit_batch().has_queries() && DrawOneIn(2)) {
       wire::CommitBatch& commit = *request.mutable_commit_batch();
       *commit.mutable_urgency()->add_queried_ranges() = ToWire(DrawRange(commit.table_id()));
+    }
+  }
+#endif
+
+#if __has_include("control/holder_set.h")
+  // Replaces some commands, such that the term is fenced and the nodes are members most of the
+  // time.
+  void DrawVersion4Command(wire::Command& command) {
+    if (state_.nodes.size() < kNodeCount) return;
+    const NodeId node = DrawNode();
+    const bool is_member = state_.nodes.at(node).holder_state() == wire::HOLDER_STATE_MEMBER;
+    if (state_.cluster.awaits_fence() && DrawOneIn(10)) {
+      command.mutable_complete_fence();
+    } else if (DrawOneIn(300)) {
+      command.mutable_start_term()->set_term(state_.GetPosition().term() + 1);
+    } else if (!is_member || DrawOneIn(200)) {
+      wire::SetHolderState& change = *command.mutable_set_holder_state();
+      change.set_node(node);
+      if (is_member) {
+        change.set_state(static_cast<wire::HolderState>(DrawBelow(wire::HolderState_ARRAYSIZE)));
+      }
     }
   }
 #endif

@@ -1,0 +1,45 @@
+# Every term is fenced on the nodes
+
+## Problem
+
+etcd cannot show that it is an old copy. `LogVerifier` asked the nodes, but only after a start of all processes, and it had
+exceptions: it served after 15 s, trusted a process that had kept running, and took an empty directory as a witness. File
+attributes of the coordinators' directories chose among those. Each exception became a bug in which a sequence number was
+acknowledged twice: [restored etcd](bugs/restored-etcd-serves.md), [later nodes](bugs/restored-log-omits-later-nodes.md),
+[paused processes](bugs/paused-process-verifies-copy.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Detect more kinds of copies | A file system's rollback leaves no trace. The last attempt was reverted |
+| A command for restores | Nothing stops an operator from copying files |
+| Fence only after a start of all coordinators | A standby that was paused since the copy cannot tell that it has missed anything. The model finds a lost batch when a term skips the fence |
+| Fence every term, with intersecting quorums | Chosen. The rules are in [the architecture](../docs/internals/architecture.md#terms-and-the-holder-set) |
+
+The nodes learn of a term through the log, and confirm it in their reports. A call from the coordinator to each node would
+save about two report intervals, but needs 1,000 new connections at a takeover, and a second path for checking positions.
+
+## The holder set
+
+- **A node that is down leaves at once**, and not after its repair. Otherwise two dead nodes among 1,000, and a takeover
+  during the hours of their repair, would stop the whole cluster.
+- **The set keeps one spare host.** Hosts that are stopped in turn would else shrink it to the last two, and the loss of one
+  of those would keep all others from entering again.
+- **Leaving needs a sync too.** A coordinator that resumes an old term could otherwise shrink the set until an empty
+  directory completes its quorum.
+- **A node enters only with a checkpoint.** A power loss would else turn the new nodes of two hosts into two missing hosts.
+- **With one copy, one host may be missing.** The strict rule needs all, so any dead host would stop the next takeover. The
+  control backup is on two hosts within a second, which bounds what goes unnoticed.
+- **An override recovers from the log itself**, not from a backup, which may be on the missing hosts or a second older. It
+  skips numbers like any recovery, because the log may be old.
+
+## What failed
+
+The first version treated a member with an empty directory as a new node. 3 of 161 random scenarios then never committed again.
+Two had three copies on four hosts, one destroyed and one emptied, so only two members could confirm an entry that needed three.
+Every old log already waits for such a node, so it needs only enough intact hosts to rule out a batch of another log. That also
+lets one of two hosts return with an empty disk, without an operator.
+
+In the third, a drain had reduced three hosts to two, and one of those was destroyed. That remains a case for the operator, who
+drains the lost nodes. If either of two hosts may fence a term alone, neither may admit a third alone.
