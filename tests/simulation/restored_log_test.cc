@@ -138,12 +138,34 @@ TEST_F(RestoredLogTest, EmptyDirectoryCountsAsMissing) {
   ExpectHaltOnceAllNodesStart();
 }
 
+TEST_F(RestoredLogTest, EmptyDirectoryOfANodeWithoutReplicasCountsAsMissing) {
+  ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
+  RunFor(seconds(5));
+  CutAllPower();
+  GetNode(0).disk.Wipe();
+  RestartWithoutNodes({2});
+  ExpectRefusal();
+}
+
+TEST_F(RestoredLogTest, FenceFileAloneHaltsALogThatLacksItsTerm) {
+  constexpr char kFileName[] = "control-fence-v1";
+  RestoreOldLog();
+  SimulatedFileSystem::Snapshot files = GetNode(1).disk.TakeSnapshot();
+  files.insert_or_assign(kFileName, GetNode(0).disk.TakeSnapshot().at(kFileName));
+  GetNode(1).disk.RestoreSnapshot(files);
+  RestartWithoutNodes({0, 2});
+  EXPECT_EQ(GetStatus()["is_halted"], true);
+}
+
 TEST_F(RestoredLogTest, PausedActiveCoordinatorCommitsNothingToAnOldLog) {
   Process& active = GetActiveCoordinator();
   active.runtime->Pause();
   GetNode(0).runtime->Pause();
   RunFor(std::chrono::milliseconds(100));
   const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+  // The nodes thereby know the incarnations that the old log will issue again.
+  RestartProcesses(Role::kGateway);
+  RunFor(seconds(2));
   SubmitUntilSaved(MakeInserts(100, 200));
 
   // The other nodes still answer the gateways, but their reports cannot halt the old log.
