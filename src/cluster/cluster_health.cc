@@ -126,6 +126,16 @@ void AddProcessPhrases(const json& status, std::string (*find_condition)(const j
   }
 }
 
+size_t CountHostsWithActiveNodes(const json& status) {
+  std::set<std::string> hosts;
+  for (const json& process : status.at("processes")) {
+    if (process.value("mode", "") == "active" && process.at("state") == "up") {
+      hosts.insert(process.value("host", ""));
+    }
+  }
+  return hosts.size();
+}
+
 bool HasEnoughHosts(const json& status) {
   return status.at("available_host_count") >= status.at("replication_factor");
 }
@@ -161,6 +171,11 @@ std::vector<std::string> ListOutages(const json& status) {
     problems.push_back(fmt::format("every batch is refused: it needs {} hosts, and has {}",
                                    status["replication_factor"].dump(),
                                    status["available_host_count"].dump()));
+    if (CountHostsWithActiveNodes(status) >= status.at("replication_factor")) {
+      problems.back() +=
+          "; the others take batches once the nodes that are down return, or are given up with "
+          "`buftree drain-node`";
+    }
   }
   AddCountPhrase(status, "unreachable_shard_count", "unreachable shards", problems);
   AddCountPhrase(status, "damaged_shard_count", "shards whose last copy is damaged", problems);

@@ -6,14 +6,12 @@
 namespace buftree {
 namespace {
 
-// A state from before version 4 has every node as a member. Removes those without which the cluster
-// has already continued.
+// A state from before version 4 has every node as a member. Removes the replaced and drained ones.
 void DeriveHolderSet(ControlState& state) {
   for (auto& [node, record] : state.nodes) {
-    const bool has_missed_commit =
-        state.IsDown(node) && state.history.back().commit_time() > record.state_time();
-    const bool is_unused = !state.IsActiveAndNotDown(node) && !state.directory->HasReplicas(node);
-    if (has_missed_commit || is_unused) record.set_holder_state(wire::HOLDER_STATE_OUTSIDE);
+    if (!state.IsActiveAndNotDown(node) && !state.directory->HasReplicas(node)) {
+      record.set_holder_state(wire::HOLDER_STATE_OUTSIDE);
+    }
   }
 }
 

@@ -38,12 +38,15 @@ FenceWriter::FenceWriter(Runtime& runtime, FileSystem& file_system, LocalReplica
   scope_.Spawn(SyncPositions());
 }
 
-wire::LogPosition FenceWriter::GetPosition(uint64_t cluster_id) const {
+wire::LogPosition FenceWriter::GetPosition(uint64_t cluster_id, uint64_t term) const {
   wire::LogPosition position;
   if (stored_.cluster_id != cluster_id) return position;
-  position.set_recovery_count(static_cast<uint32_t>(stored_.recovery_count));
-  position.set_index(stored_.index);
-  position.set_term(stored_.term);
+  // The high half counts terms.
+  const Position& required =
+      term >> 32 < stored_.latest.term >> 32 ? stored_.latest : stored_.served;
+  position.set_recovery_count(static_cast<uint32_t>(required.recovery_count));
+  position.set_index(required.index);
+  position.set_term(required.term);
   return position;
 }
 
@@ -77,11 +80,17 @@ Task<> FenceWriter::SyncPositions() {
     // Only the registration shows that the log contains the position which is overwritten.
     co_await local_.changed().WaitUntil([&] {
       return local_.incarnation() != 0 && !state.cluster.is_halted() &&
-             fenced_index_ < state.cluster.fence_index();
+             (fenced_index_ < state.cluster.fence_index() ||
+              (!state.cluster.awaits_fence() && stored_.served != stored_.latest));
     });
     const wire::LogPosition position = state.GetPosition();
-    Record record{state.cluster.cluster_id(), position.recovery_count(), position.index(),
-                  position.term()};
+    Record record{state.cluster.cluster_id(),
+                  {position.recovery_count(), position.index(), position.term()}};
+    if (!state.cluster.awaits_fence()) {
+      record.served = record.latest;
+    } else if (stored_.cluster_id == record.cluster_id) {
+      record.served = stored_.served;
+    }
     record.checksum = record.ComputeChecksum();
     const Status status = co_await Offload(runtime_, [&] { return WriteRecord(record); });
     if (IsCorruption(status)) runtime_.Crash(status);
@@ -91,7 +100,7 @@ Task<> FenceWriter::SyncPositions() {
       continue;
     }
     stored_ = record;
-    fenced_index_ = record.index;
+    fenced_index_ = record.latest.index;
     local_.changed().NotifyAll();
   }
 }

@@ -18,18 +18,28 @@ class FenceWriter {
   // Reads the file, and blocks for that. A damaged one counts as absent.
   FenceWriter(Runtime& runtime, FileSystem& file_system, LocalReplica& local);
 
-  // Returns the position in the file, with index 0 unless that is of `cluster_id`.
-  wire::LogPosition GetPosition(uint64_t cluster_id) const;
+  // Returns the position that a log of `cluster_id` in `term` must contain, with index 0 if there
+  // is none. A term that the node has not seen serving may be of an old copy, and fences only
+  // earlier terms.
+  wire::LogPosition GetPosition(uint64_t cluster_id, uint64_t term = UINT64_MAX) const;
   // The last entry whose position this process has synced, or 0.
   uint64_t fenced_index() const { return fenced_index_; }
 
  private:
-  // Stored as it is in memory, which is little-endian, at the start of one page.
-  struct Record {
-    uint64_t cluster_id = 0;
+  struct Position {
     uint64_t recovery_count = 0;
     uint64_t index = 0;
     uint64_t term = 0;
+
+    bool operator==(const Position&) const = default;
+  };
+
+  // Stored as it is in memory, which is little-endian, at the start of one page.
+  struct Record {
+    uint64_t cluster_id = 0;
+    Position latest;
+    // The latest one at which the log was serving.
+    Position served;
     // Of the fields above.
     uint64_t checksum = 0;
 

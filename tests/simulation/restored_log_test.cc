@@ -10,6 +10,7 @@
 namespace buftree {
 namespace {
 
+using std::chrono::milliseconds;
 using std::chrono::seconds;
 using testing::HasSubstr;
 
@@ -161,7 +162,7 @@ TEST_F(RestoredLogTest, PausedActiveCoordinatorCommitsNothingToAnOldLog) {
   Process& active = GetActiveCoordinator();
   active.runtime->Pause();
   GetNode(0).runtime->Pause();
-  RunFor(std::chrono::milliseconds(100));
+  RunFor(milliseconds(100));
   const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
   // The nodes thereby know the incarnations that the old log will issue again.
   RestartProcesses(Role::kGateway);
@@ -310,6 +311,65 @@ TEST_F(RestoredLogTest, OneOfTwoHostsIsReplacedOnceItsNodesAreDrained) {
   EXPECT_FALSE(Submit(MakeInserts(0, 10)));
   ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
   ExpectService();
+}
+
+TEST_F(RestoredLogTest, EmptyDirectoryIsAdmittedBesideALostHostWithThreeCopies) {
+  StartClusterWithBatch(4, /*replication_factor=*/3);
+  KillNodes(2);
+  KillNodes(3);
+  GetNode(3).disk.Wipe();
+  // Several entries pass before the other nodes have synced the change.
+  cluster_->network().SetConditions({.min_delay = milliseconds(40), .max_delay = milliseconds(50)});
+  cluster_->StartProcess(GetNode(3));
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, CancelledDrainReplacesALostHost) {
+  StartClusterWithBatch(3);
+  DrainNode(0);
+  RunFor(seconds(30));
+  KillNodes(1);
+  RunFor(seconds(5));
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(0, NodeMode::kActive)), Status::OK());
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, ReplacedNodeWithAFullDiskDoesNotCountAsMissing) {
+  GetNode(0).disk.SetCapacity(GetNode(0).disk.GetUsedBytes() / 2);
+  for (int count = 0; count < 10; ++count) {
+    Submit(MakeInserts(0, kKeyCount));
+    RunFor(seconds(20));
+  }
+  RestartWithoutNodes({2});
+  EXPECT_EQ(OpenSession(), Status::OK());
+}
+
+TEST_F(RestoredLogTest, OldLogThatHasServedNothingDoesNotHaltTheCurrentOne) {
+  CutAllPower();
+  SimulatedControlStore::Contents other_contents = cluster_->store().contents();
+  RestartWithoutNodes({0}, seconds(1));
+  SubmitUntilSaved(MakeInserts(100, 200));
+  CutAllPower();
+  std::swap(cluster_->store().contents(), other_contents);
+  RestartWithoutNodes({1, 2, 3});
+  ExpectRefusal();
+  CutAllPower();
+  cluster_->store().contents() = other_contents;
+  RestartWithoutNodes({});
+  ASSERT_EQ(GetStatus()["is_halted"], false);
+  ExpectService();
+}
+
+TEST_F(RestoredLogTest, ClusterOnOneHostServesWithoutOneNodeAtATime) {
+  ClusterShape shape = MakeShape();
+  shape.host_count = shape.coordinator.replication_factor = 1;
+  StartCluster(shape);
+  for (const uint32_t id : {0, 1}) {
+    cluster_->KillProcess(GetNode(id));
+    RestartProcesses(Role::kCoordinator);
+    EXPECT_EQ(OpenSession(), Status::OK());
+    RunFor(seconds(20));
+  }
 }
 
 TEST_F(RestoredLogTest, ClusterWithOneCopyServesWithoutOneHostButNotTwo) {

@@ -262,7 +262,8 @@ bool Sequencer::AddFenceCommands(wire::ControlEntry& entry) const {
   }
   const auto has_checkpoint = [this](NodeId node) {
     const wire::ProcessReport* report = monitor_.FindReport(wire::ROLE_NODE, node);
-    return report != nullptr && report->has_checkpoint();
+    return report != nullptr && report->has_checkpoint() && report->fenced_index() != 0 &&
+           report->durable_round() >= state_.cluster.durable_round();
   };
   for (wire::SetHolderState& change :
        PlanHolderChanges(state_, get_fenced_index_, has_checkpoint, options_.repair_delay)) {

@@ -28,7 +28,9 @@ class ChangeQuorum {
       if (!IsAdmittedHolder(record)) continue;
       SyncedIndexes& indexes = indexes_by_host_[record.process().host()];
       indexes.admitted = std::max(indexes.admitted, get_fenced_index(node));
-      if (!state.IsActiveAndNotDown(node)) continue;
+      if (record.holder_state() != wire::HOLDER_STATE_MEMBER || !state.IsActiveAndNotDown(node)) {
+        continue;
+      }
       indexes.remaining = std::max(indexes.remaining, get_fenced_index(node));
       remaining_hosts_.insert(record.process().host());
     }
@@ -51,7 +53,8 @@ class ChangeQuorum {
   bool TryLeave(const wire::NodeRecord& record, bool may_return) {
     const size_t host_count = GetEvidenceHostCount(state_);
     const std::string_view host = record.process().host();
-    if (may_return && (remaining_hosts_.size() <= host_count || retained_hosts_.contains(host))) {
+    if (may_return && known_hosts_.size() > 1 &&
+        (remaining_hosts_.size() <= host_count || retained_hosts_.contains(host))) {
       remaining_hosts_.insert(host);
       retained_hosts_.insert(host);
       return false;
@@ -94,16 +97,19 @@ std::vector<NodeId> FindUnfencedNodes(const ControlState& state,
 }
 
 bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index) {
+  const std::vector<NodeId> missing_nodes = FindUnfencedNodes(state, get_fenced_index);
   std::set<std::string_view> missing_hosts;
-  for (const NodeId node : FindUnfencedNodes(state, get_fenced_index)) {
+  for (const NodeId node : missing_nodes)
     missing_hosts.insert(state.nodes.at(node).process().host());
-  }
-  const auto is_on_fenced_host = [&](const wire::NodeRecord& record) {
-    return IsAdmittedHolder(record) && !missing_hosts.contains(record.process().host());
+  // A cluster on a single host may lack one node.
+  const auto is_witness = [&](const auto& entry) {
+    const auto& [node, record] = entry;
+    return IsAdmittedHolder(record) &&
+           (missing_nodes.size() == 1 ? node != missing_nodes.front()
+                                      : !missing_hosts.contains(record.process().host()));
   };
-  return missing_hosts.empty() ||
-         (missing_hosts.size() < GetEvidenceHostCount(state) &&
-          std::ranges::any_of(std::views::values(state.nodes), is_on_fenced_host));
+  return missing_hosts.empty() || (missing_hosts.size() < GetEvidenceHostCount(state) &&
+                                   std::ranges::any_of(state.nodes, is_witness));
 }
 
 std::vector<wire::SetHolderState> PlanHolderChanges(
@@ -114,17 +120,18 @@ std::vector<wire::SetHolderState> PlanHolderChanges(
     return quorum ? *quorum : quorum.emplace(state, get_fenced_index);
   };
   const auto can_leave = [&](NodeId node, const wire::NodeRecord& record) {
-    const bool is_active = record.mode() == wire::NODE_MODE_ACTIVE;
     // By draining a node that is down, the operator gives it up.
-    if (!is_active && state.IsDown(node)) return true;
-    const bool may_return =
-        state.directory->HasReplicas(node) ||
-        (is_active && Duration(state.cluster.time() - record.state_time()) < repair_delay);
+    if (record.mode() != wire::NODE_MODE_ACTIVE && state.IsDown(node)) return true;
+    const bool may_return = !state.IsDown(node) || state.directory->HasReplicas(node) ||
+                            Duration(state.cluster.time() - record.state_time()) < repair_delay;
     return get_quorum().TryLeave(record, may_return);
   };
   const auto choose_state = [&](NodeId node, const wire::NodeRecord& record) {
-    const bool is_eligible =
-        record.state() != wire::NODE_STATE_DOWN && record.mode() == wire::NODE_MODE_ACTIVE;
+    // The log is not retained for such a node, so it could not fence a term after a restart.
+    const bool is_abandoned = record.state() == wire::NODE_STATE_JOINING && !has_checkpoint(node) &&
+                              !state.directory->HasReplicas(node);
+    const bool is_eligible = !is_abandoned && record.state() != wire::NODE_STATE_DOWN &&
+                             record.mode() == wire::NODE_MODE_ACTIVE;
     if (IsAdmittedHolder(record)) {
       if (is_eligible) return wire::HOLDER_STATE_MEMBER;
       return record.holder_state() == wire::HOLDER_STATE_LEAVING && can_leave(node, record)
@@ -132,13 +139,14 @@ std::vector<wire::SetHolderState> PlanHolderChanges(
                  : wire::HOLDER_STATE_LEAVING;
     }
     // Without a checkpoint, the directory would count as empty after a restart.
-    if (!is_eligible || (!IsInHolderSet(record) && !has_checkpoint(node))) {
+    if (!state.IsActiveAndNotDown(node) || (!WasAdmittedHolder(record) && !has_checkpoint(node))) {
       return wire::HOLDER_STATE_OUTSIDE;
     }
     // The first nodes of a new cluster must not depend on each other.
     const bool is_admitted = state.cluster.last_table_id() == 0 ||
                              (IsInHolderSet(record) && get_quorum().CanEnter(record));
-    return is_admitted ? wire::HOLDER_STATE_MEMBER : wire::HOLDER_STATE_ENTERING;
+    if (is_admitted) return wire::HOLDER_STATE_MEMBER;
+    return IsInHolderSet(record) ? record.holder_state() : wire::HOLDER_STATE_ENTERING;
   };
   std::vector<wire::SetHolderState> changes;
   for (const auto& [node, record] : state.nodes) {

@@ -26,6 +26,7 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
 
 // Returns the next steps towards a holder set of the nodes that run and are not draining. A node is
 // given up once it has no replicas and has been down for `repair_delay`.
+// `has_checkpoint` tells whether a node's directory would count as current after a restart.
 // REQUIRES: the term is fenced.
 std::vector<wire::SetHolderState> PlanHolderChanges(
     const ControlState& state, const FencedIndexGetter& get_fenced_index,
