@@ -1,11 +1,18 @@
 #include "node/uplink.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "control/control_timeouts.h"
 
 namespace buftree {
+namespace {
+
+// Bounds the control interval while every commit waits for the reports of a new term's fence.
+constexpr Duration kFenceReportInterval = std::chrono::milliseconds(25);
+
+}  // namespace
 
 Uplink::Uplink(Rpc& rpc, ControlReplica& control, ControlClient& client, LocalReplica& local,
                ReportBuilder build_report)
@@ -67,7 +74,14 @@ Task<> Uplink::SendReports() {
     }
 
     const Time next_time = start_time + GetControlInterval(control_.state());
-    if (next_time > runtime.GetTime()) co_await Sleep(runtime, next_time - runtime.GetTime());
+    const auto awaits_fence = [this] { return control_.state().cluster.awaits_fence(); };
+    if (next_time > runtime.GetTime()) {
+      co_await control_.changed().WaitUntil(awaits_fence, next_time - runtime.GetTime());
+    }
+    const Time earliest_time = std::min(next_time, start_time + kFenceReportInterval);
+    if (earliest_time > runtime.GetTime()) {
+      co_await Sleep(runtime, earliest_time - runtime.GetTime());
+    }
     co_await local_.changed().WaitUntil(
         [&] { return !member_reports_.empty() || get_progress() != sent_progress; },
         heartbeat_time - runtime.GetTime());

@@ -135,8 +135,14 @@ Task<Status> Sequencer::RunTerm() {
     } else {
       co_await input_arrived_.WaitUntil([this] { return has_input_; }, kPollInterval);
     }
-    const Duration remaining_time = start_time + GetControlInterval(state_) - runtime_.GetTime();
-    if (remaining_time > Duration::zero()) co_await Sleep(runtime_, remaining_time);
+    // Only the entry that completes the fence does not wait for the control interval.
+    const Time next_time = start_time + GetControlInterval(state_);
+    const bool awaits_fence = state_.cluster.awaits_fence() && !state_.cluster.is_halted();
+    for (Time now = runtime_.GetTime(); now < next_time; now = runtime_.GetTime()) {
+      if (awaits_fence && CanCompleteFence(state_, get_fenced_index_)) break;
+      co_await Sleep(runtime_,
+                     awaits_fence ? std::min(next_time - now, kPollInterval) : next_time - now);
+    }
   }
   for (const auto& proposal : std::exchange(waiting_proposals_, {})) {
     proposal->Finish(Status::IOError("the coordinator was deposed"));
