@@ -43,3 +43,18 @@ lets one of two hosts return with an empty disk, without an operator.
 
 In the third, a drain had reduced three hosts to two, and one of those was destroyed. That remains a case for the operator, who
 drains the lost nodes. If either of two hosts may fence a term alone, neither may admit a third alone.
+
+An independent test with real processes found more outages: the smaller quorum was lost after one entry, an upgrade and a
+drain kept no spare host, a replaced node with a full disk stayed a member, and a single host could lack no node. Also, a term of an old log that never
+served halted the current log later. The fence file therefore keeps the last served position apart.
+
+## Cost
+
+| Takeover | Before | With the fence |
+|---|---|---|
+| 8 nodes, `benchmarks/takeover.py`, pause: longest gap, median of 6 | 0.568 s (0.551–0.583) | 0.578 s (0.573–0.584) |
+| The same, kill | 0.522 s (0.479–1.164) | 0.492 s (0.416–0.584) |
+| 1,000 simulated nodes, pause, one seed: acknowledgement p99 | 0.91 s | 1.25 s, with a fence of 600 ms |
+| The same, once the fence's reports and entry skip the control interval | | 0.86 s, with a fence of 130 ms |
+
+The machine was heavily loaded. The simulation is `simulate_scale --nodes 1000 --phases flood,pauses --rate 2000 --cores-per-host 2 --warmup-seconds 2 --seconds 1`.
