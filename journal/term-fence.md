@@ -44,9 +44,13 @@ lets one of two hosts return with an empty disk, without an operator.
 In the third, a drain had reduced three hosts to two, and one of those was destroyed. That remains a case for the operator, who
 drains the lost nodes. If either of two hosts may fence a term alone, neither may admit a third alone.
 
-An independent test with real processes found more outages: the smaller quorum was lost after one entry, an upgrade and a
-drain kept no spare host, a replaced node with a full disk stayed a member, and a single host could lack no node. Also, a term of an old log that never
+An independent test with real processes found more outages: the smaller quorum was lost after one entry, an upgrade
+kept no spare host, a replaced node with a full disk stayed a member, and a single host could lack no node. Also, a term of an old log that never
 served halted the current log later. The fence file therefore keeps the last served position apart.
+
+Keeping a drained node as the spare host let a cancelled drain replace a lost host without the operator. It was reverted: a
+random scenario erased such a node, as an operator may, and the next term never served. `status` now shows `drained` only
+once the node has left the set.
 
 ## Cost
 

@@ -324,13 +324,16 @@ TEST_F(RestoredLogTest, EmptyDirectoryIsAdmittedBesideALostHostWithThreeCopies) 
   ExpectService();
 }
 
-TEST_F(RestoredLogTest, CancelledDrainReplacesALostHost) {
+TEST_F(RestoredLogTest, ErasedDrainedNodeDoesNotCountAsMissing) {
   StartClusterWithBatch(3);
   DrainNode(0);
-  RunFor(seconds(30));
-  KillNodes(1);
-  RunFor(seconds(5));
+  CutAllPower();
+  GetNode(0).disk.Wipe();
+  RestartWithoutNodes({1});
+  ASSERT_EQ(OpenSession(), Status::OK());
+  // The drain has left two hosts, so a third takes batches only once the lost one is given up.
   ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(0, NodeMode::kActive)), Status::OK());
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
   ExpectService();
 }
 

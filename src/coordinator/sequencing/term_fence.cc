@@ -122,8 +122,11 @@ std::vector<wire::SetHolderState> PlanHolderChanges(
   const auto can_leave = [&](NodeId node, const wire::NodeRecord& record) {
     // By draining a node that is down, the operator gives it up.
     if (record.mode() != wire::NODE_MODE_ACTIVE && state.IsDown(node)) return true;
-    const bool may_return = !state.IsDown(node) || state.directory->HasReplicas(node) ||
-                            Duration(state.cluster.time() - record.state_time()) < repair_delay;
+    // A drained node is no spare, because the operator may erase it.
+    const bool is_given_up = record.mode() != wire::NODE_MODE_ACTIVE ||
+                             (state.IsDown(node) &&
+                              Duration(state.cluster.time() - record.state_time()) >= repair_delay);
+    const bool may_return = !is_given_up || state.directory->HasReplicas(node);
     return get_quorum().TryLeave(record, may_return);
   };
   const auto choose_state = [&](NodeId node, const wire::NodeRecord& record) {

@@ -119,7 +119,9 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     if (node.mode() == wire::NODE_MODE_ACTIVE) continue;
     if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
     process["mode"] =
-        needed_holders->contains(id) || state.directory->HasReplicas(id) ? "draining" : "drained";
+        needed_holders->contains(id) || state.directory->HasReplicas(id) || IsInHolderSet(node)
+            ? "draining"
+            : "drained";
   }
   for (const auto& [id, gateway] : state.gateways) {
     const bool is_up = gateway.is_up() && monitor.IsReporting(wire::ROLE_GATEWAY, id, now);
