@@ -48,9 +48,10 @@ An independent test with real processes found more outages: the smaller quorum w
 kept no spare host, a replaced node with a full disk stayed a member, and a single host could lack no node. Also, a term of an old log that never
 served halted the current log later. The fence file therefore keeps the last served position apart.
 
-Keeping a drained node as the spare host let a cancelled drain replace a lost host without the operator. It was reverted: a
-random scenario erased such a node, as an operator may, and the next term never served. `status` now shows `drained` only
-once the node has left the set.
+Keeping a drained node as the spare host let a cancelled drain replace a lost host without the operator. It was reverted,
+because the operator may erase such a node, and `status` now shows `drained` only once the node has left the set. That was
+a wrong guess at why drain seed 7 never served again. There, an erased node was made active and entered the set with the
+last report of its dead process. An entry now needs a report from after the change of mode.
 
 ## Cost
 

@@ -337,6 +337,16 @@ TEST_F(RestoredLogTest, ErasedDrainedNodeDoesNotCountAsMissing) {
   ExpectService();
 }
 
+TEST_F(RestoredLogTest, ErasedNodeDoesNotEnterWithItsLastReport) {
+  DrainNode(0);
+  KillNodes(0);
+  GetNode(0).disk.Wipe();
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(0, NodeMode::kActive)), Status::OK());
+  RunFor(seconds(1));
+  RestartWithoutNodes({1});
+  EXPECT_EQ(OpenSession(), Status::OK());
+}
+
 TEST_F(RestoredLogTest, ReplacedNodeWithAFullDiskDoesNotCountAsMissing) {
   GetNode(0).disk.SetCapacity(GetNode(0).disk.GetUsedBytes() / 2);
   for (int count = 0; count < 10; ++count) {

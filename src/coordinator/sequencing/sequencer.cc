@@ -268,7 +268,9 @@ bool Sequencer::AddFenceCommands(wire::ControlEntry& entry) const {
   }
   const auto has_checkpoint = [this](NodeId node) {
     const wire::ProcessReport* report = monitor_.FindReport(wire::ROLE_NODE, node);
-    return report != nullptr && report->has_checkpoint() && report->fenced_index() != 0 &&
+    // A drained node may have been erased since a report from before its activation.
+    return report != nullptr && report->position().index() >= state_.nodes.at(node).mode_index() &&
+           report->has_checkpoint() && report->fenced_index() != 0 &&
            report->durable_round() >= state_.cluster.durable_round();
   };
   for (wire::SetHolderState& change :
