@@ -8,6 +8,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [A burst of 50 million inserts](burst.md)
 - [Why a cluster, and not an embedded library](cluster.md)
 - [Persist first, order afterwards](commit-order.md)
+- [Reason codes for errors, not yet applied](error-reasons-patch.md)
 - [An exchange that overload cannot amplify](exchange.md)
 - [Gateways](gateways.md)
 - [One client or table must not stop or bloat the others](isolation.md)
@@ -19,19 +20,24 @@ One file per design decision, with its options, measurements and failures. Each 
 
 ## The control log
 
+- [Creating a cluster explicitly](cluster-init.md)
 - [Recovering the control log from the nodes](control-recovery.md)
 - [Open batches leave the nodes](control-views.md)
+- [Hazards of the bundled etcd](etcd-version-hazards.md)
 - [The control log in etcd](etcd.md)
 - [No scans in followers](follower-scans.md)
+- [Every term is fenced on the nodes](term-fence.md)
 
 ## Placement and scale
 
+- [Placing a table when it stops being small](final-placement.md)
 - [Placing a table from its first batches](first-batches.md)
 - [Hot ranges: exports, one hot key, and the limit on updates](hot-range-followups.md)
 - [Spreading hot ranges](hot-ranges.md)
 - [Levelling and placement](levelling.md)
 - [A cost model in the simulator](scale-model.md)
 - [From 8 to 1,000 nodes](scale.md)
+- [Spreading a burst from its first round](spreading-bursts.md)
 
 ## The tree and its storage
 
@@ -72,6 +78,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Input that was read and then ignored](ignored-input.md)
 - [Malformed input within the memory cap](malformed-input.md)
 - [Parquet that other programs read correctly](parquet-for-other-readers.md)
+- [Python runs the caller's code only on the calling thread](python-calling-thread.md)
 - [Python pipelines with a source that blocks, and jobs that crash](python-pipelines.md)
 - [Small batches in Python](python-small-batches.md)
 - [Selecting columns and key ranges](selection.md)

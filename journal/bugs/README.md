@@ -42,12 +42,12 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 ## Deployment and status
 
 - [A stopped cluster's directory reached its running copy](copied-cluster-ports.md)
-- [A replaced machine evicted its replacement](replaced-machine-evicts-replacement.md)
 - [A copy of a 0.2.0 cluster acknowledged the batches of its stopped original](copy-of-released-cluster.md)
 - [`deploy stop` left processes running after an edit of the cluster file](deploy-stop-after-edit.md)
 - [`deploy stop` ended another cluster's processes](deploy-stop-other-cluster.md)
 - [`status` called a cluster without a spare host healthy](healthy-without-spare-host.md)
 - [One start of a node with a large id stopped the cluster for good](large-node-id.md)
+- [A replaced machine evicted its replacement](replaced-machine-evicts-replacement.md)
 - [A rolling restart waited for what could not happen](rolling-restart-waits.md)
 
 ## Disk space
@@ -59,11 +59,11 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [On a full disk, a drop frees no log file that it shares](drop-leaves-shared-log-files.md)
 - [Frequent drops stopped all checkpoints](drops-starve-checkpoints.md)
 - [A completely full disk could not free space](full-disk-cannot-free-space.md)
+- [One full disk refused every lookup without a spare host](full-disk-refuses-lookups.md)
 - [One full disk stopped the results of every table](full-disk-stalls-results.md)
 - [Inserts were admitted as if each node had a disk of its own and an even share](inserts-admitted-by-mean-space.md)
 - [Adding a smaller disk made the cluster refuse every insert](levelling-fills-small-disk.md)
 - [A running node that cannot checkpoint stopped all commits in the end](node-without-checkpoints-stops-commits.md)
-- [One full disk refused every lookup without a spare host](full-disk-refuses-lookups.md)
 - [A batch above the insert limit could be committed without the check of each disk](raised-limit-skips-disk-check.md)
 - [A repeated session could not pass its saved batches on a full disk](repeated-batch-needs-disk-space.md)
 - [An export lacked acknowledged rows of a striped table that was dropped](slices-of-a-dropped-table.md)
