@@ -466,11 +466,12 @@ bool ProcessMonitor::IsPausedTooLong(NodeId node) const {
 
 bool ProcessMonitor::HasAvailableReplicas(
     NodeId node, const std::function<bool(const wire::Replica&)>& is_eligible) const {
+  // Nodes that pause together pass kMinPauseDuration up to a report interval apart.
   const auto is_substitute = [&](const wire::Replica& replica) {
     return replica.node() != node && IsComplete(replica) && state_.IsUp(replica.node()) &&
            !excluded_nodes_.contains(replica.node()) &&
            GetDiskFault(replica.node()) == wire::DISK_FAULT_NONE &&
-           failure_detector_.GetTimeSinceReport(replica.node()) <= kMinPauseDuration &&
+           failure_detector_.GetTimeSinceReport(replica.node()) <= kMinPauseDuration / 2 &&
            (!is_eligible || is_eligible(replica));
   };
   return std::ranges::all_of(state_.directory->shards(), [&](const auto& shard) {
