@@ -5,6 +5,8 @@
 #include <chrono>
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -311,6 +313,44 @@ TEST_F(RestoredLogTest, OneOfTwoHostsIsReplacedOnceItsNodesAreDrained) {
   EXPECT_FALSE(Submit(MakeInserts(0, 10)));
   ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
   ExpectService();
+}
+
+// Known issue: batches are refused until node 1 is drained, although three hosts are up.
+TEST_F(RestoredLogTest, OneOfTwoHostsIsReplacedWithoutADrain) {
+  StartClusterWithBatch(2);
+  KillNodes(1);
+  cluster_->AddNode();
+  cluster_->AddNode();
+  RunFor(seconds(60));
+  ASSERT_EQ(CountNodes(GetStatus(), "up"), 3);
+  const bool is_acknowledged = Submit(MakeInserts(100, 200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_acknowledged), "is_acknowledged");
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
+  ExpectService();
+}
+
+// Known issue: node 1 has no record of its drain, and alone fences a log that has two hosts.
+TEST_F(RestoredLogTest, OldLogServesNoExportFromAHostThatWasDrainedWhileDown) {
+  StartClusterWithBatch(2);
+  CutAllPower();
+  const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+  RestartWithoutNodes({1});
+  cluster_->AddNode();
+  cluster_->AddNode();
+  WaitForStatus([](const Json& status) { return CountNodes(status, "up") == 3; });
+  ASSERT_NO_FATAL_FAILURE(DrainNode(1));
+  ASSERT_NO_FATAL_FAILURE(SubmitUntilSaved(MakeInserts(100, 200)));
+  const uint64_t acknowledged_sequence = history_.batches.rbegin()->first;
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  RestartWithoutNodes({0, 2, 3});
+  const auto begin_export = [](Gateway& gateway) {
+    return gateway.BeginExport("records", /*sequence=*/{}, /*idle_timeout=*/{}, /*owner=*/0);
+  };
+  const Result<ExportInfo> info = cluster_->RunTask(cluster_->CallGateway<ExportInfo>(
+      cluster_->PickProcess(Role::kGateway), begin_export, seconds(60)));
+  const bool is_stale = info.ok() && info->sequence < acknowledged_sequence;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
 TEST_F(RestoredLogTest, EmptyDirectoryIsAdmittedBesideALostHostWithThreeCopies) {
