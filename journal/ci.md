@@ -70,3 +70,21 @@ It has a cost that was not foreseen. GCC's precompiled header differs between ch
 checkouts no longer share release objects. Neither a list of only system headers nor ccache's
 `pch_external_checksum` changed that in its depend mode. The sanitizer builds do not use the header, since
 another one must come first there.
+
+## Sharing objects after all
+
+The first guess was the checkout's path in the header that CMake generates. Removing it was necessary, but six checkouts still built six
+different headers, with 1% cache hits. ccache's debug log gave the cause: it does not recognize conda-forge's compiler as GCC, and for an unknown
+compiler it compares the modification times of a precompiled header's sources. With `CCACHE_COMPILERTYPE=gcc`, two directories get the same file.
+The sloppiness `include_file_mtime` is gone: it let a header that was edited during a build store a stale object under the new hash.
+
+## Concurrent suites
+
+| Change | Effect |
+|---|---|
+| clang-tidy skips files whose flags, packages and included files are unchanged | Three files took 0.6 s instead of 9.8 s. Hashing the preprocessed text would have missed `NOLINT` comments |
+| CTest, the cluster tests and the history tests run at once, the last on half of the cores | Not measured by itself |
+| The cluster tests get 12 workers with work stealing, instead of 6 | 1,109 tests took 776 s at a load average of 100 to 290, with one failure, [a bug](bugs/late-results-test-race.md) that took 324 s |
+| Compilers run at a lower priority | Not measured by itself. With cold caches, the sanitizer builds and clang-tidy end last |
+
+A whole run with warm caches has not been timed.
