@@ -1,4 +1,4 @@
-// Runs the flood on production trees in virtual time. See docs/tree.md.
+// Runs the flood on production trees in virtual time. See docs/internals/tree.md.
 
 #include <chrono>
 #include <format>

@@ -29,7 +29,7 @@ struct ModelOptions {
   // Spreads the queries over both copies. With twice the delay bound, the disk then does what it
   // would if the replicas swept in turn, which no cluster does; see journal/large-trees.md.
   bool queries_both_copies = false;
-  // What a real sweep computes per byte that it reads; see docs/roofline.md.
+  // What a real sweep computes per byte that it reads; see docs/performance.md.
   double read_cpu_nanoseconds = 8;
   // Each second, every node gets its part of a batch of 10 uniform lookups for eight nodes.
   bool has_small_batches = false;

@@ -15,7 +15,8 @@ using Report = nlohmann::ordered_json;
 // Uses the nearest rank. Returns 0 for no values.
 double ComputeQuantile(std::vector<double> values, double quantile);
 
-// Returns the figures that docs/benchmarks.md defines. REQUIRES: `run` ended without an error.
+// Returns the figures that docs/internals/benchmarks.md defines. REQUIRES: `run` ended without an
+// error.
 Report MakeReport(const FloodRun& run);
 
 // A part of MakeReport(): the pauses and the burst.

@@ -17,7 +17,7 @@ namespace buftree {
 
 // A block is a compressed, checksummed and self-delimiting sequence of entries of any kind, in any
 // order. It needs no schema. Entry order compresses best, and text gains most from large blocks.
-// docs/blocks.md has the format.
+// docs/internals/blocks.md has the format.
 
 constexpr size_t kMaxBlockPackedBytes = 4 * kMiB;
 

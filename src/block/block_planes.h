@@ -11,7 +11,7 @@
 
 // The coding of a matrix's byte planes. A plane stores all rows, the rows in a change mask, or one
 // row per code of a dictionary. Its values are bit-packed differences from their minimum, or
-// indexes into an alphabet. docs/blocks.md has the format.
+// indexes into an alphabet. docs/internals/blocks.md has the format.
 
 namespace buftree {
 

@@ -11,7 +11,7 @@
 #include "block/string_columns.h"
 #include "block/word_transforms.h"
 
-// The coding of the keys, or of the values, of a block. docs/blocks.md has the format.
+// The coding of the keys, or of the values, of a block. docs/internals/blocks.md has the format.
 
 namespace buftree {
 

@@ -9,7 +9,7 @@
 #include "block/entry.h"
 
 // The coding of a block's entry headers. It keeps of each size only whether it is zero, because
-// the sections of the keys and the values imply the rest. docs/blocks.md has the format.
+// the sections of the keys and the values imply the rest. docs/internals/blocks.md has the format.
 
 namespace buftree {
 

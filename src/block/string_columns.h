@@ -14,7 +14,7 @@
 // The coding of a field's string columns. Each has a dictionary of its distinct strings. A column
 // that another determines has codes only for that one's distinct strings, so that the name, street
 // and city of a customer cost one code per row. The *index* holds the codes and the lengths, and
-// the *contents* the strings' bytes. docs/blocks.md has the format.
+// the *contents* the strings' bytes. docs/internals/blocks.md has the format.
 
 namespace buftree {
 

@@ -10,7 +10,8 @@
 #include "block/plane_matrix.h"
 
 // Reversible changes to adjacent planes that hold one number per row, after which the planes
-// compress better. The numbers are recognized by their values. docs/blocks.md has the format.
+// compress better. The numbers are recognized by their values. docs/internals/blocks.md has the
+// format.
 
 namespace buftree {
 

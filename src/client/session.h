@@ -21,7 +21,8 @@ struct SessionOptions {
   // Lets the cluster forget acknowledged batches, so that an endless session has bounded state.
   // They cannot be submitted again under this session's name.
   bool forgets_acknowledged_batches = false;
-  // How soon after its commit each batch's results are expected; see docs/architecture.md.
+  // How soon after its commit each batch's results are expected; see
+  // docs/internals/architecture.md.
   std::optional<Duration> result_deadline;
 };
 

@@ -13,7 +13,7 @@
 // Where keys are stored. A table key is normally its own stored key. In a striped interval, the
 // stored key has a prefix that names the striping and the stripe. Each stripe is thus an ordinary
 // range of stored keys, which the directory, the backfill and the local tree treat like any other.
-// docs/hot-ranges.md has the design.
+// docs/internals/hot-ranges.md has the design.
 
 namespace buftree {
 

@@ -17,8 +17,8 @@
 
 namespace buftree {
 
-// One append-only file of the segment log, in the format of docs/log.md. Methods that return a
-// Result block. One thread may append while others read.
+// One append-only file of the segment log, in the format of docs/internals/log.md. Methods that
+// return a Result block. One thread may append while others read.
 class LogFile {
  public:
   static constexpr std::string_view kNamePrefix = "log-";

@@ -8,8 +8,8 @@
 #include "base/status.h"
 #include "net/transport.h"
 
-// The transport's wire format, described in docs/log.md. The structs are sent as they are in
-// memory, which is little-endian and without padding.
+// The transport's wire format, described in docs/internals/log.md. The structs are sent as they are
+// in memory, which is little-endian and without padding.
 
 namespace buftree {
 

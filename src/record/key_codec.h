@@ -11,7 +11,7 @@
 #include "base/status.h"
 #include "record/column_view.h"
 
-// The order-preserving encoding of key columns. docs/formats.md has the format.
+// The order-preserving encoding of key columns. docs/internals/formats.md has the format.
 
 namespace buftree {
 

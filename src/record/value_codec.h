@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "record/column_view.h"
 
-// The encoding of a record's value columns. docs/formats.md has the format.
+// The encoding of a record's value columns. docs/internals/formats.md has the format.
 
 namespace buftree {
 

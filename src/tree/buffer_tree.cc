@@ -31,7 +31,7 @@ constexpr Duration kScanIdleTime = std::chrono::seconds(20);
 constexpr size_t kMaxIdleFillBytes = 256 * kMiB;
 constexpr Duration kIdleFillTime = std::chrono::seconds(60);
 
-// Connects the parts. Each runs its own tasks; see docs/tree.md.
+// Connects the parts. Each runs its own tasks; see docs/internals/tree.md.
 class BufferTreeImpl final : public BufferTree {
  public:
   BufferTreeImpl(Runtime& runtime, FileSystem& file_system, const TreeOptions& options,

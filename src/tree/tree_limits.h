@@ -6,7 +6,8 @@
 
 namespace buftree::tree {
 
-// Every size that the tree uses, derived from its options. docs/tree.md has the memory split.
+// Every size that the tree uses, derived from its options. docs/internals/tree.md has the memory
+// split.
 struct TreeLimits {
   explicit TreeLimits(const TreeOptions& options);
 

@@ -1,4 +1,4 @@
-// Measures the segment log and the I/O scheduler on a real disk. See docs/log.md.
+// Measures the segment log and the I/O scheduler on a real disk. See docs/internals/log.md.
 
 #include <algorithm>
 #include <filesystem>

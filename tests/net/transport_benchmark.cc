@@ -1,5 +1,5 @@
-// Measures the TCP transport between two event loops over loopback. See docs/log.md. With a
-// host directory of `buftree credentials` as its argument, it uses TLS.
+// Measures the TCP transport between two event loops over loopback. See docs/internals/log.md. With
+// a host directory of `buftree credentials` as its argument, it uses TLS.
 
 #include <algorithm>
 #include <format>

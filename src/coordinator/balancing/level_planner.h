@@ -17,7 +17,7 @@
 namespace buftree {
 
 // Chooses moves from the nodes that certainly hold more bytes to those that certainly hold fewer.
-// Valid until the control state changes. docs/architecture.md has the rules.
+// Valid until the control state changes. docs/internals/architecture.md has the rules.
 class LevelPlanner {
  public:
   LevelPlanner(const ControlState& state, const NodeLoads& loads, const NodeLevels& levels,

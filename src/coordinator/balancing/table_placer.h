@@ -18,7 +18,7 @@
 namespace buftree {
 
 // Decides when a small table gets new splitters, and feeds each placement to the control log in
-// parts. It does no I/O, and time is an input. docs/architecture.md has the rules.
+// parts. It does no I/O, and time is an input. docs/internals/architecture.md has the rules.
 class TablePlacer {
  public:
   TablePlacer(const ControlState& state, const ProcessMonitor& monitor,

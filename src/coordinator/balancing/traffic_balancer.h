@@ -15,7 +15,7 @@ namespace buftree {
 
 // Acts on the traffic monitor's findings. It stripes or scatters a hot range before the batches
 // that reveal it are committed, moves shards off mildly overloaded nodes, and unstripes what has
-// cooled. docs/hot-ranges.md has the rules.
+// cooled. docs/internals/hot-ranges.md has the rules.
 class TrafficBalancer {
  public:
   TrafficBalancer(Runtime& runtime, const ControlState& state, const ProcessMonitor& processes,

@@ -7,7 +7,7 @@
 
 #include "tree/tree_state.h"
 
-// Decides what the tree does next, as pure functions. docs/tree.md explains the rules.
+// Decides what the tree does next, as pure functions. docs/internals/tree.md explains the rules.
 
 namespace buftree::tree {
 

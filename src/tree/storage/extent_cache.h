@@ -12,7 +12,7 @@ namespace buftree::tree {
 
 // Keeps copies of extents in spare memory. A sweep reads in a circle, so replacing the least
 // recently used copy would give no hits. A copy is therefore evicted only for one of a better rank,
-// or when its extent has left the tree. See docs/tree.md.
+// or when its extent has left the tree. See docs/internals/tree.md.
 class ExtentCache {
  public:
   // Keeps `bytes`, which start at the extent's first page, if they fit the budget. Thread-safe.
