@@ -79,7 +79,7 @@ Result<std::vector<TableDescription>> Client::ListTables() const {
 Status Client::DropTable(const std::string& name) const {
   ARROW_ASSIGN_OR_RAISE(const TableDescription table, DescribeTable(name));
   const Status status = CallFencedAction("drop_table", {{"table", name}}).status();
-  if (!status.IsInvalid() || IsUnauthenticated(status)) return status;
+  if (!status.IsInvalid() || IsUnauthenticated(status) || IsPermissionDenied(status)) return status;
   // The table existed, so if it is gone now, a try whose reply was lost has dropped it.
   const Result<TableDescription> current = DescribeTable(name);
   if (current.ok()) return current->id == table.id ? status : Status::OK();

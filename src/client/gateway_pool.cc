@@ -7,7 +7,7 @@
 #include <arrow/flight/client_middleware.h>
 
 #include "base/bytes.h"
-#include "security/token_list.h"
+#include "base/error_reason.h"
 
 namespace buftree {
 namespace {
@@ -89,20 +89,21 @@ std::optional<Status> ParseGatewayError(std::string_view message) {
   if (colon_index == std::string_view::npos) return std::nullopt;
   const std::string_view error_class = message.substr(0, colon_index);
   const std::string_view text = message.substr(colon_index + 2);
-  if (error_class == "invalid") return Status::Invalid(text);
-  if (error_class == "denied") return MakeUnauthenticated(std::string(text));
+  if (error_class == "invalid" || error_class == "denied") return Status::Invalid(text);
   if (error_class == "refused") return MakeRefusal(text);
   if (error_class == "unknown") return MakeUnknownOutcome(text);
   if (error_class == "failed") return Status::IOError(text);
   return std::nullopt;
 }
 
-// Returns whether `error` is from a gateway that is cut off from the coordinators or nodes.
-bool IsCutOffError(const Status& error) {
-  const std::string& message = error.message();
-  return message.starts_with("the gateway cannot use") ||
-         message.starts_with("the gateway has not joined") ||
-         message.starts_with("the gateway was cut");
+// Removes the reason's code from the end of `message`, where Flight puts an error's detail.
+ErrorReason ExtractReason(std::string_view& message) {
+  constexpr std::string_view kSeparator = ". Detail: ";
+  const size_t index = message.rfind(kSeparator);
+  if (index == std::string_view::npos) return ErrorReason::kNone;
+  const ErrorReason reason = ParseReason(message.substr(index + kSeparator.size()));
+  if (reason != ErrorReason::kNone) message = message.substr(0, index);
+  return reason;
 }
 
 }  // namespace
@@ -143,10 +144,13 @@ Result<nlohmann::json> GatewayConnection::CallAction(const std::string& type,
 
 Status GatewayConnection::TranslateError(const Status& flight_status) {
   if (flight_status.ok()) return flight_status;
-  const std::string_view message = UnwrapMessage(flight_status.message());
+  std::string_view message = UnwrapMessage(flight_status.message());
+  const ErrorReason reason = ExtractReason(message);
   if (auto error = ParseGatewayError(message)) {
-    if (IsCutOffError(*error)) exclusion_end_time_ = steady_clock::now() + kCutOffExclusionTime;
-    return *std::move(error);
+    if (reason == ErrorReason::kGatewayCutOff) {
+      exclusion_end_time_ = steady_clock::now() + kCutOffExclusionTime;
+    }
+    return AttachReason(reason, *error);
   }
   if (!flight_status.IsCancelled()) exclusion_end_time_ = steady_clock::now() + kExclusionTime;
   const bool may_need_tls = !uses_tls_ && !message.contains("Connection refused");

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "control/copies.h"
 #include "control/holder_set.h"
 #include "control/recovery_transitions.h"
@@ -181,7 +182,9 @@ Status AbortBatch(ControlState& state, const wire::BatchId& id) {
   wire::SessionRecord& session = entry->second;
   if (id.attempt() == session.attempt()) StartAttempt(state, session);
   if (id.counter() < session.next_counter()) {
-    return MakeUnknownOutcome("batch ", id.counter(), " of this session is already saved");
+    return AttachReason(
+        ErrorReason::kBatchAlreadySaved,
+        MakeUnknownOutcome("batch ", id.counter(), " of this session is already saved"));
   }
   return Status::OK();
 }

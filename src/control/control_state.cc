@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/data_scale.h"
+#include "base/error_reason.h"
 #include "control/copies.h"
 
 namespace buftree {
@@ -247,13 +248,16 @@ uint64_t CountUpdateBytes(const google::protobuf::RepeatedPtrField<wire::Segment
 
 Status GetStatus(const wire::Outcome& outcome) {
   if (outcome.error_code() == 0) return Status::OK();
-  return {static_cast<arrow::StatusCode>(outcome.error_code()), outcome.error_message()};
+  return AttachReason(
+      static_cast<ErrorReason>(outcome.error_reason()),
+      {static_cast<arrow::StatusCode>(outcome.error_code()), outcome.error_message()});
 }
 
 wire::Outcome MakeOutcome(const Status& status) {
   wire::Outcome outcome;
   outcome.set_error_code(static_cast<uint32_t>(status.code()));
   outcome.set_error_message(status.message());
+  outcome.set_error_reason(static_cast<uint32_t>(GetReason(status)));
   return outcome;
 }
 

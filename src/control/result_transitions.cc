@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "base/work_counters.h"
 #include "block/entry.h"
 #include "control/transitions.h"
@@ -126,10 +127,12 @@ Status CheckOpenResults(const ControlState& state, uint64_t sequence) {
   if (sequence == 0 || sequence > state.cluster.last_sequence()) {
     return Status::Invalid("sequence ", sequence, " does not exist");
   }
-  return Status::Invalid(
-      "sequence ", sequence,
-      " has no results: it has no queries, or its results were confirmed, cancelled, "
-      "released by an operator, or have expired");
+  return AttachReason(
+      ErrorReason::kNoResults,
+      Status::Invalid(
+          "sequence ", sequence,
+          " has no results: it has no queries, or its results were confirmed, cancelled, "
+          "released by an operator, or have expired"));
 }
 
 Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command) {

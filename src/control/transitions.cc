@@ -3,6 +3,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "base/work_counters.h"
 #include "control/holder_set.h"
 #include "control/invariants.h"
@@ -114,10 +115,14 @@ wire::Outcome ExecuteRequestOnce(ControlState& state, const wire::ClientRequest&
   if (const auto earlier = state.outcomes.find(request.id()); earlier != state.outcomes.end()) {
     return earlier->second;
   }
-  if (state.IsFenced(request.id())) {
-    return MakeOutcome(MakeUnknownOutcome("the gateway was cut off from the cluster"));
-  }
-  wire::Outcome outcome = ExecuteRequest(state, request);
+  const bool is_fenced = state.IsFenced(request.id());
+  wire::Outcome outcome = is_fenced
+                              ? MakeOutcome(AttachReason(
+                                    ErrorReason::kGatewayCutOff,
+                                    MakeUnknownOutcome("the gateway was cut off from the cluster")))
+                              : ExecuteRequest(state, request);
+  if (state.entry_version < 4) outcome.clear_error_reason();
+  if (is_fenced) return outcome;
   outcome.set_request_id(request.id());
   if (!outcome.is_deferred()) state.outcomes.emplace(request.id(), outcome);
   return outcome;

@@ -11,6 +11,7 @@
 #include <nghttp2/nghttp2.h>
 
 #include "base/check.h"
+#include "base/error_reason.h"
 #include "security/token_list.h"
 
 namespace buftree {
@@ -34,16 +35,19 @@ constexpr size_t kMaxStatusMessageBytes = 1800;
 struct ErrorClass {
   std::string_view prefix;
   std::string_view grpc_status;
+  // Whether Arrow's client has a FlightStatusDetail for `grpc_status`. Otherwise binary details
+  // make it report an internal error.
+  bool has_extra_info = true;
 };
 
 ErrorClass ClassifyError(const Status& status) {
-  if (IsUnauthenticated(status)) return {"denied: ", "16"};   // UNAUTHENTICATED
-  if (IsPermissionDenied(status)) return {"denied: ", "7"};   // PERMISSION_DENIED
-  if (status.IsInvalid()) return {"invalid: ", "3"};          // INVALID_ARGUMENT
-  if (IsRefusal(status)) return {"refused: ", "14"};          // UNAVAILABLE
-  if (IsUnknownOutcome(status)) return {"unknown: ", "2"};    // UNKNOWN
-  if (status.IsNotImplemented()) return {"invalid: ", "12"};  // UNIMPLEMENTED
-  return {"failed: ", "13"};                                  // INTERNAL
+  if (IsUnauthenticated(status)) return {"denied: ", "16"};          // UNAUTHENTICATED
+  if (IsPermissionDenied(status)) return {"denied: ", "7"};          // PERMISSION_DENIED
+  if (status.IsInvalid()) return {"invalid: ", "3", false};          // INVALID_ARGUMENT
+  if (IsRefusal(status)) return {"refused: ", "14"};                 // UNAVAILABLE
+  if (IsUnknownOutcome(status)) return {"unknown: ", "2"};           // UNKNOWN
+  if (status.IsNotImplemented()) return {"invalid: ", "12", false};  // UNIMPLEMENTED
+  return {"failed: ", "13"};                                         // INTERNAL
 }
 
 // Shortens `message` at a UTF-8 character boundary.
@@ -95,10 +99,15 @@ HeaderList MakeTrailers(const Status& status) {
   // Without the x-arrow trailers, Arrow's client puts its own text before the message.
   const arrow::StatusCode arrow_code =
       status.IsInvalid() || status.IsNotImplemented() ? status.code() : arrow::StatusCode::IOError;
-  return {{"grpc-status", std::string(error.grpc_status)},
-          {"grpc-message", EncodePercent(message)},
-          {"x-arrow-status", std::to_string(static_cast<int>(arrow_code))},
-          {"x-arrow-status-message-bin", arrow::util::base64_encode(message)}};
+  HeaderList trailers = {{"grpc-status", std::string(error.grpc_status)},
+                         {"grpc-message", EncodePercent(message)},
+                         {"x-arrow-status", std::to_string(static_cast<int>(arrow_code))},
+                         {"x-arrow-status-message-bin", arrow::util::base64_encode(message)}};
+  const std::string reason = arrow::util::base64_encode(FormatReason(GetReason(status)));
+  if (reason.empty()) return trailers;
+  trailers.emplace_back("x-arrow-status-detail-bin", reason);
+  if (error.has_extra_info) trailers.emplace_back("grpc-status-details-bin", reason);
+  return trailers;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <arrow/flight/types.h>
 #include <arrow/record_batch.h>
 
+#include "base/error_reason.h"
 #include "flight/caller_scope.h"
 #include "flight/flight_data.h"
 #include "flight/json_request.h"
@@ -271,9 +272,11 @@ class Upload {
     if (!IsUnknownOutcome(status)) co_return cause;
     const bool is_invalid =
         cause.IsInvalid() && !IsUnauthenticated(cause) && !IsPermissionDenied(cause);
-    co_return status.WithMessage(status.message(), "; this upload ",
-                                 is_invalid ? "is invalid" : "failed", " because ",
-                                 cause.message());
+    const Status error =
+        status.WithMessage(status.message(), "; this upload ", is_invalid ? "is invalid" : "failed",
+                           " because ", cause.message());
+    const bool is_saved = GetReason(status) == ErrorReason::kBatchAlreadySaved;
+    co_return is_invalid&& is_saved ? AttachReason(ErrorReason::kInvalidRepetition, error) : error;
   }
 
   ServerContext& context_;

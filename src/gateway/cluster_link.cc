@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_reason.h"
 #include "control/process_report.h"
 #include "control/recovery_transitions.h"
 
@@ -62,7 +63,8 @@ std::invoke_result_t<Attempt> ClusterLink::Retry(Attempt attempt) {
     error = arrow::ToStatus(result);
     co_await Sleep(rpc_.runtime(), client_.GetRetryDelay());
   } while (rpc_.runtime().GetTime() < deadline);
-  co_return MakeRefusal("the gateway cannot use the control log: ", error.message());
+  co_return AttachReason(ErrorReason::kGatewayCutOff,
+                         MakeRefusal("the gateway cannot use the control log: ", error.message()));
 }
 
 Task<Status> ClusterLink::Refresh() {
@@ -117,7 +119,8 @@ Task<Result<uint64_t>> ClusterLink::AllocateId() {
     if (state().cluster.is_halted()) {
       co_return MakeRefusal(MakeHaltedError(state().cluster.awaits_creation()).message());
     }
-    co_return MakeRefusal("the gateway has not joined the cluster");
+    co_return AttachReason(ErrorReason::kGatewayCutOff,
+                           MakeRefusal("the gateway has not joined the cluster"));
   }
   active_ids_.insert(next_id_);
   co_return next_id_++;
@@ -132,7 +135,10 @@ Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
       ThinSamples(state(), proposal);
       return Propose(proposal);
     });
-    if (!outcome.ok()) co_return MakeUnknownOutcome(outcome.status().message());
+    if (!outcome.ok()) {
+      co_return AttachReason(GetReason(outcome.status()),
+                             MakeUnknownOutcome(outcome.status().message()));
+    }
     BUFTREE_CO_RETURN_NOT_OK(buftree::GetStatus(*outcome));
     if (!outcome->is_deferred()) co_return outcome;
     // The coordinator has counted the traffic, but may need the samples to admit the batch.

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "base/parse_number.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
@@ -136,7 +137,7 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
       chunk->remaining_range.upper = range.upper;
       co_return chunk;
     }
-    if (chunk.status().message().starts_with(kCutOffFromNodesMessage)) co_return chunk;
+    if (GetReason(chunk.status()) == ErrorReason::kGatewayCutOff) co_return chunk;
     co_await Sleep(rpc_.runtime(), kRetryDelay);
     // A replica that is busy, or is still applying the pinned batches, is no failure.
     if (IsRefusal(chunk.status())) {
@@ -147,9 +148,10 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
       const bool is_cut_off =
           chunk.status().IsIOError() &&
           !state_.GetUnreachableKeys(pin.table_id()).Overlaps(range.lower, range.upper);
-      co_return MakeRefusal(
-          is_cut_off ? kCutOffFromNodesMessage : "",
-          "no replica of an exported range can be read: ", chunk.status().message());
+      const Status error =
+          MakeRefusal(is_cut_off ? kCutOffFromNodesMessage : "",
+                      "no replica of an exported range can be read: ", chunk.status().message());
+      co_return is_cut_off ? AttachReason(ErrorReason::kGatewayCutOff, error) : error;
     }
   }
 }
@@ -206,7 +208,9 @@ Task<Result<ExportChunk>> Exporter::ReadUnstripedRange(Snapshot snapshot, KeyRan
   // A read that waits holds memory of this gateway, for which other calls wait in turn.
   if (!nodes.empty() &&
       std::ranges::all_of(nodes, [&](NodeId node) { return prober.IsUnreachable(node); })) {
-    co_return MakeRefusal(kCutOffFromNodesMessage, "no replica of an exported range answers it");
+    co_return AttachReason(
+        ErrorReason::kGatewayCutOff,
+        MakeRefusal(kCutOffFromNodesMessage, "no replica of an exported range answers it"));
   }
   const Time start_time = rpc_.runtime().GetTime();
   const std::optional<NodeId> replica = co_await router_.ChooseReplica(range);

@@ -4,8 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "control/calls.pb.h"
-#include "round/blocked_round.h"
 
 namespace buftree {
 namespace {
@@ -16,7 +16,7 @@ constexpr uint64_t kRangeSizeDivisor = 32;
 constexpr Duration kDivisionTimeout = std::chrono::seconds(5);
 
 bool IsRoundBlocked(const Status& status) {
-  return status.message().starts_with(kBlockedRoundMessage);
+  return GetReason(status) == ErrorReason::kRoundBlocked;
 }
 
 // A blocked round is an error, not a refusal, unless another replica answers or is only busy.

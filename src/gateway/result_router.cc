@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "control/transitions.h"
 #include "round/entry_transfer.h"
 
@@ -20,7 +21,8 @@ constexpr Duration kLinkCheckInterval = std::chrono::seconds(3);
 constexpr Duration kNodeCheckInterval = std::chrono::seconds(1);
 
 Status MakeCutOffError() {
-  return MakeRefusal(kCutOffFromNodesMessage, "none can deliver results to it");
+  return AttachReason(ErrorReason::kGatewayCutOff,
+                      MakeRefusal(kCutOffFromNodesMessage, "none can deliver results to it"));
 }
 
 bool HasBatchEvents(const ResultEvents& events) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/data_scale.h"
+#include "base/error_reason.h"
 #include "control/disk_reserve.h"
 #include "control/holder_set.h"
 #include "control/transitions.h"
@@ -30,7 +31,9 @@ constexpr int kMaxSlowness = 6;
 // cluster.
 constexpr size_t kPreferredNodeCount = 32;
 
-bool IsReserveUsed(const Status& status) { return status.message().ends_with(kReserveUsedMessage); }
+bool IsReserveUsed(const Status& status) {
+  return GetReason(status) == ErrorReason::kDiskReserveUsed;
+}
 
 }  // namespace
 
@@ -49,8 +52,9 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegm
   const uint32_t copy_count = link_.state().cluster.replication_factor();
   while (runtime.GetTime() - start_time < get_timeout()) {
     if (IsPartitioned()) {
-      co_return MakeRefusal(kCutOffFromNodesMessage, "cannot save the batch on ", copy_count,
-                            " hosts, because too few answer it");
+      co_return AttachReason(ErrorReason::kGatewayCutOff,
+                             MakeRefusal(kCutOffFromNodesMessage, "cannot save the batch on ",
+                                         copy_count, " hosts, because too few answer it"));
     }
     std::erase_if(write->copies, [&](const auto& copy) {
       const bool has_failed = copy->result && !copy->result->ok();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/error_reason.h"
 #include "net/frame_format.h"
 
 namespace buftree {
@@ -258,8 +259,9 @@ void Rpc::HandleResponse(Envelope envelope, std::vector<Bytes> payloads) {
   health_.RecordAnswer(attempt->second.peer, attempt->second.group->method);
   if (envelope.error_code() != 0) {
     attempt->second.group->has_error_response = true;
-    FinishAttempt(envelope.call_id(), Status(static_cast<arrow::StatusCode>(envelope.error_code()),
-                                             envelope.error_message()));
+    const Status error(static_cast<arrow::StatusCode>(envelope.error_code()),
+                       envelope.error_message());
+    FinishAttempt(envelope.call_id(), AttachReason(ParseReason(envelope.body()), error));
   } else {
     FinishAttempt(envelope.call_id(),
                   RawMessage{std::move(*envelope.mutable_body()), std::move(payloads)});
@@ -308,6 +310,7 @@ Task<> Rpc::HandleRequest(std::string peer, Envelope envelope, std::vector<Bytes
   } else {
     response.set_error_code(static_cast<uint32_t>(result.status().code()));
     response.set_error_message(result.status().message());
+    response.set_body(FormatReason(GetReason(result.status())));
   }
   Frame frame = BuildFrame(Envelope::KIND_RESPONSE, std::move(response),
                            result.ok() ? std::move(result->payloads) : std::vector<Bytes>());

@@ -1,6 +1,7 @@
 #include "node/reserve_guard.h"
 
 #include "base/bytes.h"
+#include "base/error_reason.h"
 #include "control/disk_reserve.h"
 #include "control/transitions.h"
 
@@ -14,7 +15,10 @@ constexpr size_t kSmallSegmentBytes = 16 * kKiB;
 
 Status ReserveGuard::AdmitSegment(const wire::StoreSegment& request, size_t byte_count) {
   const SegmentId id{request.upload_id(), request.index()};
-  const auto refuse = [&] { return MakeRefusal("node ", local_.id(), " ", kReserveUsedMessage); };
+  const auto refuse = [&] {
+    return AttachReason(ErrorReason::kDiskReserveUsed,
+                        MakeRefusal("node ", local_.id(), " ", kReserveUsedMessage));
+  };
   if (request.holds_queries()) {
     if (byte_count <= kSmallSegmentBytes) return Status::OK();
     if (!FitsInReserve(local_.MeasureReserve(/*counts_tombstones=*/false), byte_count,

@@ -8,8 +8,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/error_reason.h"
 #include "base/work_counters.h"
-#include "round/blocked_round.h"
 #include "round/entry_transfer.h"
 #include "round/stored_entries.h"
 
@@ -142,9 +142,11 @@ Status RoundApplier::CheckProgress() const {
     }
     const wire::RoundItem& item = GetItem(progress_->round, fetcher.item_indexes().front());
     if (const wire::SegmentRecord* segment = FindLiveSegment(state_, item)) {
-      return MakeRefusal(fmt::format("{}node {} cannot fetch it from the nodes that hold it: {}",
-                                     kBlockedRoundMessage, local_.id(),
-                                     fmt::join(segment->holders(), ", ")));
+      return AttachReason(
+          ErrorReason::kRoundBlocked,
+          MakeRefusal(fmt::format("an earlier batch is unreachable; node {} cannot fetch it from "
+                                  "the nodes that hold it: {}",
+                                  local_.id(), fmt::join(segment->holders(), ", "))));
     }
   }
   return Status::OK();

@@ -29,8 +29,7 @@ class RoundApplier {
   // Never returns.
   Task<> Run();
 
-  // Returns a refusal that starts with kBlockedRoundMessage while the fetches of a segment keep
-  // failing.
+  // Returns a refusal with ErrorReason::kRoundBlocked while the fetches of a segment keep failing.
   Status CheckProgress() const;
 
   // The round whose directory version the tree has adopted.

@@ -13,6 +13,7 @@
 #include <openssl/sha.h>
 #include <nlohmann/json.hpp>
 
+#include "base/error_reason.h"
 #include "os/files.h"
 #include "security/openssl.h"
 
@@ -23,28 +24,6 @@ constexpr int kFormatVersion = 1;
 constexpr size_t kTokenBytes = 32;
 // Lets secret scanners recognize a token.
 constexpr char kTokenPrefix[] = "buftree_";
-
-class AccessDetail final : public arrow::StatusDetail {
- public:
-  explicit AccessDetail(const char* name) : name_(name) {}
-  const char* type_id() const override { return name_; }
-  std::string ToString() const override { return name_; }
-
- private:
-  const char* name_;
-};
-
-constexpr char kUnauthenticated[] = "unauthenticated";
-constexpr char kPermissionDenied[] = "permission denied";
-
-Status MakeAccessError(const char* detail_name, std::string message) {
-  return {arrow::StatusCode::Invalid, std::move(message),
-          std::make_shared<AccessDetail>(detail_name)};
-}
-
-bool HasDetail(const Status& status, std::string_view detail_name) {
-  return status.detail() != nullptr && status.detail()->type_id() == detail_name;
-}
 
 // Returns an empty string if `authorization` has another scheme.
 std::string ExtractToken(std::string_view authorization) {
@@ -131,16 +110,21 @@ std::string ComputeSha256(std::string_view text) {
 }
 
 Status MakeUnauthenticated(std::string message) {
-  return MakeAccessError(kUnauthenticated, std::move(message));
+  return AttachReason(ErrorReason::kUnauthenticated, Status::Invalid(std::move(message)));
 }
 
 Status MakePermissionDenied(const Caller& caller, std::string_view operation) {
-  return MakeAccessError(kPermissionDenied, std::format("token '{}' is read-only, and may not {}",
-                                                        caller.token_name, operation));
+  return AttachReason(
+      ErrorReason::kReadOnlyToken,
+      Status::Invalid("token '", caller.token_name, "' is read-only, and may not ", operation));
 }
 
-bool IsUnauthenticated(const Status& status) { return HasDetail(status, kUnauthenticated); }
+bool IsUnauthenticated(const Status& status) {
+  return GetReason(status) == ErrorReason::kUnauthenticated;
+}
 
-bool IsPermissionDenied(const Status& status) { return HasDetail(status, kPermissionDenied); }
+bool IsPermissionDenied(const Status& status) {
+  return GetReason(status) == ErrorReason::kReadOnlyToken;
+}
 
 }  // namespace buftree

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_reason.h"
+
 namespace buftree {
 
 Result<TokenStore> TokenStore::Open(const HostCredentials& credentials) {
@@ -33,9 +35,9 @@ Result<Caller> TokenStore::Authenticate(std::string_view authorization) {
     spdlog::warn("denied a call: {}", caller.status().message());
   }
   if (caller.ok() && is_expired_) {
-    // Clients avoid a gateway whose error starts with these words.
-    return MakeRefusal("the gateway cannot use its ", kTokenListFileName,
-                       ", which is unreadable; see its log");
+    return AttachReason(ErrorReason::kGatewayCutOff,
+                        MakeRefusal("the gateway cannot use its ", kTokenListFileName,
+                                    ", which is unreadable; see its log"));
   }
   return caller;
 }

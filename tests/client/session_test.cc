@@ -189,8 +189,10 @@ TEST_F(SessionTest, AGatewayThatIsCutOffIsAvoided) {
   GatewayConnection* gateway = select_gateway();
   EXPECT_TRUE(IsRefusal(gateway->TranslateError(Status::IOError("refused: the disks are full"))));
   EXPECT_FALSE(gateway->HasFailedRecently());
-  const Status error = Status::IOError("refused: the gateway cannot use the control log: timeout");
-  EXPECT_TRUE(IsRefusal(gateway->TranslateError(error)));
+  const Status error =
+      gateway->TranslateError(Status::IOError("refused: any text. Detail: gateway_cut_off"));
+  EXPECT_TRUE(IsRefusal(error));
+  EXPECT_EQ(error.message(), "any text");
   for (int count = 0; count < 2; ++count) EXPECT_NE(select_gateway(), gateway);
 }
 

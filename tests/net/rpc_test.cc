@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error_reason.h"
 #include "sim_runtime/simulated_network.h"
 
 namespace buftree {
@@ -178,6 +179,24 @@ TEST_F(RpcTest, DuplicateOfAHeldRequestIsNotExecuted) {
   simulator_.RunFor(2s);
   EXPECT_EQ(answers_, Answers{"0"});
   EXPECT_EQ(servers_[0].callers.size(), 1);
+}
+
+Task<Reply<Report>> RefuseReport(Message<Report> /*request*/) {
+  co_return AttachReason(ErrorReason::kRoundBlocked, MakeRefusal("any text"));
+}
+
+Task<> SendReport(Rpc* rpc, Status* status) {
+  *status = (co_await rpc->Call("0", Report(), 1s)).status();
+}
+
+TEST_F(RpcTest, AnErrorKeepsItsReason) {
+  servers_.front().rpc.Serve<Report>(RefuseReport);
+  Status received;
+  client_.scope.Spawn(SendReport(&client_.rpc, &received));
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(IsRefusal(received));
+  EXPECT_EQ(received.message(), "any text");
+  EXPECT_EQ(GetReason(received), ErrorReason::kRoundBlocked);
 }
 
 }  // namespace
