@@ -3,7 +3,6 @@
 import collections
 import dataclasses
 import math
-import re
 import threading
 import uuid
 from concurrent.futures import CancelledError, Future, wait
@@ -15,10 +14,6 @@ from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
 from buftree._owned_batch import OwnedBatch
 from buftree._schema import format_table_reference
 from buftree._upload import upload_batch
-
-_INVALID_REPETITION = re.compile(
-    r"batch \d+ of this session is already saved; this upload is invalid"
-)
 
 
 @dataclasses.dataclass
@@ -122,7 +117,7 @@ class BatchCommitter:
     def _prepare_retry(self, error: BuftreeError, retry_policy: RetryPolicy) -> None:
         """Starts a new attempt, or raises the error that states the batch's outcome."""
         self._attempt.cancellation.set()
-        if _INVALID_REPETITION.match(str(error)):
+        if error.reason == "invalid_repetition":
             # The saved batch was valid, so this is another one, such as one that was skipped.
             error = InvalidInputError(str(error))
         if isinstance(error, InvalidInputError):

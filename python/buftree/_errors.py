@@ -11,6 +11,8 @@ if TYPE_CHECKING:
 class BuftreeError(Exception):
     """The base class of every error, and the class of errors that have no more specific one."""
 
+    # The gateway's reason code, if the error has one.
+    reason: str | None = None
     # Set if the batch is saved under this sequence number, and only its result is missing.
     sequence: int | None = None
     # Set if a commit has failed: the number of the call's batches that were saved before it.
@@ -90,11 +92,12 @@ _ERROR_CLASSES: dict[str, type[BuftreeError]] = {
     "failed": BuftreeError,
 }
 
-# Flight may put its own text before and after the gateway's message.
+# Flight may put its own text before and after the gateway's message. The detail is the reason code,
+# for which ArrowInvalid and OSError have no attribute.
 _GATEWAY_MESSAGE = re.compile(
     r"(?:Unknown error: |(?:Flight|gRPC) [\w ]+, with message: )?"
     r"(invalid|denied|refused|unknown|failed): (.*?)"
-    r"(?:\. Detail: \w+|\. gRPC client debug context: .*|\. Client context: .*)*",
+    r"(?:\. Detail: (?:([a-z_]+)|\w+)|\. gRPC client debug context: .*|\. Client context: .*)*",
     re.DOTALL,
 )
 
@@ -104,5 +107,7 @@ def parse_gateway_error(message: str) -> BuftreeError | None:
     match = _GATEWAY_MESSAGE.fullmatch(message)
     if match is None:
         return None
-    is_without_result = re.match(r"sequence \d+ has no results", match[2])
-    return (NoResultError if is_without_result else _ERROR_CLASSES[match[1]])(match[2])
+    prefix, text, reason = match.groups()
+    error = (NoResultError if reason == "no_results" else _ERROR_CLASSES[prefix])(text)
+    error.reason = reason
+    return error

@@ -35,8 +35,6 @@ _PING_INTERVAL_MILLISECONDS = 2000
 _PING_TIMEOUT_MILLISECONDS = 3000
 _UNARY_TIMEOUT_SECONDS = 60
 _FAILED_GATEWAY_EXCLUSION_SECONDS = 30.0
-# How the errors of a gateway start that is cut off from the coordinators or nodes.
-_CUT_OFF_PREFIXES = ("the gateway cannot use", "the gateway has not joined", "the gateway was cut")
 _MAX_RELEASE_TRY_COUNT = 4
 _MIN_RETRY_COUNT_TIMEOUT_SECONDS = 60.0
 _MIN_BACKOFF_SECONDS = 0.01
@@ -137,7 +135,7 @@ class Gateway:
         if not isinstance(error, flight.FlightError | pa.ArrowException | OSError):
             return
         if gateway_error := parse_gateway_error(str(error)):
-            if str(gateway_error).startswith(_CUT_OFF_PREFIXES):
+            if gateway_error.reason == "gateway_cut_off":
                 self._exclude()
             try:
                 raise gateway_error from None

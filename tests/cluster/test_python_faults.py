@@ -368,16 +368,14 @@ def test_slow_refusals_end_after_the_retry_timeout(
 
 
 @pytest.mark.parametrize("is_export", [False, True])
-@pytest.mark.parametrize("peer", ["nodes", "control log"])
-def test_call_leaves_a_cut_off_gateway(
-    gateway: ScriptedGateway, peer: str, is_export: bool
-) -> None:
+def test_call_leaves_a_cut_off_gateway(gateway: ScriptedGateway, is_export: bool) -> None:
     refused_calls = []
 
     class CutOffGateway(ScriptedGateway):
-        def do_put(self, *arguments: object) -> None:
-            refused_calls.append(peer)
-            raise flight.FlightServerError(f"refused: the gateway cannot use the {peer}: timeout")
+        def do_put(self, context: flight.ServerCallContext, *arguments: object) -> None:
+            refused_calls.append(arguments[0])
+            context.add_trailer("x-arrow-status-detail-bin", "gateway_cut_off")
+            raise flight.FlightServerError("refused: scripted error")
 
         do_get = do_put
 
@@ -388,12 +386,12 @@ def test_call_leaves_a_cut_off_gateway(
         # Each export makes three calls, so they start at either gateway in turn.
         addresses = [f"127.0.0.1:{server.port}" for server in (gateway, cut_off_gateway)]
         with buftree.connect(addresses, retry_timeout=0) as client:
-            for _ in range(2):
+            for _ in range(6):
                 if not is_export:
                     client.submit("names", _BATCH)
                     continue
                 gateway.streams = [[_create_export_message("a", "b")]]
                 with client.open_export("names") as export:
                     assert export.open_reader().read_all() == _BATCH
-    assert refused_calls
-    assert gateway.saved_count == (0 if is_export else 2)
+    assert len(refused_calls) == 1
+    assert gateway.saved_count == (0 if is_export else 6)
