@@ -20,7 +20,7 @@ Result<TableDescription> ParseTableDescription(const json& reply) {
   TableDescription table;
   ARROW_ASSIGN_OR_RAISE(table.name, GetReplyField<std::string>(reply, "table"));
   ARROW_ASSIGN_OR_RAISE(table.schema, GetReplyField<json>(reply, "schema"));
-  table.id = GetReplyField<std::string>(reply, "table_id").ValueOr("");
+  ARROW_ASSIGN_OR_RAISE(table.id, GetReplyField<std::string>(reply, "table_id"));
   return table;
 }
 

@@ -32,7 +32,7 @@ struct ClientOptions {
 struct TableDescription {
   std::string name;
   nlohmann::json schema;  // {"columns": [{"name", "type"}], "key": [...]}
-  // Differs for each table that is created, in any cluster. Empty from a gateway before 0.3.0.
+  // Differs for each table that is created, in any cluster.
   std::string id;
 };
 

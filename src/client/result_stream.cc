@@ -267,8 +267,8 @@ std::unique_ptr<ResultStream> ResultStream::Open(const Client& client,
                                                  const TableDescription& table,
                                                  ResultHandlers handlers,
                                                  const ColumnNames& columns) {
-  nlohmann::json ticket = {{"type", "results"}, {"table", table.name}, {"follow", true}};
-  if (!table.id.empty()) ticket["table_id"] = table.id;
+  nlohmann::json ticket = {
+      {"type", "results"}, {"table", table.name}, {"table_id", table.id}, {"follow", true}};
   if (columns) ticket["columns"] = *columns;
   return std::make_unique<FollowingResultStream>(client, SerializeJson(ticket),
                                                  std::move(handlers));

@@ -101,8 +101,8 @@ Result<std::unique_ptr<TableExport>> TableExport::Begin(const Client& client,
   }
   std::unique_ptr<TableExport> table_export(
       new TableExport(client, std::move(pin), /*owns_pin=*/true));
-  table_export->table_id_ = GetReplyField<std::string>(metadata, "table_id").ValueOr("");
-  table_export->lineage_ = GetReplyField<std::string>(metadata, "lineage").ValueOr("");
+  ARROW_ASSIGN_OR_RAISE(table_export->table_id_, GetReplyField<std::string>(metadata, "table_id"));
+  ARROW_ASSIGN_OR_RAISE(table_export->lineage_, GetReplyField<std::string>(metadata, "lineage"));
   return table_export;
 }
 

@@ -337,12 +337,9 @@ Status CheckIsOfCluster(const Client& client, const Manifest& manifest, const fs
     return make_error("another cluster, or from before it was created again");
   }
   if (manifest.lineage.empty()) return Status::OK();
-  const Result<bool> has_batches =
-      client.CheckLineage(manifest.table, manifest.sequence, manifest.lineage);
-  // A gateway up to 0.3.1 lacks the action.
-  if (!has_batches.ok())
-    return has_batches.status().IsInvalid() ? Status::OK() : has_batches.status();
-  if (*has_batches) return Status::OK();
+  ARROW_ASSIGN_OR_RAISE(const bool has_batches,
+                        client.CheckLineage(manifest.table, manifest.sequence, manifest.lineage));
+  if (has_batches) return Status::OK();
   return make_error("a copy of this cluster that may have taken other batches");
 }
 

@@ -17,7 +17,6 @@ Availability GetCopyAvailability(const ControlState& state, const ProcessMonitor
   if (state.IsDown(holder)) return Availability::kUnavailable;
   const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, holder);
   if (report == nullptr) return Availability::kUnknown;
-  if (!report->has_missing_segments()) return Availability::kAvailable;
   const wire::MissingSegments& missing = report->missing_segments();
   if (missing.holder_change_index() < state.nodes.at(holder).holder_change_index()) {
     return Availability::kUnknown;
