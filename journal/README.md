@@ -8,7 +8,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [A burst of 50 million inserts](burst.md)
 - [Why a cluster, and not an embedded library](cluster.md)
 - [Persist first, order afterwards](commit-order.md)
-- [Reason codes for errors, not yet applied](error-reasons-patch.md)
+- [Reason codes for errors](error-reasons.md)
 - [An exchange that overload cannot amplify](exchange.md)
 - [Gateways](gateways.md)
 - [One client or table must not stop or bloat the others](isolation.md)

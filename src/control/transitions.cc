@@ -121,7 +121,7 @@ wire::Outcome ExecuteRequestOnce(ControlState& state, const wire::ClientRequest&
                                     ErrorReason::kGatewayCutOff,
                                     MakeUnknownOutcome("the gateway was cut off from the cluster")))
                               : ExecuteRequest(state, request);
-  if (state.entry_version < 4) outcome.clear_error_reason();
+  if (state.entry_version < 5) outcome.clear_error_reason();
   if (is_fenced) return outcome;
   outcome.set_request_id(request.id());
   if (!outcome.is_deferred()) state.outcomes.emplace(request.id(), outcome);
