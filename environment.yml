@@ -34,6 +34,7 @@ dependencies:
   - zstd
   - lz4-c
   - xxhash
+  - isa-l
   - gperftools
   - cli11
   - spdlog=1.17  # unpinned, the solver picks spdlog 1.10 with fmt 12.2
