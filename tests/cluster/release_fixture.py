@@ -146,6 +146,8 @@ def assign_fixed_ports(cluster: LocalCluster, node_count: int) -> None:
         process["port"] = _FIRST_PORT + 4 * index
     cluster.directory.mkdir(mode=0o700)
     (cluster.directory / "cluster.json").write_text(json.dumps(document))
+    cluster.initialize()
+    cluster.stop()
 
 
 def _wait_until_durable(client: buftree.Client) -> None:
