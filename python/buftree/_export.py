@@ -32,6 +32,10 @@ class Export:
         record_batches = StickyErrorIterator(self._reader.read_record_batches())
         return pa.RecordBatchReader.from_batches(self.schema, record_batches)
 
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """The Arrow stream protocol. Each scan reads the same snapshot from its first record."""
+        return self.open_reader().__arrow_c_stream__(requested_schema)
+
     def write_parquet(
         self, output_directory: str | os.PathLike[str], *, thread_count: int = 4
     ) -> JsonObject:

@@ -104,17 +104,56 @@ Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& req
   return info.SerializeToString();
 }
 
+Task<Status> StreamRecords(ServerContext& context, GrpcCall& call, uint64_t owner, TableInfo table,
+                           TicketScope scope, KeyRange range) {
+  BUFTREE_CO_ASSIGN(const auto output, context.schemas.GetOutputSchema(
+                                           owner, std::move(table.schema), scope.column_names));
+  const ColumnSelection& selection = output->columns;
+  BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));
+  BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
+
+  for (range = range.Intersect(GetTableRange(table.id)); !range.IsEmpty();) {
+    Budget::Reservation memory = co_await context.outgoing.Reserve(owner, kChunkReservationBytes);
+    BUFTREE_CO_ASSIGN(ExportChunk chunk,
+                      co_await context.CallGateway(&Gateway::ReadExport, scope.export_id, range));
+    std::string_view packed = chunk.packed ? ViewBytes(chunk.packed) : "";
+    while (true) {
+      BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker(owner, [&] {
+        return TakeMessage(selection, scope, packed, chunk.remaining_range);
+      }));
+      if (packed.empty()) break;
+      call.QueueMessage(std::move(message));
+      BUFTREE_CO_RETURN_NOT_OK(co_await call.WaitForOutput(memory));
+    }
+    range = std::move(chunk.remaining_range);
+    chunk.packed = nullptr;
+    memory.Shrink(call.QueueMessage(std::move(message)));
+    BUFTREE_CO_RETURN_NOT_OK(co_await call.FlushOutput(std::move(memory)));
+  }
+  co_return Status::OK();
+}
+
 }  // namespace
+
+Result<JsonRequest> ParseExportDescriptor(const arrow::flight::FlightDescriptor& descriptor) {
+  ARROW_ASSIGN_OR_RAISE(
+      JsonRequest request,
+      JsonRequest::Parse(descriptor.path.size() == 1
+                             ? FormatJson({{"type", "export"}, {"table", descriptor.path[0]}})
+                             : descriptor.cmd));
+  if (request.GetString("type").ValueOr("") != "export") {
+    return Status::Invalid(
+        R"(the descriptor must be a command such as {"type": "export", "table": "payments"}, )"
+        R"(or a path such as ["payments"])");
+  }
+  ARROW_RETURN_NOT_OK(request.CheckFields(
+      {"type", "table", "sequence", "idle_timeout_seconds", "columns", "range"}));
+  return request;
+}
 
 Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
                                       arrow::flight::FlightDescriptor descriptor) {
-  BUFTREE_CO_ASSIGN(const JsonRequest request, JsonRequest::Parse(descriptor.cmd));
-  if (request.GetString("type").ValueOr("") != "export") {
-    co_return Status::Invalid(
-        R"(the descriptor must be a command such as {"type": "export", "table": "payments"})");
-  }
-  BUFTREE_CO_RETURN_NOT_OK(request.CheckFields(
-      {"type", "table", "sequence", "idle_timeout_seconds", "columns", "range"}));
+  BUFTREE_CO_ASSIGN(const JsonRequest request, ParseExportDescriptor(descriptor));
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
   std::optional<uint64_t> sequence;
   if (request.Has("sequence")) {
@@ -157,33 +196,32 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner,
                               "another sequence number");
   }
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
-  BUFTREE_CO_ASSIGN(const auto output, context.schemas.GetOutputSchema(
-                                           owner, std::move(table.schema), scope.column_names));
-  const ColumnSelection& selection = output->columns;
   ticket.Clear();
   ticket_memory = {};
-  BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));
-  BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
+  co_return co_await StreamRecords(context, call, owner, std::move(table), std::move(scope),
+                                   std::move(range));
+}
 
-  for (range = range.Intersect(GetTableRange(table.id)); !range.IsEmpty();) {
-    Budget::Reservation memory = co_await context.outgoing.Reserve(owner, kChunkReservationBytes);
-    BUFTREE_CO_ASSIGN(ExportChunk chunk,
-                      co_await context.CallGateway(&Gateway::ReadExport, export_id, range));
-    std::string_view packed = chunk.packed ? ViewBytes(chunk.packed) : "";
-    while (true) {
-      BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker(owner, [&] {
-        return TakeMessage(selection, scope, packed, chunk.remaining_range);
-      }));
-      if (packed.empty()) break;
-      call.QueueMessage(std::move(message));
-      BUFTREE_CO_RETURN_NOT_OK(co_await call.WaitForOutput(memory));
-    }
-    range = std::move(chunk.remaining_range);
-    chunk.packed = nullptr;
-    memory.Shrink(call.QueueMessage(std::move(message)));
-    BUFTREE_CO_RETURN_NOT_OK(co_await call.FlushOutput(std::move(memory)));
+Task<Status> ServeTable(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
+                        Budget::Reservation ticket_memory) {
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "table", "table_id"}));
+  BUFTREE_CO_ASSIGN(const std::string name, ticket.GetString("table"));
+  BUFTREE_CO_ASSIGN(const std::string table_id, ticket.GetString("table_id", ""));
+  BUFTREE_CO_ASSIGN(ExportInfo pin, co_await context.CallGateway(&Gateway::BeginExport, name,
+                                                                 std::optional<uint64_t>(),
+                                                                 std::chrono::seconds(0), owner));
+  Status status = CheckIsExpectedTable(pin.table, table_id);
+  if (status.ok()) {
+    ticket.Clear();
+    ticket_memory = {};
+    pin.ranges = std::vector<KeyRange>();
+    const KeyRange range = GetTableRange(pin.table.id);
+    const TicketScope scope{.export_id = pin.id, .snapshot_id = pin.snapshot_id};
+    status = co_await StreamRecords(context, call, owner, std::move(pin.table), scope, range);
   }
-  co_return Status::OK();
+  // A pin that this fails to end expires.
+  std::ignore = co_await context.CallGateway(&Gateway::EndExport, pin.id);
+  co_return status;
 }
 
 }  // namespace buftree

@@ -7,6 +7,7 @@
 
 #include "flight/actions.h"
 #include "flight/caller_scope.h"
+#include "flight/discovery.h"
 #include "flight/export_stream.h"
 #include "flight/flight_data.h"
 #include "flight/result_stream.h"
@@ -71,12 +72,22 @@ Status ServeListActions(GrpcCall& call) {
   return Status::OK();
 }
 
-Task<Status> ServeGetFlightInfo(ServerContext& context, GrpcCall& call, const Caller& caller) {
+Task<Status> ServeListFlights(ServerContext& context, GrpcCall& call, const Caller& caller) {
+  Budget::Reservation memory;
+  BUFTREE_CO_ASSIGN(const auto criteria,
+                    co_await ReadRequest<arrow::flight::Criteria>(context, call, caller, memory));
+  if (!criteria.expression.empty()) co_return Status::Invalid("ListFlights takes no criteria");
+  memory = {};
+  co_return co_await ListFlights(context, call);
+}
+
+// Serves a method that takes a descriptor, and returns the one message that `describe` serializes.
+Task<Status> ServeDescription(ServerContext& context, GrpcCall& call, const Caller& caller,
+                              decltype(&BeginExport) describe) {
   Budget::Reservation memory;
   BUFTREE_CO_ASSIGN(const auto descriptor, co_await ReadRequest<arrow::flight::FlightDescriptor>(
                                                context, call, caller, memory));
-  BUFTREE_CO_ASSIGN(std::string info,
-                    co_await BeginExport(context, GetOwnerId(caller), descriptor));
+  BUFTREE_CO_ASSIGN(std::string info, co_await describe(context, GetOwnerId(caller), descriptor));
   call.QueueMessage({MakeBytes(std::move(info))});
   co_return co_await call.FlushOutput(std::move(memory));
 }
@@ -100,7 +111,11 @@ Task<Status> ServeDoGet(ServerContext& context, GrpcCall& call, const Caller& ca
     co_return co_await ServeExport(context, call, GetOwnerId(caller), std::move(ticket),
                                    std::move(memory));
   }
-  co_return Status::Invalid("unknown ticket type '", type, "'; expected results or export");
+  if (type == "table") {
+    co_return co_await ServeTable(context, call, GetOwnerId(caller), std::move(ticket),
+                                  std::move(memory));
+  }
+  co_return Status::Invalid("unknown ticket type '", type, "'; expected results, export or table");
 }
 
 }  // namespace
@@ -112,7 +127,13 @@ Task<Status> ServeFlightCall(ServerContext& context, std::shared_ptr<GrpcCall> c
   if (method == "DoPut") co_return co_await ServeUpload(context, call, caller);
   if (method == "DoGet") co_return co_await ServeDoGet(context, *call, caller);
   if (method == "DoAction") co_return co_await ServeDoAction(context, *call, caller);
-  if (method == "GetFlightInfo") co_return co_await ServeGetFlightInfo(context, *call, caller);
+  if (method == "GetFlightInfo") {
+    co_return co_await ServeDescription(context, *call, caller, &BeginExport);
+  }
+  if (method == "GetSchema") {
+    co_return co_await ServeDescription(context, *call, caller, &GetExportSchema);
+  }
+  if (method == "ListFlights") co_return co_await ServeListFlights(context, *call, caller);
   if (method == "ListActions") co_return ServeListActions(*call);
   co_return Status::NotImplemented("method ", method, " is not supported");
 }

@@ -48,8 +48,8 @@ TEST_F(ActionTest, RejectsMalformedRequests) {
   for (const auto& [name, body, text] : cases) {
     EXPECT_THAT(CallAction(name, body).status(), IsGatewayError("invalid: ", text));
   }
-  EXPECT_THAT(client_->GetSchema(arrow::flight::FlightDescriptor::Command("{}")).status(),
-              IsGatewayError("invalid: ", "GetSchema is not supported"));
+  EXPECT_THAT(client_->PollFlightInfo(arrow::flight::FlightDescriptor::Command("{}")).status(),
+              IsGatewayError("invalid: ", "PollFlightInfo is not supported"));
 }
 
 TEST_F(ActionTest, ClosesAConnectionWhenTooManyRepliesAreUnread) {

@@ -1,0 +1,52 @@
+#include "flight/discovery.h"
+
+#include <utility>
+#include <vector>
+
+#include "flight/export_stream.h"
+#include "flight/json_request.h"
+#include "flight/table_id.h"
+
+namespace buftree {
+namespace {
+
+Result<std::string> SerializeFlightInfo(const TableInfo& table) {
+  ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema));
+  arrow::flight::FlightEndpoint endpoint;
+  endpoint.ticket.ticket =
+      FormatJson({{"type", "table"}, {"table", table.name}, {"table_id", FormatTableId(table)}});
+  ARROW_ASSIGN_OR_RAISE(
+      const auto info,
+      arrow::flight::FlightInfo::Make(
+          *schema.GetArrowSchema(), arrow::flight::FlightDescriptor::Path({table.name}), {endpoint},
+          /*total_records=*/-1, /*total_bytes=*/-1,
+          /*ordered=*/true, FormatJson({{"table_id", FormatTableId(table)}})));
+  return info.SerializeToString();
+}
+
+}  // namespace
+
+Task<Status> ListFlights(ServerContext& context, GrpcCall& call) {
+  BUFTREE_CO_ASSIGN(const auto tables, co_await context.CallGateway(&Gateway::ListTables));
+  for (const TableInfo& table : tables) {
+    BUFTREE_CO_ASSIGN(std::string info, SerializeFlightInfo(table));
+    BUFTREE_CO_RETURN_NOT_OK(
+        co_await call.WriteMessage(std::vector(1, MakeBytes(std::move(info)))));
+  }
+  co_return Status::OK();
+}
+
+Task<Result<std::string>> GetExportSchema(ServerContext& context, uint64_t owner,
+                                          arrow::flight::FlightDescriptor descriptor) {
+  BUFTREE_CO_ASSIGN(const JsonRequest request, ParseExportDescriptor(descriptor));
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const ColumnNames names, request.GetStrings("columns"));
+  BUFTREE_CO_ASSIGN(TableInfo table, co_await context.CallGateway(&Gateway::GetTable, name));
+  BUFTREE_CO_ASSIGN(const auto output,
+                    context.schemas.GetOutputSchema(owner, std::move(table.schema), names));
+  BUFTREE_CO_ASSIGN(const auto result,
+                    arrow::flight::SchemaResult::Make(*output->columns.output().GetArrowSchema()));
+  co_return result->SerializeToString();
+}
+
+}  // namespace buftree
