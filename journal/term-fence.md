@@ -41,8 +41,8 @@ Two had three copies on four hosts, one destroyed and one emptied, so only two m
 Every old log already waits for such a node, so it needs only enough intact hosts to rule out a batch of another log. That also
 lets one of two hosts return with an empty disk, without an operator.
 
-In the third, a drain had reduced three hosts to two, and one of those was destroyed. That remains a case for the operator, who
-drains the lost nodes. If either of two hosts may fence a term alone, neither may admit a third alone.
+In the third, a drain had reduced three hosts to two, and one of those was destroyed. In 0.4.0 that was a case for the operator, who
+drained the lost nodes. If either of two hosts may fence a term alone, neither may admit a third alone.
 
 An independent test with real processes found more outages: the smaller quorum was lost after one entry, an upgrade
 kept no spare host, a replaced node with a full disk stayed a member, and a single host could lack no node. Also, a term of an old log that never
@@ -52,6 +52,38 @@ Keeping a drained node as the spare host let a cancelled drain replace a lost ho
 because the operator may erase such a node, and `status` now shows `drained` only once the node has left the set. That was
 a wrong guess at why drain seed 7 never served again. There, an erased node was made active and entered the set with the
 last report of its dead process. An entry now needs a report from after the change of mode.
+
+## Two hosts
+
+In 0.4.0 either of two hosts fenced a term alone, and a node that was down and drained left the set without a quorum. So A and
+new hosts went on without B, and an older log with B alone served an old export. Without the drain, no new host was admitted.
+
+| Option | Result |
+|---|---|
+| Either host fences alone, and a change needs both | Safe, but every loss of one of two hosts needs a recovery |
+| One designated host may do both alone | Safe, but the loss of that host, or of its disk, needs a recovery even without a takeover |
+| Coordinators that kept running break the tie | Not built. Each must prove that it has missed no entry, and it helps only where etcd has a majority beside two hosts |
+| A fence needs more than half of the hosts, and a change half of them | Chosen. A running cluster replaces either host by itself. Only a takeover before that needs the operator |
+
+A drain now bypasses no quorum. The only override is `--allow-missing-hosts`.
+
+- For the majority, one member represents its host, so a change by half of the hosts needs all of their members. With whole hosts
+  in the fence, one dead node would have stopped a takeover on two hosts.
+- A node that enters or leaves does not represent its host. A later log can drop it without another sync, and then has a smaller half.
+  The spare host is therefore no longer marked as leaving.
+
+## What no design can detect
+
+Take a log L whose set is {A, B}, and two executions.
+
+1. A is lost. B and the coordinators start with L, which is current.
+2. B is lost. A admits C, and they save a batch. A and C stop. B and the coordinators start with a copy of L.
+
+B and etcd have the same bytes in both, and nothing else runs, so they behave alike. A design thus serves an old log in 2, or waits in 1, or
+forbids A to admit C. We wait in 1. An override that ends the wait in 1 also ends it in 2.
+
+Now let A start with an empty directory at the end of both. They are still alike, and 1 is the replacement of a disk, which
+must need no operator. So the cluster serves in both. Execution 2 then has lost both original hosts, every later host, and etcd.
 
 ## Cost
 

@@ -173,8 +173,8 @@ std::vector<std::string> ListOutages(const json& status) {
                                    status["available_host_count"].dump()));
     if (CountHostsWithActiveNodes(status) >= status.at("replication_factor")) {
       problems.back() +=
-          "; the others take batches once the nodes that are down return, or are given up with "
-          "`buftree drain-node`";
+          "; the others take batches once the nodes that are down return; if those are lost, "
+          "restart the coordinators and recover with --allow-missing-hosts";
     }
   }
   AddCountPhrase(status, "unreachable_shard_count", "unreachable shards", problems);

@@ -114,6 +114,7 @@ Task<Status> Sequencer::RunTerm() {
     spdlog::warn("{}", MakeHaltedError(/*awaits_creation=*/true).message());
   }
   admission_ = {};
+  rejected_nodes_.clear();
   disk_admission_.StartTerm();
   placer_.Reset();
   backup_writer_.StartTerm();
@@ -139,7 +140,7 @@ Task<Status> Sequencer::RunTerm() {
     const Time next_time = start_time + GetControlInterval(state_);
     const bool awaits_fence = state_.cluster.awaits_fence() && !state_.cluster.is_halted();
     for (Time now = runtime_.GetTime(); now < next_time; now = runtime_.GetTime()) {
-      if (awaits_fence && CanCompleteFence(state_, get_fenced_index_)) break;
+      if (awaits_fence && CanCompleteFence(state_, get_fenced_index_, rejected_nodes_)) break;
       co_await Sleep(runtime_,
                      awaits_fence ? std::min(next_time - now, kPollInterval) : next_time - now);
     }
@@ -169,8 +170,13 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
     if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
   }
   for (const auto& proposal : proposals) {
-    proposal->Finish(outcomes.Map(
-        [&](const auto& all_outcomes) { return all_outcomes[proposal->command_index.value()]; }));
+    Result<wire::Outcome> outcome = outcomes.Map(
+        [&](const auto& all_outcomes) { return all_outcomes[proposal->command_index.value()]; });
+    if (const wire::Command& command = proposal->request.command();
+        command.has_register_node() && outcome.ok() && outcome->error_code() != 0) {
+      rejected_nodes_.insert(command.register_node().process().id());
+    }
+    proposal->Finish(std::move(outcome));
   }
   co_return is_appended;
 }
@@ -261,7 +267,7 @@ void Sequencer::DeferExpiredProposals(Time now) {
 
 bool Sequencer::AddFenceCommands(wire::ControlEntry& entry) const {
   if (state_.cluster.awaits_fence()) {
-    if (!CanCompleteFence(state_, get_fenced_index_)) return false;
+    if (!CanCompleteFence(state_, get_fenced_index_, rejected_nodes_)) return false;
     spdlog::info("the nodes have fenced the earlier terms after {} ms",
                  (runtime_.GetTime() - term_start_time_) / milliseconds(1));
     entry.add_commands()->mutable_complete_fence();

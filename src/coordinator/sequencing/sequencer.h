@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -110,6 +111,8 @@ class Sequencer {
   UrgentTracker urgent_tracker_;
   BackupWriter backup_writer_;
   const FencedIndexGetter get_fenced_index_;
+  // The nodes whose registration has failed in this term.
+  std::set<NodeId> rejected_nodes_;
   std::optional<UnreachableSegment> unreachable_segment_;
   bool are_commits_paused_ = false;
   Proposals waiting_proposals_;

@@ -27,6 +27,7 @@ class ChangeQuorum {
       if (WasAdmittedHolder(record)) known_hosts_.insert(record.process().host());
       if (!IsAdmittedHolder(record)) continue;
       SyncedIndexes& indexes = indexes_by_host_[record.process().host()];
+      indexes.lowest = std::min(indexes.lowest, get_fenced_index(node));
       indexes.admitted = std::max(indexes.admitted, get_fenced_index(node));
       if (record.holder_state() != wire::HOLDER_STATE_MEMBER || !state.IsActiveAndNotDown(node)) {
         continue;
@@ -45,27 +46,34 @@ class ChangeQuorum {
     if (record.holder_state() == wire::HOLDER_STATE_REENTERING) {
       host_count = std::min(host_count, known_hosts_.size() - copy_count + 1);
     }
-    return CountSyncedHosts(record, &SyncedIndexes::admitted) >= host_count;
+    return CountSyncedHosts(record, &SyncedIndexes::admitted) >= host_count ||
+           IsSyncedOnHalfOfHosts(record);
   }
 
-  // A node that may return stays if the set could not lose another host without it. It then counts
-  // as remaining in later calls.
-  bool TryLeave(const wire::NodeRecord& record, bool may_return) {
-    const size_t host_count = GetEvidenceHostCount(state_);
+  bool CanLeave(const wire::NodeRecord& record) const {
+    return CountSyncedHosts(record, &SyncedIndexes::remaining) >=
+               std::min(GetEvidenceHostCount(state_), indexes_by_host_.size()) ||
+           IsSyncedOnHalfOfHosts(record);
+  }
+
+  // Retains a node that may return if the set could not lose another host without it. It then
+  // counts as remaining in later calls.
+  bool TryRetain(const wire::NodeRecord& record) {
     const std::string_view host = record.process().host();
-    if (may_return && known_hosts_.size() > 1 &&
-        (remaining_hosts_.size() <= host_count || retained_hosts_.contains(host))) {
-      remaining_hosts_.insert(host);
-      retained_hosts_.insert(host);
+    const bool has_spare_host = remaining_hosts_.size() > GetEvidenceHostCount(state_);
+    if (known_hosts_.size() <= 1 || (has_spare_host && !retained_hosts_.contains(host))) {
       return false;
     }
-    return CountSyncedHosts(record, &SyncedIndexes::remaining) >=
-           std::min(host_count, indexes_by_host_.size());
+    remaining_hosts_.insert(host);
+    retained_hosts_.insert(host);
+    return true;
   }
 
  private:
-  // The highest fenced index of a host's admitted nodes, and of those among them that stay.
+  // The lowest and the highest fenced index of a host's admitted nodes, and the highest of those
+  // among them that stay.
   struct SyncedIndexes {
+    uint64_t lowest = UINT64_MAX;
     uint64_t admitted = 0;
     uint64_t remaining = 0;
   };
@@ -76,6 +84,11 @@ class ChangeQuorum {
     });
   }
 
+  // Every fence includes a node of one of these hosts, because of HasHostMajority.
+  bool IsSyncedOnHalfOfHosts(const wire::NodeRecord& record) const {
+    return 2 * CountSyncedHosts(record, &SyncedIndexes::lowest) >= known_hosts_.size();
+  }
+
   const ControlState& state_;
   std::map<std::string_view, SyncedIndexes> indexes_by_host_;
   // Includes those whose directories were replaced.
@@ -83,6 +96,23 @@ class ChangeQuorum {
   std::set<std::string_view> remaining_hosts_;
   std::set<std::string_view> retained_hosts_;
 };
+
+// Returns whether the hosts on which a member has responded outnumber the other hosts with a silent
+// node, which could otherwise have changed the set in a later log. A node that enters or leaves is
+// no member, because that log may have counted the hosts without it.
+bool HasHostMajority(const ControlState& state, const std::vector<NodeId>& unfenced_nodes,
+                     const std::set<NodeId>& rejected_nodes) {
+  std::map<std::string_view, bool> has_response_by_host;
+  for (const auto& [node, record] : state.nodes) {
+    if (std::ranges::binary_search(unfenced_nodes, node) && !rejected_nodes.contains(node)) {
+      has_response_by_host.emplace(record.process().host(), false);
+    } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
+      has_response_by_host[record.process().host()] = true;
+    }
+  }
+  return 2 * std::ranges::count(std::views::values(has_response_by_host), true) >
+         std::ssize(has_response_by_host);
+}
 
 }  // namespace
 
@@ -96,7 +126,8 @@ std::vector<NodeId> FindUnfencedNodes(const ControlState& state,
   return nodes;
 }
 
-bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index) {
+bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index,
+                      const std::set<NodeId>& rejected_nodes) {
   const std::vector<NodeId> missing_nodes = FindUnfencedNodes(state, get_fenced_index);
   std::set<std::string_view> missing_hosts;
   for (const NodeId node : missing_nodes)
@@ -109,7 +140,8 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
                                       : !missing_hosts.contains(record.process().host()));
   };
   return missing_hosts.empty() || (missing_hosts.size() < GetEvidenceHostCount(state) &&
-                                   std::ranges::any_of(state.nodes, is_witness));
+                                   std::ranges::any_of(state.nodes, is_witness) &&
+                                   HasHostMajority(state, missing_nodes, rejected_nodes));
 }
 
 std::vector<wire::SetHolderState> PlanHolderChanges(
@@ -119,15 +151,13 @@ std::vector<wire::SetHolderState> PlanHolderChanges(
   const auto get_quorum = [&]() -> ChangeQuorum& {
     return quorum ? *quorum : quorum.emplace(state, get_fenced_index);
   };
-  const auto can_leave = [&](NodeId node, const wire::NodeRecord& record) {
-    // By draining a node that is down, the operator gives it up.
-    if (record.mode() != wire::NODE_MODE_ACTIVE && state.IsDown(node)) return true;
+  const auto try_retain = [&](NodeId node, const wire::NodeRecord& record) {
     // A drained node is no spare, because the operator may erase it.
     const bool is_given_up = record.mode() != wire::NODE_MODE_ACTIVE ||
                              (state.IsDown(node) &&
                               Duration(state.cluster.time() - record.state_time()) >= repair_delay);
     const bool may_return = !is_given_up || state.directory->HasReplicas(node);
-    return get_quorum().TryLeave(record, may_return);
+    return may_return && get_quorum().TryRetain(record);
   };
   const auto choose_state = [&](NodeId node, const wire::NodeRecord& record) {
     // The log is not retained for such a node, so it could not fence a term after a restart.
@@ -136,8 +166,8 @@ std::vector<wire::SetHolderState> PlanHolderChanges(
     const bool is_eligible = !is_abandoned && record.state() != wire::NODE_STATE_DOWN &&
                              record.mode() == wire::NODE_MODE_ACTIVE;
     if (IsAdmittedHolder(record)) {
-      if (is_eligible) return wire::HOLDER_STATE_MEMBER;
-      return record.holder_state() == wire::HOLDER_STATE_LEAVING && can_leave(node, record)
+      if (is_eligible || try_retain(node, record)) return wire::HOLDER_STATE_MEMBER;
+      return record.holder_state() == wire::HOLDER_STATE_LEAVING && get_quorum().CanLeave(record)
                  ? wire::HOLDER_STATE_OUTSIDE
                  : wire::HOLDER_STATE_LEAVING;
     }

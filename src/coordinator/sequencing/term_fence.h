@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "base/runtime.h"
@@ -10,7 +11,9 @@
 
 // The quorums of the holder set of control/holder_set.h. A batch and a change of the set each leave
 // a position on replication_factor hosts, and a fence misses fewer hosts than that. A log that
-// lacks either thus meets a node that halts it. See journal/term-fence.md.
+// lacks either thus meets a node that halts it. A small set cannot spare that many hosts, so a
+// change may instead be on all nodes of half of the hosts, and a fence includes a node of more than
+// half. See journal/term-fence.md.
 
 namespace buftree {
 
@@ -21,8 +24,10 @@ using FencedIndexGetter = std::function<uint64_t(NodeId)>;
 std::vector<NodeId> FindUnfencedNodes(const ControlState& state,
                                       const FencedIndexGetter& get_fenced_index);
 
-// Returns whether those nodes are on so few hosts that the term may serve.
-bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index);
+// Returns whether those nodes are on so few hosts that the term may serve. `rejected_nodes`
+// have tried to register in this term, with an empty or outdated directory.
+bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index,
+                      const std::set<NodeId>& rejected_nodes);
 
 // Returns the next steps towards a holder set of the nodes that run and are not draining. A node is
 // given up once it has no replicas and has been down for `repair_delay`.
