@@ -22,8 +22,14 @@ struct MonitorArguments {
 Status RunMonitor(const MonitorArguments& arguments) {
   ConfigureServerLog("monitor", "info");
   std::signal(SIGPIPE, SIG_IGN);
-  ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(arguments.connection));
-  return RunMonitorServer(client, arguments.monitor);
+  ARROW_ASSIGN_OR_RAISE(Client client, ConnectToCluster(arguments.connection));
+  const auto fetch_status = [&] {
+    Result<nlohmann::json> status = client.GetStatus();
+    // A local cluster that was created again has other ports.
+    if (!status.ok()) client = ConnectToCluster(arguments.connection).ValueOr(client);
+    return status;
+  };
+  return RunMonitorServer(fetch_status, arguments.monitor);
 }
 
 }  // namespace

@@ -155,8 +155,8 @@ Result<HostPort> CheckListenAddress(const MonitorOptions& options) {
 
 }  // namespace
 
-Status RunMonitorServer(const Client& client, const MonitorOptions& options) {
-  StatusCache cache(client);
+Status RunMonitorServer(StatusCache::Fetcher fetch_status, const MonitorOptions& options) {
+  StatusCache cache(std::move(fetch_status));
   ARROW_ASSIGN_OR_RAISE(const auto server, CreateGuardedServer(options));
   AddRoutes(*server, cache);
   ARROW_ASSIGN_OR_RAISE(const HostPort address, CheckListenAddress(options));

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "base/status.h"
-#include "client/client.h"
+#include "monitor/status_cache.h"
 #include "net/tcp_socket.h"
 
 namespace buftree {
@@ -18,6 +18,6 @@ struct MonitorOptions {
 
 // Serves the status page, /status.json and /metrics over HTTP. All are derived from the `status`
 // action, which has no keys or values of records. Returns only after an error.
-Status RunMonitorServer(const Client& client, const MonitorOptions& options);
+Status RunMonitorServer(StatusCache::Fetcher fetch_status, const MonitorOptions& options);
 
 }  // namespace buftree

@@ -31,7 +31,7 @@ void StatusCache::FetchDocuments(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return fetch_deadline_.has_value(); })) {
     lock.unlock();
-    Result<nlohmann::json> status = client_.GetStatus();
+    Result<nlohmann::json> status = fetch_status_();
     const Clock::time_point now = Clock::now();
     if (status.ok()) {
       (*status)["monitor_seconds"] = std::chrono::duration<double>(now.time_since_epoch()).count();

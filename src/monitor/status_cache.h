@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -9,7 +10,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
-#include "client/client.h"
 
 namespace buftree {
 
@@ -17,7 +17,9 @@ namespace buftree {
 // second. A thread of its own fetches them, because that takes 20 s in an outage. Thread-safe.
 class StatusCache {
  public:
-  explicit StatusCache(Client client) : client_(std::move(client)) {}
+  using Fetcher = std::function<Result<nlohmann::json>()>;
+
+  explicit StatusCache(Fetcher fetch_status) : fetch_status_(std::move(fetch_status)) {}
 
   // Returns a recent document with the further field "monitor_seconds", the time of its arrival. If
   // there is none, returns an error well before Prometheus's default timeout of 10 s.
@@ -28,7 +30,7 @@ class StatusCache {
 
   void FetchDocuments(const std::stop_token& stop);
 
-  const Client client_;
+  const Fetcher fetch_status_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Result<nlohmann::json> status_ = nlohmann::json();

@@ -242,6 +242,7 @@ def test_page_follows_load_a_failure_and_its_repair(
             wait_for_text(browser, "#repair .figure", r"^\d\d?% replicated")
             assert read_texts(browser, "#health") == ["Degraded"]
             assert read_texts(browser, "#nodes tbody tr")[0].startswith("node2\thost2\tdown\t")
+            wait_for_text(browser, "#repair dl", r"Waiting for\s+--repair-delay")
             cluster.run("drain-node", 2)
             wait_for_text(browser, "#repair .figure", "All copies exist")
         assert browser.get_log("browser") == []
@@ -284,7 +285,7 @@ def test_page_of_1000_nodes(large_cluster: str, browser: webdriver.Chrome) -> No
         assert read_node_names()[:4] == ["node700", "node701", "node702", "node0"]
         assert len(read_node_names()) == 32
         wait_for_text(browser, "#hot-ranges td", "cold")
-        node_list = ", ".join(map(str, range(16))) + " and 4 more"
+        node_list = ", ".join(map(str, range(20)))
         assert read_texts(browser, "#hot-ranges td") == [
             "3",
             MARKUP,
@@ -303,6 +304,59 @@ def test_page_of_1000_nodes(large_cluster: str, browser: webdriver.Chrome) -> No
         browser.find_element(By.ID, "filter").send_keys("db249")
         assert read_node_names() == ["node996", "node997", "node998", "node999"]
         browser.get("about:blank")
+
+
+def test_page_shows_every_table_and_keeps_a_selection(
+    large_cluster: str, browser: webdriver.Chrome
+) -> None:
+    with run_monitor(large_cluster) as url:
+        browser.get(url)
+        wait_for_text(browser, "#tables .note", "The first 32 of 1,000")
+        browser.find_element(By.CSS_SELECTOR, "#tables .row-toggle").click()
+        assert len(read_texts(browser, "#tables tbody tr")) == 1000
+
+        cell = browser.find_element(By.XPATH, "//*[@id='services']//td[contains(., '127.0.0.1:')]")
+        browser.execute_script("getSelection().selectAllChildren(arguments[0])", cell)
+        browser.execute_script("performance.clearResourceTimings()")
+        count_polls = "return performance.getEntriesByType('resource').length"
+        wait_until(lambda: browser.execute_script(count_polls) >= 2, lambda: "no poll")
+        assert browser.execute_script("return getSelection().toString()") == cell.text
+    wait_for_text(browser, "#problems", r"buftree monitor at \S+ does not answer")
+    browser.get("about:blank")
+
+
+def test_long_table_name_leaves_other_columns_visible_on_a_phone(
+    private_cluster: LocalCluster, browser: webdriver.Chrome
+) -> None:
+    private_cluster.start(2)
+    with buftree.connect(private_cluster.directory) as client:
+        client.create_table("w" * 40, pa.schema({"id": pa.int64()}), ["id"])
+    metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        with run_monitor(private_cluster.directory) as url:
+            browser.get(url)
+            wait_for_text(browser, "#tables td", "w" * 40)
+            assert browser.find_element(By.CSS_SELECTOR, "#tables td").size["width"] < 390 / 2
+            browser.get("about:blank")
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_monitor_follows_a_cluster_that_was_created_again(private_cluster: LocalCluster) -> None:
+    def count_nodes() -> int:
+        with contextlib.suppress(HTTPError):
+            processes = json.loads(fetch_text(url + "/status.json")).get("processes", [])
+            return sum(process["role"] == "node" for process in processes)
+        return 0
+
+    private_cluster.start(2)
+    with run_monitor(private_cluster.directory) as url:
+        wait_until(lambda: count_nodes() == 2, count_nodes)
+        private_cluster.stop()
+        shutil.rmtree(private_cluster.directory)
+        private_cluster.start(3)
+        wait_until(lambda: count_nodes() == 3, count_nodes)
 
 
 def test_metrics_of_1000_nodes(large_cluster: str) -> None:

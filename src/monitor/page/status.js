@@ -6,7 +6,6 @@ const RATE_INTERVAL_COUNT = 5;
 const CHART_POINT_COUNT = 150;
 const CHART_HEIGHT = 40;
 const MAX_ROW_COUNT = 32;
-const MAX_LISTED_NODE_COUNT = 16;
 // Figures are marked as stale at this age, also while the request for newer ones is still open.
 const STALE_AGE_MS = 3 * POLL_INTERVAL_MS;
 const SEVERITY_CLASSES = ["good", "warning", "bad"];
@@ -16,6 +15,7 @@ const samples = [];
 // By section id.
 const chartValues = new Map();
 const sortOrders = new Map();
+const expandedSectionIds = new Set();
 // When the latest document arrived, and why there is no later one.
 let sampleTime = null;
 let pollError = null;
@@ -39,6 +39,17 @@ function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
   return element;
+}
+
+// Like replaceChildren, but keeps the nodes that are unchanged, and with them the user's selection.
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
 // Returns NaN until there are two samples, and after a counter has been reset.
@@ -90,13 +101,11 @@ function describeTable(table) {
 function describeHotRange(range) {
   const trafficRate = computeRate((sample) => sample.hot_ranges.find((other) => other.id === range.id)?.traffic_bytes);
   const isCold = range.state === "striped" && trafficRate === 0;
-  const nodeList = range.nodes.slice(0, MAX_LISTED_NODE_COUNT).join(", ");
-  const omittedCount = range.nodes.length - MAX_LISTED_NODE_COUNT;
   return {
     ...range,
     trafficRate,
     state: isCold ? "striped, cold" : range.state,
-    nodeList: omittedCount > 0 ? `${nodeList} and ${omittedCount} more` : nodeList,
+    nodeList: range.nodes.join(", "),
   };
 }
 
@@ -107,7 +116,7 @@ function drawCard(id, figure, details) {
     createElement("dt", {}, term),
     createElement("dd", {}, text),
   ]);
-  card.querySelector("dl").replaceChildren(...items);
+  updateChildren(card.querySelector("dl"), items);
 }
 
 function extendChart(id, value, minimumScale = 1) {
@@ -137,6 +146,11 @@ function createTable(id, columns) {
   });
   const head = createElement("thead", {}, createElement("tr", {}, ...headers));
   document.querySelector(`#${id} table`).append(head, createElement("tbody"));
+  const toggleRows = () => {
+    if (!expandedSectionIds.delete(id)) expandedSectionIds.add(id);
+    drawTables();
+  };
+  document.getElementById(id).append(createElement("button", { className: "row-toggle", hidden: true, onclick: toggleRows }));
 }
 
 // Rows with a severity are first.
@@ -150,17 +164,22 @@ function drawTable(id, columns, rows, emptyText) {
     (left, right) => !left.severity - !right.severity || compareValues(left[sortField], right[sortField]),
   );
 
-  const lines = sortedRows.slice(0, MAX_ROW_COUNT).map((row) => {
+  const isExpanded = expandedSectionIds.has(id);
+  const lines = sortedRows.slice(0, isExpanded ? rows.length : MAX_ROW_COUNT).map((row) => {
     const cells = columns.map(([, field, format]) =>
       createElement("td", { className: getClassName(format) }, formatOptional(row[field], format ?? String)),
     );
     return createElement("tr", { className: row.severity ?? "" }, ...cells);
   });
   const table = section.querySelector("table");
-  table.tBodies[0].replaceChildren(...lines);
+  updateChildren(table.tBodies[0], lines);
   table.hidden = rows.length === 0;
   const overflowText = `The first ${MAX_ROW_COUNT} of ${formatCount(rows.length)}. Select a column to sort by it.`;
-  section.querySelector(".note").textContent = table.hidden ? emptyText : rows.length > MAX_ROW_COUNT ? overflowText : "";
+  section.querySelector(".note").textContent = table.hidden ? emptyText : rows.length > lines.length ? overflowText : "";
+  Object.assign(section.querySelector(".row-toggle"), {
+    hidden: rows.length <= MAX_ROW_COUNT,
+    textContent: isExpanded ? `Show the first ${MAX_ROW_COUNT}` : "Show all",
+  });
 }
 
 const VERSION_COLUMN = ["Version", "version"];
@@ -209,7 +228,7 @@ function drawLoadMap(nodes) {
     square.style.setProperty("--load", formatPercent(node.diskLoad || 0));
     return square;
   });
-  document.getElementById("load-map").replaceChildren(...squares);
+  updateChildren(document.getElementById("load-map"), squares);
 }
 
 function drawTables() {
@@ -263,18 +282,22 @@ function drawCards(status) {
   const segmentCount = status.underreplicated_segment_count;
   const replicatedPercent = Math.floor(100 * (1 - shardCount / Math.max(1, status.shard_count)));
   const completeText = status.replication_factor === 1 ? "One copy only" : "All copies exist";
+  const hasDownNode = status.processes.some((process) => process.role === "node" && process.state === "down");
+  const isWaiting = hasDownNode && shardCount > 0 && status.backfilling_shard_count === 0;
+  const isRepairable = status.unreachable_shard_count === 0 && status.available_host_count >= status.replication_factor;
   extendChart("repair", shardCount);
   drawCard("repair", shardCount + segmentCount === 0 ? completeText : `${replicatedPercent}% replicated`, {
     "Shards to repair": `${formatCount(shardCount)} of ${formatCount(status.shard_count)}`,
     "Shards being copied": formatCount(status.backfilling_shard_count),
     "Segments to repair": formatCount(segmentCount),
+    ...(isWaiting && { "Waiting for": isRepairable ? "--repair-delay" : "another host" }),
   });
 }
 
 function drawHealth(state, severity, messages) {
   const text = state[0].toUpperCase() + state.slice(1);
   Object.assign(document.getElementById("health"), { textContent: text, className: severity });
-  document.getElementById("problems").replaceChildren(...messages.map((message) => createElement("li", {}, message)));
+  updateChildren(document.getElementById("problems"), messages.map((message) => createElement("li", {}, message)));
   document.getElementById("problems").className = severity;
   document.title = `buftree: ${text}`;
 }
@@ -294,7 +317,7 @@ function drawStaleness() {
   const age = sampleTime === null ? 0 : performance.now() - sampleTime;
   // A hidden page's timers are throttled, so only an open request shows that the cluster is silent.
   const isStale = pollError !== null || (isPolling && age > STALE_AGE_MS);
-  if (isStale) drawHealth("no status", "bad", [pollError ?? "the cluster has not answered"]);
+  if (isStale) drawHealth("no status", "bad", [pollError ?? "neither the monitor nor the cluster has answered"]);
   document.querySelector("main").className = isStale ? "stale" : "";
   document.getElementById("age").textContent =
     isStale && sampleTime !== null ? `The figures below are ${Math.round(age / 1000)} s old.` : "";
@@ -305,7 +328,10 @@ async function pollStatus() {
   try {
     // Unlike the page's own URL, location.origin has no password, which fetch would reject.
     const url = new URL("status.json", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(15000) });
+    const response = await fetch(url, { signal: AbortSignal.timeout(15000) }).catch(() => {
+      // A running monitor reports a silent cluster sooner than that.
+      throw new Error(`buftree monitor at ${location.host} does not answer; the cluster's state is unknown`);
+    });
     if (response.status !== 200 && response.status !== 503) throw new Error(await response.text());
     const status = await response.json();
     if (status.error) throw new Error(status.error);
