@@ -323,6 +323,13 @@ Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command) {
   if (command.mode() == wire::NODE_MODE_DRAINING) ARROW_RETURN_NOT_OK(CheckDrain(state, node));
   if (command.mode() == wire::NODE_MODE_REMOVED) ARROW_RETURN_NOT_OK(CheckRemoval(state, node));
   state.nodes.at(node).set_mode(command.mode());
+  // A drained node may have been erased, and one that is up gets complete replicas without a
+  // backfill. Its next registration shows which directory it has. It has no answers to lose.
+  if (state.entry_version >= 5 && state.IsActiveAndNotDown(node) && !IsInHolderSet(*record) &&
+      !state.directory->HasReplicas(node)) {
+    RangesToRequery lost_answers;
+    ChangeNodeState(state, node, wire::NODE_STATE_DOWN, lost_answers);
+  }
   return Status::OK();
 }
 

@@ -3,7 +3,9 @@
 #include <chrono>
 #include <vector>
 
+#include "block/entry.h"
 #include "simulation/cluster_fixture.h"
+#include "simulation/control_proposer.h"
 
 namespace buftree {
 namespace {
@@ -53,6 +55,24 @@ class CopiesTest : public ClusterFixture {
   void DestroyNode(uint32_t id) {
     cluster_->KillProcess(GetNode(id));
     GetNode(id).disk.Wipe();
+  }
+
+  // Returns before the node timeout has passed.
+  void DrainStopAndActivateNodes(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) DrainNode(id);
+    for (const NodeId id : ids) {
+      // Unlike a kill, a pause closes no connection.
+      GetNode(id).runtime->Pause();
+      SetNodeMode(id, NodeMode::kActive);
+    }
+  }
+
+  void ExpectRestartWithEmptyDirectories(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) DestroyNode(id);
+    for (const NodeId id : ids) cluster_->StartProcess(GetNode(id));
+    const Json status = WaitForRepair();
+    ASSERT_TRUE(IsFullyReplicated(status));
+    ReadTable();
   }
 
   // Their segments stay in the log until FetchResults.
@@ -119,6 +139,26 @@ TEST_F(CopiesTest, DrainedNodeStaysDrainedWhileOtherNodesLackCopies) {
   const Json status = WaitForStatus(
       [](const Json& current) { return current["underreplicated_segment_count"] > 0; });
   EXPECT_EQ(status["processes"][3]["mode"], "drained");
+}
+
+TEST_F(CopiesTest, NewTablesAvoidDrainedNodesThatStoppedBeforeTheirActivation) {
+  StartCluster();
+  DrainStopAndActivateNodes({2, 3});
+  for (const char* name : {"a", "b", "c", "d"}) {
+    History history;
+    SimulatedClient client(*cluster_, history, name, name);
+    cluster_->RunTask(client.CreateTable());
+  }
+  ExpectRestartWithEmptyDirectories({2, 3});
+}
+
+TEST_F(CopiesTest, StripesAvoidDrainedNodesThatStoppedBeforeTheirActivation) {
+  StartCluster();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  ControlProposer proposer(*cluster_);
+  DrainStopAndActivateNodes({2, 3});
+  EXPECT_FALSE(proposer.ChangeLayout(GetTableRange(1), 2, {0, 1, 2, 3}).ok());
+  ExpectRestartWithEmptyDirectories({2, 3});
 }
 
 TEST_F(CopiesTest, CancelledDrainAndAnotherDrainLeaveSegmentsOnTwoHosts) {
