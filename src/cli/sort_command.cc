@@ -38,6 +38,7 @@ struct SortCommandOptions {
   InputOptions input;
   SortOptions output;
   bool overwrites = false;
+  bool normalizes = false;
   bool ignores_cluster = false;
   uint64_t memory_bytes = GetMemoryLimit() / 2;
   size_t thread_count = GetCoreCount();
@@ -176,7 +177,8 @@ Status RunSort(const SortCommandOptions& options) {
     ipc_pool.set_max_heap_bytes(limits.unspilled_input_bytes);
   }
   ARROW_ASSIGN_OR_RAISE(const SortInput input,
-                        OpenSortInput(files, options.key_names, limits.GetSplitBytes()));
+                        OpenSortInput(files, options.key_names, limits.GetSplitBytes(),
+                                      options.output.extension == "csv" && !options.normalizes));
   ARROW_RETURN_NOT_OK(CheckFitsFormat(input, options.output.extension));
   for (const std::string& warning : input.warnings) progress.PrintNotice("warning: " + warning);
 
@@ -238,6 +240,8 @@ void AddSortCommand(CLI::App& app) {
       ->required();
   command.add_option("--format", options->output.extension, "Of the output (default: parquet)")
       ->check(CLI::IsMember({"parquet", "csv"}));
+  command.add_flag("--normalize", options->normalizes,
+                   "Write CSV with standard spellings, such as 1200.5 for $1,200.5");
   AddParsedOption(
       command, "--compression", ParseCompression,
       [options](arrow::Compression::type type) { options->output.compression = type; },

@@ -31,7 +31,8 @@ Result<arrow::DataTypeVector> ReadPartTypes(const std::filesystem::path& path,
                              "'");
     }
     for (const auto& column : manifest.at("schema").at("columns")) {
-      types.push_back(ParseTypeName(column.at("type").get<std::string>()).ValueOr(nullptr));
+      const auto type = ParseTypeName(column.at("type").get<std::string>());
+      types.push_back(type.ok() && !column.value("is_verbatim", false) ? *type : nullptr);
     }
   }
   return types;

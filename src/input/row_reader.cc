@@ -177,6 +177,20 @@ Result<ArrayPointer> ReplaceEmptyStringsWithNulls(const arrow::StringArray& stri
   return builder.Finish();
 }
 
+// Returns Invalid if one of `numbers`, which have decimal commas, is such as 1.234. Outside its
+// file, that would be read as a fraction.
+Status CheckGroupSeparators(const arrow::StringArray& numbers, const std::string& name,
+                            int64_t first_row_index) {
+  for (int64_t row = 0; row < numbers.length(); ++row) {
+    const std::string_view text = numbers.GetView(row);
+    if (numbers.IsNull(row) || text.contains(',') || std::ranges::count(text, '.') != 1) continue;
+    return MakeValueError(numbers, row, first_row_index + row, name,
+                          "would be read from the output with a decimal point; pass --normalize "
+                          "or --format parquet");
+  }
+  return Status::OK();
+}
+
 class RowReader final : public arrow::RecordBatchReader {
  public:
   RowReader(std::unique_ptr<BlockReader> reader, RowLayout layout,
@@ -253,6 +267,9 @@ class RowReader final : public arrow::RecordBatchReader {
       output_fields.push_back(layout_.fields[index]);
     }
     if (output_fields.empty()) return Status::Invalid("the file has none of the table's columns");
+    for (const int index : layout_.verbatim_indices) {
+      output_fields.push_back(layout_.fields[index]->WithType(arrow::utf8()));
+    }
     schema_ = arrow::schema(std::move(output_fields));
     return Status::OK();
   }
@@ -297,6 +314,20 @@ class RowReader final : public arrow::RecordBatchReader {
                               ReplaceNullsWithInsert(static_cast<arrow::StringArray&>(*values)));
       }
       arrays.push_back(std::move(values));
+    }
+    for (const int index : layout_.verbatim_indices) {
+      ArrayPointer& text = arrays.emplace_back();
+      if (columns[index] == nullptr) {
+        ARROW_ASSIGN_OR_RAISE(text, arrow::MakeArrayOfNull(arrow::utf8(), block.row_count));
+        continue;
+      }
+      ColumnConverter converter(layout_.fields[index]->WithType(arrow::utf8()),
+                                /*is_op_column=*/false, *survey_, rewriters[index]);
+      ARROW_ASSIGN_OR_RAISE(text, converter.Convert(*columns[index], first_row_index));
+      if (rewriters[index].separator() == DecimalSeparator::kComma) {
+        ARROW_RETURN_NOT_OK(CheckGroupSeparators(static_cast<arrow::StringArray&>(*text),
+                                                 field_names_[index], first_row_index));
+      }
     }
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
     ARROW_RETURN_NOT_OK(CheckOmittedIndex(block, columns, *rows));

@@ -24,6 +24,8 @@ struct RowLayout {
   bool has_operations = false;
   // Into `fields`, for those that only inserts need. Empty unless `has_operations`.
   std::vector<int> value_indices;
+  // Into `fields`. For each, the output has a further string column with the file's own text.
+  std::vector<int> verbatim_indices;
 };
 
 // Converts the blocks of `reader`, whose rows count from `first_row_index`, to non-empty record

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include <arrow/api.h>
+#include <arrow/compute/cast.h>
 
 namespace buftree {
 namespace {
@@ -41,11 +42,9 @@ std::optional<int64_t> FindValueOutside(const arrow::Array& column, int64_t begi
   return std::nullopt;
 }
 
-}  // namespace
-
-Result<std::shared_ptr<arrow::RecordBatch>> PrepareCsvRows(const arrow::RecordBatch& rows) {
+Result<arrow::ArrayVector> PrepareColumns(const arrow::RecordBatch& rows) {
   arrow::ArrayVector columns = rows.columns();
-  arrow::FieldVector fields = rows.schema()->fields();
+  const arrow::FieldVector& fields = rows.schema()->fields();
   for (size_t index = 0; index < columns.size(); ++index) {
     std::shared_ptr<arrow::Array>& column = columns[index];
     const auto* timestamp = dynamic_cast<const arrow::TimestampType*>(column->type().get());
@@ -65,11 +64,58 @@ Result<std::shared_ptr<arrow::RecordBatch>> PrepareCsvRows(const arrow::RecordBa
     if (timestamp != nullptr && !timestamp->timezone().empty() &&
         FindValueOutside(*column, GetSecondsAtYear(1973), GetSecondsAtYear(2262))) {
       ARROW_ASSIGN_OR_RAISE(column, column->View(arrow::timestamp(timestamp->unit(), "UTC")));
-      fields[index] = fields[index]->WithType(column->type());
     }
   }
-  return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows.num_rows(),
-                                  std::move(columns));
+  return columns;
+}
+
+void AppendField(std::string_view value, bool is_string, std::string& text) {
+  if (!is_string && !value.empty() && value.find_first_of(",\"\r\n") == std::string_view::npos) {
+    text += value;
+    return;
+  }
+  text += '"';
+  for (size_t quote = value.find('"'); quote != std::string_view::npos; quote = value.find('"')) {
+    text.append(value.substr(0, quote + 1)).push_back('"');
+    value.remove_prefix(quote + 1);
+  }
+  text.append(value).push_back('"');
+}
+
+}  // namespace
+
+Result<std::string> FormatCsvRows(const arrow::RecordBatch& rows,
+                                  std::span<const int> verbatim_indices) {
+  ARROW_ASSIGN_OR_RAISE(arrow::ArrayVector columns, PrepareColumns(rows));
+  const size_t column_count = columns.size() - verbatim_indices.size();
+  for (size_t index = 0; index < verbatim_indices.size(); ++index) {
+    columns[verbatim_indices[index]] = columns[column_count + index];
+  }
+  std::vector<bool> holds_strings;
+  for (size_t index = 0; index < column_count; ++index) {
+    holds_strings.push_back(
+        arrow::is_base_binary_like(rows.schema()->fields()[index]->type()->id()));
+    ARROW_ASSIGN_OR_RAISE(columns[index], arrow::compute::Cast(*columns[index], arrow::utf8()));
+  }
+  // Readers skip empty lines. So the null of a single column is "", unless that is a value.
+  if (column_count == 1 && holds_strings[0] && columns[0]->null_count() > 0) {
+    return Status::Invalid("the only column, '", rows.column_name(0),
+                           "', has a null, which CSV can spell only as an empty line that readers "
+                           "skip; pass --format parquet");
+  }
+  std::string text;
+  for (int64_t row = 0; row < rows.num_rows(); ++row) {
+    for (size_t index = 0; index < column_count; ++index) {
+      const auto& values = static_cast<const arrow::StringArray&>(*columns[index]);
+      if (values.IsValid(row)) {
+        AppendField(values.GetView(row), holds_strings[index], text);
+      } else if (column_count == 1) {
+        text += "\"\"";
+      }
+      text += index + 1 < column_count ? ',' : '\n';
+    }
+  }
+  return text;
 }
 
 }  // namespace buftree

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <memory>
+#include <span>
+#include <string>
 
 #include <arrow/record_batch.h>
 
@@ -8,8 +9,9 @@
 
 namespace buftree {
 
-// Returns `rows` with the time zones in which Arrow's CSV writer spells them exactly, or Invalid if
-// it cannot spell a date or time.
-Result<std::shared_ptr<arrow::RecordBatch>> PrepareCsvRows(const arrow::RecordBatch& rows);
+// Returns a line for each row, or Invalid for a value that CSV cannot hold. The last columns of
+// `rows` are the text to write in place of those at `verbatim_indices`.
+Result<std::string> FormatCsvRows(const arrow::RecordBatch& rows,
+                                  std::span<const int> verbatim_indices);
 
 }  // namespace buftree

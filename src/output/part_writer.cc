@@ -50,31 +50,13 @@ arrow::csv::WriteOptions ChooseCsvOptions(const arrow::Schema& schema) {
   return options;
 }
 
-// Most readers skip empty lines. So the null of a single column is "", unless that is a value.
-Status WriteCsvRows(const arrow::RecordBatch& rows, arrow::ipc::RecordBatchWriter& writer,
-                    arrow::io::OutputStream& output) {
-  const std::shared_ptr<arrow::Array> column = rows.column(0);
-  if (rows.num_columns() > 1 || arrow::is_base_binary_like(column->type_id())) {
-    return writer.WriteRecordBatch(rows);
-  }
-  int64_t first_row = 0;
-  for (int64_t row = 0; row < rows.num_rows(); ++row) {
-    if (column->IsValid(row)) continue;
-    if (row > first_row) {
-      ARROW_RETURN_NOT_OK(writer.WriteRecordBatch(*rows.Slice(first_row, row - first_row)));
-    }
-    ARROW_RETURN_NOT_OK(output.Write("\"\"\n"));
-    first_row = row + 1;
-  }
-  return writer.WriteRecordBatch(*rows.Slice(first_row));
-}
-
 }  // namespace
 
 Result<std::unique_ptr<PartWriter>> PartWriter::Create(const std::filesystem::path& path,
                                                        const std::shared_ptr<arrow::Schema>& schema,
                                                        std::vector<int> key_indices,
-                                                       ParquetOptions options) {
+                                                       ParquetOptions options,
+                                                       std::vector<int> verbatim_indices) {
   std::unique_ptr<PartWriter> part(new PartWriter());
   part->path_ = path;
   options.key_indices = key_indices;
@@ -82,8 +64,12 @@ Result<std::unique_ptr<PartWriter>> PartWriter::Create(const std::filesystem::pa
   part->description_.file = path.filename();
   ARROW_ASSIGN_OR_RAISE(part->file_, AtomicFile::Create(path));
   part->output_ = std::make_shared<ChecksumStream>(part->file_->output());
+  arrow::FieldVector fields = schema->fields();
+  fields.resize(fields.size() - verbatim_indices.size());
+  const auto header = arrow::schema(std::move(fields));
+  part->verbatim_indices_ = std::move(verbatim_indices);
   auto writer = path.extension() == ".csv"
-                    ? arrow::csv::MakeCSVWriter(part->output_, schema, ChooseCsvOptions(*schema))
+                    ? arrow::csv::MakeCSVWriter(part->output_, header, ChooseCsvOptions(*header))
                     : MakeParquetWriter(part->output_, *schema, options);
   ARROW_RETURN_NOT_OK(part->AddPathToError(std::move(writer).Value(&part->writer_)));
   return part;
@@ -99,8 +85,13 @@ Status PartWriter::WriteRows(const arrow::RecordBatch& rows) {
   uncompressed_bytes_ += byte_count;
   description_.row_count += rows.num_rows();
   if (path_.extension() != ".csv") return AddPathToError(writer_->WriteRecordBatch(rows));
-  ARROW_ASSIGN_OR_RAISE(const auto csv_rows, PrepareCsvRows(rows));
-  return AddPathToError(WriteCsvRows(*csv_rows, *writer_, *output_));
+  constexpr int64_t kRowsPerWrite = 1024;
+  for (int64_t row = 0; row < rows.num_rows(); row += kRowsPerWrite) {
+    ARROW_ASSIGN_OR_RAISE(const std::string text,
+                          FormatCsvRows(*rows.Slice(row, kRowsPerWrite), verbatim_indices_));
+    ARROW_RETURN_NOT_OK(AddPathToError(output_->Write(text.data(), std::ssize(text))));
+  }
+  return Status::OK();
 }
 
 Result<std::unique_ptr<AtomicFile>> PartWriter::Finish() {

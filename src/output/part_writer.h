@@ -20,11 +20,12 @@ namespace buftree {
 class PartWriter {
  public:
   // Writes CSV if `path` ends in .csv, and otherwise Parquet with `options`. `key_indices` are
-  // the columns that the rows are sorted by.
+  // the columns that the rows are sorted by. For `verbatim_indices`, see FormatCsvRows.
   static Result<std::unique_ptr<PartWriter>> Create(const std::filesystem::path& path,
                                                     const std::shared_ptr<arrow::Schema>& schema,
                                                     std::vector<int> key_indices,
-                                                    ParquetOptions options = {});
+                                                    ParquetOptions options = {},
+                                                    std::vector<int> verbatim_indices = {});
 
   Status WriteRows(const arrow::RecordBatch& rows);
 
@@ -42,6 +43,7 @@ class PartWriter {
 
   std::filesystem::path path_;
   std::vector<int> key_indices_;
+  std::vector<int> verbatim_indices_;
   std::unique_ptr<AtomicFile> file_;
   std::shared_ptr<ChecksumStream> output_;
   std::shared_ptr<arrow::ipc::RecordBatchWriter> writer_;

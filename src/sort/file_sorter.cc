@@ -20,11 +20,15 @@ namespace {
 
 nlohmann::ordered_json DescribeSchema(const SortInput& input) {
   nlohmann::ordered_json schema;
-  for (const auto& field : input.schema->fields()) {
+  for (int index = 0; index < std::ssize(input.declared_columns); ++index) {
+    const auto& field = input.schema->field(index);
     const auto table_type = InferTableType(field->type());
     schema["columns"].push_back(
         {{"name", field->name()},
          {"type", table_type.ok() ? FormatTypeName(**table_type) : field->type()->ToString()}});
+    if (std::ranges::contains(input.verbatim_indices, index)) {
+      schema["columns"].back()["is_verbatim"] = true;
+    }
   }
   for (const int index : input.key_indices) {
     schema["key"].push_back(input.schema->field(index)->name());
@@ -124,6 +128,7 @@ class FileSorter {
          .schema = input_.schema,
          .declared_columns = input_.declared_columns,
          .key_indices = input_.key_indices,
+         .verbatim_indices = input_.verbatim_indices,
          .thread_count = limits_.thread_count,
          .window_bytes = std::min({limits_.window_bytes, part_bytes, options_.part_bytes / 4}),
          .target_part_bytes = part_bytes,

@@ -116,7 +116,8 @@ Result<std::unique_ptr<PartWriter>> PartPipeline::CreatePart(size_t range_index,
                options_.schema, options_.key_indices,
                {.compression = options_.compression,
                 .allows_deltas = true,
-                .declared_columns = options_.declared_columns})
+                .declared_columns = options_.declared_columns},
+               options_.verbatim_indices)
         .Value(&writer);
   }));
   return writer;

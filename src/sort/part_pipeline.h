@@ -35,6 +35,7 @@ class PartPipeline {
     std::shared_ptr<arrow::Schema> schema;
     std::vector<DeclaredColumn> declared_columns;
     std::vector<int> key_indices;
+    std::vector<int> verbatim_indices;
     size_t thread_count = 1;
     uint64_t window_bytes = 0;
     // A thread takes windows of about this size at once, and divides them if they exceed

@@ -96,7 +96,7 @@ class ColumnUnion {
 };
 
 Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::string>& key_names,
-                    SortInput& input) {
+                    bool keeps_spelling, SortInput& input) {
   ColumnUnion all_columns;
   for (const InputFile& file : files) {
     ARROW_RETURN_NOT_OK(AddFileName(all_columns.AddFile(file, key_names), file.path()));
@@ -117,6 +117,9 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
       }
       // A table's key could have neither floats nor nulls.
       ARROW_ASSIGN_OR_RAISE(type, column.text_inference.GetType(/*is_key=*/false));
+      if (keeps_spelling && type->id() != arrow::Type::STRING) {
+        input.verbatim_indices.push_back(static_cast<int>(fields.size()));
+      }
     } else {
       const Status status = column.text_inference.WidenStatedType(type).Value(&type);
       if (!status.ok()) return status.WithMessage("column '", column.name, "': ", status.message());
@@ -189,15 +192,18 @@ Status AddSplits(const InputFile& file, const std::vector<std::string>& key_name
     splits.push_back({.byte_count = size});
   }
   const auto survey = std::make_shared<InputSurvey>(file, key_names);
+  const auto layout =
+      std::make_shared<RowLayout>(RowLayout{.fields = input.schema->fields(),
+                                            .listed_names = input.schema->field_names(),
+                                            .verbatim_indices = input.verbatim_indices});
   for (FileSplit& split : splits) {
     const uint64_t byte_count = split.byte_count;
     input.byte_count += byte_count;
-    const auto open_reader = [split = std::move(split), schema = input.schema, key_names, file,
+    const auto open_reader = [split = std::move(split), layout, key_names, file,
                               survey]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
       ARROW_ASSIGN_OR_RAISE(auto blocks,
                             split.open_reader ? file.OpenSplit(split) : file.OpenReader(key_names));
-      return OpenRowReader(std::move(blocks), {schema->fields(), schema->field_names()}, survey,
-                           split.first_row_index);
+      return OpenRowReader(std::move(blocks), *layout, survey, split.first_row_index);
     };
     input.splits.push_back({file.path(), byte_count, open_reader});
   }
@@ -207,11 +213,12 @@ Status AddSplits(const InputFile& file, const std::vector<std::string>& key_name
 }  // namespace
 
 Result<SortInput> OpenSortInput(std::vector<InputFile> files,
-                                const std::vector<std::string>& key_names, uint64_t split_bytes) {
+                                const std::vector<std::string>& key_names, uint64_t split_bytes,
+                                bool keeps_spelling) {
   // Unlike a table's key, a sort key can be null.
   for (InputFile& file : files) file.SetValueColumns(key_names);
   SortInput input;
-  ARROW_RETURN_NOT_OK(ChooseSchema(files, key_names, input));
+  ARROW_RETURN_NOT_OK(ChooseSchema(files, key_names, keeps_spelling, input));
   Declarations declarations(input.schema->num_fields());
   for (const InputFile& file : files) {
     ARROW_RETURN_NOT_OK(
@@ -220,6 +227,11 @@ Result<SortInput> OpenSortInput(std::vector<InputFile> files,
   for (int index = 0; index < input.schema->num_fields(); ++index) {
     ARROW_RETURN_NOT_OK(ChooseDeclaration(index, declarations[index], input));
   }
+  arrow::FieldVector fields = input.schema->fields();
+  for (const int index : input.verbatim_indices) {
+    fields.push_back(fields[index]->WithType(arrow::utf8()));
+  }
+  input.schema = arrow::schema(std::move(fields));
   return input;
 }
 

@@ -24,9 +24,11 @@ struct InputSplit {
 
 // The files of a sort, as rows of one schema.
 struct SortInput {
-  // Has plain types (columnar/plain_layout.h).
+  // Has plain types (columnar/plain_layout.h). The files' columns are followed by the text of each
+  // one in `verbatim_indices`, which the output has in place of its values.
   std::shared_ptr<arrow::Schema> schema;
-  // One for each field.
+  std::vector<int> verbatim_indices;
+  // One for each column of the files.
   std::vector<DeclaredColumn> declared_columns;
   std::vector<int> key_indices;
   // In input order.
@@ -39,7 +41,9 @@ struct SortInput {
 
 // Finds a type for each column that holds its values in all files, for which it reads text files
 // whole. Returns Invalid if the files have different columns. Splits have at least `split_bytes`.
+// With `keeps_spelling`, every column whose type is inferred from text is verbatim.
 Result<SortInput> OpenSortInput(std::vector<InputFile> files,
-                                const std::vector<std::string>& key_names, uint64_t split_bytes);
+                                const std::vector<std::string>& key_names, uint64_t split_bytes,
+                                bool keeps_spelling);
 
 }  // namespace buftree

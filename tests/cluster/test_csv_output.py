@@ -60,11 +60,52 @@ def test_rows_of_only_nulls_are_read_back(
     assert rows.to_pydict() == pa.table(columns).to_pydict()
 
 
-@pytest.mark.parametrize("keys", [pa.array(["", "a", None, None]), pa.nulls(2, pa.int64())])
-def test_manifest_identifies_the_nulls_of_a_single_column(tmp_path: Path, keys: pa.Array) -> None:
-    rows = pa.table({"id": keys})
+def test_manifest_identifies_the_nulls_of_a_single_column(tmp_path: Path) -> None:
+    rows = pa.table({"id": pa.nulls(2, pa.int64())})
     path = _write_csv_part(tmp_path, rows)
     assert pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet")) == rows
+
+
+def test_null_of_a_single_string_column_is_refused(tmp_path: Path) -> None:
+    pq.write_table(pa.table({"id": ["", "a", None]}), tmp_path / "rows.parquet")
+    arguments = ("sort", tmp_path / "rows.parquet", "--key=id", "--format=csv", "--output")
+    assert "empty line" in run_buftree(*arguments, tmp_path / "csv", expected_exit_code=2).stderr
+    assert not list((tmp_path / "csv").glob("part-*"))
+
+
+def test_empty_lines_in_a_part_of_version_0_4_are_nulls(tmp_path: Path) -> None:
+    path = _write_csv_part(tmp_path, pa.table({"id": ["", "abc"]}))
+    path.write_text(path.read_text().replace('"abc"', '"a"\n\n'))
+    rows = pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet"))
+    assert rows["id"].to_pylist() == ["", "a", None, None]
+
+
+def test_csv_values_keep_their_spelling_and_sort_by_value(tmp_path: Path) -> None:
+    header = '"id","day","flag","count","note"'
+    lines = [
+        '($3),31-Jan-2024,TRUE,NA,"a ""b"""',
+        '$9.25,2024/02/01,false,10,""',
+        '"$1,200.5",2024-01-05,,9,',
+    ]
+    path = tmp_path / "rows.csv"
+    path.write_text("\n".join([header, *reversed(lines), ""]))
+    part_path = _sort_file(path, tmp_path / "csv", "csv")
+    assert part_path.read_text().splitlines() == [header, *lines]
+    by_count = _sort_file(part_path, tmp_path / "by_count", "csv", key="count")
+    assert by_count.read_text() == path.read_text()
+    assert pq.read_table(_sort_file(part_path, tmp_path / "typed", "parquet")) == pq.read_table(
+        _sort_file(path, tmp_path / "expected", "parquet")
+    )
+
+
+def test_spelling_that_the_output_makes_ambiguous_needs_normalize(tmp_path: Path) -> None:
+    path = tmp_path / "rows.csv"
+    path.write_text("id;amount\n2;0,5\n1;1.234\n")
+    arguments = ("sort", path, "--key=id", "--format=csv", "--output", tmp_path / "csv")
+    assert "--normalize" in run_buftree(*arguments, expected_exit_code=2).stderr
+    run_buftree(*arguments, "--normalize")
+    (part_path,) = (tmp_path / "csv").glob("part-*")
+    assert part_path.read_text() == '"id","amount"\n1,1234.0\n2,0.5\n'
 
 
 def test_truncated_part_is_refused(tmp_path: Path) -> None:
