@@ -112,6 +112,8 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_flag("--overload", run.overloads, "Offer 80%, then 150%, then 80% of --rate");
   app.add_flag("--timeline", run.prints_timeline, "Print four lines per delay bound");
   app.add_flag("--respect-horizon", options.respects_horizon, "Never merge past the horizon");
+  app.add_flag("--abandoned-result", options.has_abandoned_result, "Pin the flood's first stamp");
+  app.add_flag("--ignore-gaps", options.ignores_gaps, "Let that pin hold the horizon");
   app.add_flag("--small-batches", options.has_small_batches,
                "Add a batch of 10 uniform lookups per second, as for eight nodes");
   app.add_flag("--query-both-copies", options.queries_both_copies,

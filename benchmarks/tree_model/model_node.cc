@@ -32,6 +32,8 @@ ModelNode::ModelNode(FiberRuntime& runtime, const ModelOptions& options, uint32_
     : runtime_(runtime),
       changed_(changed),
       merges_past_horizon_(!options.respects_horizon),
+      has_abandoned_result_(options.has_abandoned_result),
+      ignores_gaps_(options.ignores_gaps),
       disk_(runtime, options.disk, options.byte_scale, options.read_cpu_nanoseconds),
       workload_(options, index == 0 ? options.imbalance : 1, runtime.GenerateRandom()) {
   TreeOptions tree_options{.memory_bytes = options.tree_memory_bytes,
@@ -94,9 +96,12 @@ Task<> ModelNode::AnswerLookups(size_t count, SeededRandom& random) {
 void ModelNode::AdvanceHorizon(uint64_t answered_count) {
   const std::string& state = tree_->GetDurableState();
   const Stamp durable_stamp = state.empty() ? 0 : std::stoull(state);
-  tree_->AdvanceHorizon(
-      std::min(durable_stamp, flood_stamp_ + (answered_count * ModelWorkload::kStampsPerBatch)));
+  const Stamp horizon =
+      std::min(durable_stamp, flood_stamp_ + (answered_count * ModelWorkload::kStampsPerBatch));
+  const bool is_pinned = has_abandoned_result_ && horizon > flood_stamp_;
+  tree_->AdvanceHorizon(is_pinned ? flood_stamp_ : horizon);
   if (merges_past_horizon_) tree_->SetCompleteStamp(durable_stamp, {});
+  if (is_pinned && !ignores_gaps_) tree_->ReleaseStamps({{{}, {flood_stamp_ + 1, horizon}}});
 }
 
 }  // namespace buftree::tree_model

@@ -41,6 +41,8 @@ class ModelNode {
   FiberRuntime& runtime_;
   Notifier& changed_;
   const bool merges_past_horizon_;
+  const bool has_abandoned_result_;
+  const bool ignores_gaps_;
   ModelDisk disk_;
   ModelWorkload workload_;
   std::unique_ptr<BufferTree> tree_;

@@ -26,6 +26,10 @@ struct ModelOptions {
   Duration delay_bound = std::chrono::seconds(200);
   // Shows what merging past the horizon gains; see journal/generations.md.
   bool respects_horizon = false;
+  // One result at the start of the flood is never confirmed.
+  bool has_abandoned_result = false;
+  // Shows what frozen snapshots gain; see journal/frozen-snapshots.md.
+  bool ignores_gaps = false;
   // Spreads the queries over both copies. With twice the delay bound, the disk then does what it
   // would if the replicas swept in turn, which no cluster does; see journal/large-trees.md.
   bool queries_both_copies = false;

@@ -98,6 +98,9 @@ Status CheckHorizon(const ControlState& state, uint64_t previous_horizon) {
   for (const auto& [id, pin] : state.exports) {
     ARROW_RETURN_NOT_OK(
         check_stamp(GetTableHorizon(state, pin.table_id()), pin.end_stamp(), "an export"));
+    if (IsInGap(state, pin.table_id(), pin.end_stamp())) {
+      return Status::Invalid("an export pins the released stamp ", pin.end_stamp());
+    }
   }
   return Status::OK();
 }

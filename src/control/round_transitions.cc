@@ -285,7 +285,7 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   if (cluster.time() / kSessionScanInterval != previous_time / kSessionScanInterval) {
     ExpireSessions(state);
   }
-  UpdateHorizons(state);
+  UpdateHorizons(state, previous_time);
   SettleLayoutChanges(state);
 }
 

@@ -371,7 +371,7 @@ void LocalReplica::HandleChange() {
   changed_.NotifyAll();
 }
 
-Horizon LocalReplica::ComputeHorizon() const {
+void LocalReplica::ReleaseUnpinnedStamps() {
   // Recovery replays the rounds after the durable one, which must not fall below the horizon.
   Stamp horizon = std::min(GetCommonHorizon(state()), durable_.end_stamp());
   // A copy that is still to be applied would revive a record whose tombstone has been purged.
@@ -388,14 +388,22 @@ Horizon LocalReplica::ComputeHorizon() const {
     }
   }
   std::vector<RangeHorizon> exceptions;
+  std::vector<PinGap> gaps;
   for (const KeyRange& range : held_ranges) exceptions.push_back({range, 0});
   for (const wire::TableHorizon& table : state().cluster.table_horizons()) {
     const Stamp stamp = std::min(horizon, table.stamp());
     RangeSet ranges(GetTableRange(table.table_id()));
     ranges.Add(GetStripeArea(table.table_id(), 0, UINT32_MAX));
-    for (const KeyRange& range : ranges.Subtract(held_ranges)) exceptions.push_back({range, stamp});
+    for (const KeyRange& range : ranges.Subtract(held_ranges)) {
+      exceptions.push_back({range, stamp});
+      for (const wire::TableHorizon::Gap& gap : table.gaps()) {
+        const StampInterval stamps{gap.first_stamp(), std::min(gap.end_stamp(), horizon)};
+        if (!stamps.IsEmpty()) gaps.push_back({range, stamps});
+      }
+    }
   }
-  return Horizon(horizon, std::move(exceptions));
+  tree_->AdvanceHorizon(Horizon(horizon, std::move(exceptions)));
+  tree_->ReleaseStamps(gaps);
 }
 
 Stamp LocalReplica::ComputeCompleteStamp() const {
@@ -411,8 +419,8 @@ Task<> LocalReplica::WatchControlState() {
   while (true) {
     co_await control_.changed().Wait();
     if (HasCheckpoint()) {
-      if (horizon_pin_.use_count() == 1) tree_->AdvanceHorizon(ComputeHorizon());
       tree_->SetCompleteStamp(ComputeCompleteStamp(), GetIncompleteRanges());
+      if (horizon_pin_.use_count() == 1) ReleaseUnpinnedStamps();
     }
     changed_.NotifyAll();
   }

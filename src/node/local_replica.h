@@ -120,7 +120,8 @@ class LocalReplica {
   Status ReadDurableState();
   void SaveAppliedState();
   void HandleChange();
-  Horizon ComputeHorizon() const;
+  // Tells the tree the stamps at which nothing reads any more.
+  void ReleaseUnpinnedStamps();
   Stamp ComputeCompleteStamp() const;
   Task<> WatchControlState();
 

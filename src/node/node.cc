@@ -355,6 +355,8 @@ class NodeProcess final : public Node {
     AddCounter(report, "created_generation_count", tree.generation_counts.created_count);
     AddCounter(report, "generation_read_count", tree.generation_counts.read_count);
     AddCounter(report, "restored_generation_count", tree.generation_counts.restored_count);
+    AddCounter(report, "frozen_snapshot_count", tree.generation_counts.frozen_count);
+    AddCounter(report, "frozen_snapshot_read_count", tree.generation_counts.frozen_read_count);
     AddCounter(report, "tree_height", tree.height);
     AddCounter(report, "merge_debt_percent", static_cast<uint64_t>(100 * tree.merge_debt));
     AddPacingCounters(report, tree.pacing);

@@ -14,6 +14,7 @@
 #include "tree/scheduling/dispatcher.h"
 #include "tree/scheduling/generation_limiter.h"
 #include "tree/scheduling/memory_divider.h"
+#include "tree/scheduling/snapshot_freezer.h"
 #include "tree/storage/checkpointer.h"
 #include "tree/storage/manifest.h"
 #include "tree/storage/version_store.h"
@@ -41,7 +42,8 @@ class BufferTreeImpl final : public BufferTree {
                  limits),
         store_(context_, std::move(contents.runs), contents.checkpoint.horizon,
                std::move(contents.generations), std::move(contents.set_aside_runs),
-               contents.checkpoint.uncompared_ranges),
+               contents.checkpoint.uncompared_ranges, std::move(contents.frozen_snapshots)),
+        freezer_(context_, store_),
         memory_divider_(context_, store_),
         checkpointer_(context_, store_, std::move(manifest), std::move(contents.checkpoint.state)),
         merger_(context_, store_),
@@ -130,6 +132,8 @@ class BufferTreeImpl final : public BufferTree {
     store_.SetCompleteStamp(stamp, std::move(incomplete_ranges));
   }
 
+  void ReleaseStamps(const std::vector<PinGap>& gaps) override { freezer_.ReleaseStamps(gaps); }
+
   void SetCheckpointState(std::string state) override { checkpointer_.SetState(std::move(state)); }
   void RequestCheckpoint() override { checkpointer_.RequestCheckpoint(); }
   const std::string& GetDurableState() const override { return checkpointer_.GetDurableState(); }
@@ -209,7 +213,7 @@ class BufferTreeImpl final : public BufferTree {
   TreeStatistics GetStatistics() const override {
     TreeStatistics statistics{
         .disk_bytes = context_.data_file->GetUsedBytes() + checkpointer_.GetManifestBytes(),
-        .retained_bytes = store_.generations().GetBytes(),
+        .retained_bytes = store_.GetRetainedBytes(),
         .cached_bytes = context_.cache.GetBytes(),
         .unverified_bytes = scrubber_.EstimateUnverifiedBytes(),
         .generation_counts = store_.generation_counts(),
@@ -264,6 +268,7 @@ class BufferTreeImpl final : public BufferTree {
 
   TreeContext context_;
   VersionStore store_;
+  SnapshotFreezer freezer_;
   MemoryDivider memory_divider_;
   Checkpointer checkpointer_;
   Merger merger_;

@@ -79,7 +79,8 @@ struct ScanRequest {
   // Only versions with a lower stamp are read.
   Stamp end_stamp = 0;
   // False: the newest such version of each key, unless it is a tombstone; for exports.
-  // True: every such version that is stored, tombstones included; for backfill.
+  // True: every such version that is stored, tombstones included; for backfill. Versions of which
+  // no reader can tell the stamp may have another one.
   bool includes_history = false;
   // Versions of the key `range.lower` with this stamp or a higher one are skipped.
   std::optional<Stamp> resume_stamp;
@@ -110,6 +111,9 @@ struct GenerationCounts {
   uint64_t created_count = 0;
   uint64_t read_count = 0;      // Passes, merges and scan readers that needed one.
   uint64_t restored_count = 0;  // Merges that were undone for lack of space.
+  // The same two events for frozen snapshots; see BufferTree::ReleaseStamps.
+  uint64_t frozen_count = 0;
+  uint64_t frozen_read_count = 0;
 };
 
 // What sets the pace of updates and of the sweep. The waits are totals since the tree was opened.
@@ -132,7 +136,7 @@ struct TreeStatistics {
   uint64_t disk_bytes = 0;      // Space that the tree's files occupy.
   uint64_t leaf_bytes = 0;      // Compressed bytes in leaves.
   uint64_t buffered_bytes = 0;  // Compressed bytes in on-disk buffers.
-  uint64_t retained_bytes = 0;  // Compressed bytes in previous generations.
+  uint64_t retained_bytes = 0;  // Compressed bytes in previous generations and frozen snapshots.
   uint64_t cached_bytes = 0;    // Copies of extents in spare memory.
   // Stored bytes that remain to be verified after damage at the start or in several extents.
   uint64_t unverified_bytes = 0;
@@ -195,8 +199,8 @@ class BufferTree {
   virtual uint64_t EstimateSetAsideBytes(const KeyRange& range) const = 0;
 
   // Permits merges to discard what no reader with a stamp of at least `horizon` can see, and to
-  // replace lower stamps with 0. The horizon of a key never decreases, also across recovery; a
-  // lower value is ignored.
+  // replace lower stamps with 0. A lower value than in an earlier call is ignored, also across
+  // recovery.
   // REQUIRES: versions below `horizon` are added later only by a backfill, which copies a history
   // scan into a dropped range, newest version of each key first, and may repeat or restart it. The
   // horizon does not exceed that scan's end_stamp until the copy is complete, and the backfill
@@ -211,6 +215,14 @@ class BufferTree {
   // recovery, unless its key is dropped first. A version with stamp 0 may be added to a key that
   // has had no version below `stamp` since it was dropped.
   virtual void SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges) = 0;
+
+  // Lets the horizon cross `gaps`, which ascend for each key. Once the versions in a gap are worth
+  // it, the readers below it get a frozen snapshot of their keys, and merges ignore them from then
+  // on. AdvanceHorizon or a gap releases the snapshot. A drop returns the horizon of its keys to
+  // those readers.
+  // REQUIRES: but for lower readers, AdvanceHorizon could take the end of each gap. Outside the
+  // `incomplete_ranges` of SetCompleteStamp, all versions below that end are durable.
+  virtual void ReleaseStamps(const std::vector<PinGap>& gaps) = 0;
 
   // Durability.
 
@@ -254,8 +266,8 @@ class BufferTree {
   // Forgets all waiting queries and all results that have not been taken.
   virtual void DiscardQueries() = 0;
 
-  // Sweeps pause while too many results wait to be taken. Queries whose stamps the horizon has
-  // passed return no rows, or any rows if a neighboring key has a lower horizon.
+  // Sweeps pause while too many results wait to be taken. Queries whose stamps have been released
+  // return no rows, or any rows if a neighboring key can still be read at those stamps.
   virtual std::optional<ResultChunk> TakeResults() = 0;
 
   // Returns the lowest round with a query that is unanswered or has results that were not taken,
@@ -273,7 +285,8 @@ class BufferTree {
 
   // Scans. Any number may be open; they share a part of the memory budget.
 
-  // Reads fail once the horizon of a remaining key exceeds `end_stamp`.
+  // Reads fail once the horizon of a remaining key exceeds `end_stamp`, unless the scan has no
+  // history and a frozen snapshot serves it.
   virtual std::unique_ptr<TreeScan> OpenScan(ScanRequest request) = 0;
 
   // Blocks that 0.1.0 or 0.2.0 wrote may be outdated, although they pass every verification. The
@@ -284,6 +297,7 @@ class BufferTree {
 
   // Inspection.
 
+  // Every stamp from the returned ones on can be read.
   virtual const Horizon& GetHorizon() const = 0;
 
   // Returns the keys of blocks that are unreadable or failed verification. Queries that need them

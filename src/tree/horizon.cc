@@ -36,6 +36,16 @@ Horizon Horizon::Raise(const Horizon& other) const {
   return result;
 }
 
+Horizon Horizon::Replace(const KeyRange& range, Stamp stamp) const {
+  std::vector<RangeHorizon> steps;
+  for (const RangeHorizon& step : steps_) {
+    for (const KeyRange& part : RangeSet(step.range).Subtract(RangeSet(range))) {
+      steps.push_back({part, step.stamp});
+    }
+  }
+  return Horizon(stamp, std::move(steps));
+}
+
 std::span<const RangeHorizon> Horizon::SelectSteps(const KeyRange& range) const {
   const auto first = std::partition_point(steps_.begin(), steps_.end() - 1, [&](const auto& step) {
     return step.range.upper <= range.lower;

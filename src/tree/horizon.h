@@ -9,6 +9,25 @@
 
 namespace buftree {
 
+// The stamps in [first, end).
+struct StampInterval {
+  Stamp first = 0;
+  Stamp end = 0;
+
+  bool IsEmpty() const { return first >= end; }
+  bool Contains(Stamp stamp) const { return first <= stamp && stamp < end; }
+  bool Contains(StampInterval other) const { return first <= other.first && other.end <= end; }
+  bool operator==(const StampInterval&) const = default;
+};
+
+// Nothing reads `range` at `stamps` any more, although a lower stamp may be pinned.
+struct PinGap {
+  KeyRange range;
+  StampInterval stamps;
+
+  bool operator==(const PinGap&) const = default;
+};
+
 struct RangeHorizon {
   KeyRange range;
   Stamp stamp = 0;
@@ -24,6 +43,8 @@ class Horizon {
 
   // Returns the higher of the two stamps for each key.
   Horizon Raise(const Horizon& other) const;
+  // Returns a copy in which the keys of `range` have `stamp`.
+  Horizon Replace(const KeyRange& range, Stamp stamp) const;
 
   // Returns the steps that overlap `range`, in key order. Together all steps cover every key, and
   // neighbors have different stamps.

@@ -1,5 +1,9 @@
 #include "control/horizon.h"
 
+#include <chrono>
+#include <utility>
+#include <vector>
+
 #include "control/control_log_fixture.h"
 
 namespace buftree {
@@ -43,15 +47,64 @@ class TableHorizonTest : public ControlLogTest {
   }
 
   // Also lets the history expire.
-  void ReportProgress(uint64_t answered_round = 0) {
+  void ReportProgress(uint64_t answered_round = 0, Duration elapsed_time = Duration(1)) {
     wire::Command command;
     wire::RecordProgress& progress = *command.mutable_record_progress();
-    progress.set_elapsed_time(1);
+    progress.set_elapsed_time(elapsed_time.count());
     progress.set_answered_round(answered_round);
     progress.set_result_retention(Duration::max().count());
     ApplyCommand(command);
   }
+
+  using Gaps = std::vector<std::pair<uint64_t, uint64_t>>;
+
+  // Returns the gaps of the first table that has pins.
+  Gaps ScanGaps() {
+    PlanRound();
+    ReportProgress(0, std::chrono::seconds(1));
+    Gaps gaps;
+    for (const auto& gap : state_.cluster.table_horizons(0).gaps()) {
+      gaps.emplace_back(gap.first_stamp(), gap.end_stamp());
+    }
+    return gaps;
+  }
 };
+
+TEST_F(TableHorizonTest, GapsLieBetweenResultsAndExports) {
+  const uint64_t stamp = state_.cluster.next_stamp();
+  CommitQueries(1);
+  ConfirmResults(CommitQueries(1));
+  BeginExport(/*owner=*/0);
+  CommitQueries(2);
+  const uint64_t sequence = CommitQueries(1);
+  ConfirmResults(CommitQueries(1));
+  EXPECT_EQ(ScanGaps(),
+            Gaps({{stamp + 11, stamp + 20}, {stamp + 21, stamp + 30}, {stamp + 41, stamp + 50}}));
+
+  ReloadSnapshot();
+  ConfirmResults(sequence);
+  ReportProgress();
+  EXPECT_TRUE(IsInGap(state_, 1, stamp + 21));
+  EXPECT_EQ(ScanGaps(), Gaps({{stamp + 11, stamp + 20}, {stamp + 21, stamp + 50}}));
+}
+
+TEST_F(TableHorizonTest, OnlyTheLargestGapsArePublished) {
+  for (int count = 0; count < 20; ++count) {
+    CommitQueries(1);
+    ConfirmResults(CommitQueries(1));
+  }
+  ConfirmResults(CommitQueries(1));
+  const Gaps gaps = ScanGaps();
+  ASSERT_EQ(gaps.size(), 8);
+  EXPECT_EQ(gaps.back().second - gaps.back().first, 19);
+}
+
+TEST_F(TableHorizonTest, EntriesOfVersion4PublishNoGaps) {
+  entry_version_ = 4;
+  CommitQueries(1);
+  ConfirmResults(CommitQueries(1));
+  EXPECT_EQ(ScanGaps(), Gaps());
+}
 
 TEST_F(TableHorizonTest, ResultsAndExportsHoldOnlyTheirOwnTable) {
   const uint64_t first_stamp = state_.cluster.next_stamp();

@@ -84,7 +84,7 @@ void RunSweep(const std::vector<ExtentList>& sources, const QueryBatch& queries,
   MergingCursor versions(sources, {}, limits.pass_read_bytes, limits);
   VersionWriter writer({limits.leaf_block_bytes, 0, limits.extent_bytes}, kFirstQueryStamp,
                        kFirstQueryStamp);
-  QueryJoin join(queries, limits.pass_read_bytes, 0, limits);
+  QueryJoin join(queries, limits.pass_read_bytes, {0, kMaxStamp}, limits);
   while (versions.IsValid()) {
     if (!join.MatchVersion(versions)) {
       join.TakeOutput();

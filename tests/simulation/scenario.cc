@@ -290,7 +290,8 @@ class Scenario {
     for (const auto& process : status.at("processes")) {
       for (const std::string name :
            {"created_generation_count", "generation_read_count", "restored_generation_count",
-            "stream_suspension_count", "answered_urgent_count"}) {
+            "frozen_snapshot_count", "frozen_snapshot_read_count", "stream_suspension_count",
+            "answered_urgent_count"}) {
         if (!process.at("counters").contains(name)) continue;
         const uint64_t count = process["counters"][name];
         const uint64_t previous_count = std::exchange(tree_counters_[{process["id"], name}], count);

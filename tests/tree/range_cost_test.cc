@@ -40,7 +40,7 @@ double MeasureJoin(Workload workload, uint64_t count) {
   QueryJoin join({.sources = {BuildResidentExtents(queries, limits.run_block_bytes)},
                   .dropped_ranges = {{}},
                   .min_stamp = 0},
-                 0, 0, limits);
+                 0, {0, kMaxStamp}, limits);
 
   size_t row_count = 0;
   const auto take_rows = [&] {

@@ -65,7 +65,7 @@ class UnnumberedExtentTest : public testing::Test {
       extent.contents.resize(kExtentBytes);
       contents += extent.contents;
     }
-    EXPECT_EQ(manifest.WriteSnapshot({{tree::kLeafRunId, tree::Run(extents)}}, {}, {}, {}),
+    EXPECT_EQ(manifest.WriteSnapshot({{tree::kLeafRunId, tree::Run(extents)}}, {}, {}, {}, {}),
               Status::OK());
     WriteData(0, contents);
     return contents;

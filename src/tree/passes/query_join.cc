@@ -131,15 +131,16 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
   return plan;
 }
 
-QueryJoin::QueryJoin(QueryBatch batch, size_t read_bytes, Stamp horizon, const TreeLimits& limits)
+QueryJoin::QueryJoin(QueryBatch batch, size_t read_bytes, StampInterval stamps,
+                     const TreeLimits& limits)
     : dropped_ranges_(std::move(batch.dropped_ranges)),
-      horizon_(horizon),
+      stamps_(stamps),
       min_stamp_(batch.min_stamp),
       max_output_bytes_(std::min(limits.result_bytes / 3, kMiB)),
       max_active_bytes_(limits.active_range_bytes),
       queries_(std::move(batch.sources), batch.range, read_bytes, limits),
       active_ranges_(batch.range.upper) {
-  has_query_ = queries_.LoadEntry();
+  LoadQuery();
 }
 
 void QueryJoin::SetFilter(std::shared_ptr<const QuerySuspensionPolicy> filter) {
@@ -170,9 +171,15 @@ std::string QueryJoin::GetResumeKey(ActiveRanges::Iterator range) const {
                                          : std::string(current_key_.GetView());
 }
 
+void QueryJoin::LoadQuery() {
+  for (; (has_query_ = queries_.LoadEntry()); queries_.Next()) {
+    if (stamps_.Contains(queries_.entry().stamp)) return;
+  }
+}
+
 void QueryJoin::AdvanceQuery() {
   queries_.Next();
-  has_query_ = queries_.LoadEntry();
+  LoadQuery();
 }
 
 bool QueryJoin::MatchQueries(MergingCursor& versions) {

@@ -45,8 +45,8 @@ class QueryJoin {
     std::map<uint64_t, std::string> suspended_by_stream;
   };
 
-  // `read_bytes` is the memory for reading the batch. Queries below `horizon` return nothing.
-  QueryJoin(QueryBatch batch, size_t read_bytes, Stamp horizon, const TreeLimits& limits);
+  // `read_bytes` is the memory for reading the batch. Queries outside `stamps` are skipped.
+  QueryJoin(QueryBatch batch, size_t read_bytes, StampInterval stamps, const TreeLimits& limits);
 
   // Applies `filter`, which may be null, to the active ranges and to all later queries.
   void SetFilter(std::shared_ptr<const QuerySuspensionPolicy> filter);
@@ -91,11 +91,12 @@ class QueryJoin {
 
   bool IsOutputFull() const { return output_bytes_ >= max_output_bytes_; }
   bool MatchQueries(MergingCursor& versions);
+  // Moves to the first query within `stamps_` from the current one on.
+  void LoadQuery();
   void AdvanceQuery();
   // Returns whether the join answers `query`, and otherwise outputs what remains of it.
   bool AdmitQuery(const StoredQuery& query) {
-    return query.stamp >= horizon_ && (filter_ == nullptr || ApplyFilter(query)) &&
-           IsUnaffectedByDrops(query);
+    return (filter_ == nullptr || ApplyFilter(query)) && IsUnaffectedByDrops(query);
   }
   bool ApplyFilter(const StoredQuery& query);
   // Returns the first key that `range` has yet to read.
@@ -107,7 +108,7 @@ class QueryJoin {
   void DeferQuery(const StoredQuery& query);
 
   const std::vector<RangeSet> dropped_ranges_;
-  const Stamp horizon_;
+  const StampInterval stamps_;
   const Stamp min_stamp_;
   const size_t max_output_bytes_;
   const size_t max_active_bytes_;

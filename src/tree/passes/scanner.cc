@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <optional>
 #include <ranges>
 #include <utility>
 #include <vector>
 
+#include "tree/passes/history_cursor.h"
 #include "tree/passes/merging_cursor.h"
 #include "tree/passes/version_writer.h"
 #include "tree/version_resolver.h"
@@ -22,8 +24,7 @@ constexpr Duration kReclaimInterval = std::chrono::milliseconds(10);
 constexpr size_t kTurnLengthFactor = 32;
 
 // Appends versions to `packed` and advances `request` past them. Returns false at the cursor's end.
-bool ReadVersions(MergingCursor& cursor, ScanRequest& request, size_t byte_limit,
-                  std::string& packed) {
+bool ReadVersions(auto& cursor, ScanRequest& request, size_t byte_limit, std::string& packed) {
   VersionResolver resolver;
   std::optional<Stamp> resume_stamp = request.resume_stamp;
   for (size_t count = 0;
@@ -44,7 +45,7 @@ bool ReadVersions(MergingCursor& cursor, ScanRequest& request, size_t byte_limit
       AppendEntry(entry, packed);
     }
   }
-  if (!resolver.GetLastKey().empty() && cursor.status().ok()) {
+  if (!resolver.GetLastKey().empty()) {
     request.range.lower = resolver.GetLastKey();
     request.resume_stamp = request.includes_history ? resolver.GetLastStamp() : 0;
   }
@@ -64,11 +65,38 @@ std::vector<ExtentList> RemoveLaterExtents(std::vector<ExtentList> sources, Stam
 }  // namespace
 
 struct Scanner::Reader {
+  // Adds an input for the readers up to `last_stamp`.
+  void AddInput(RangeSnapshot snapshot, Stamp last_stamp) {
+    snapshots.push_back(std::move(snapshot));
+    last_stamps.push_back(last_stamp);
+  }
+
+  // As ReadVersions. Blocks.
+  bool Read(ScanRequest& request, size_t byte_limit, IoPriority priority, const TreeLimits& limits,
+            std::string& packed) {
+    for (size_t index = cursors.size(); index < snapshots.size(); ++index) {
+      cursors.emplace_back(
+          RemoveLaterExtents(snapshots[index].TakeSources(limits), last_stamps[index]), range,
+          memory_bytes / snapshots.size(), limits);
+    }
+    for (MergingCursor& cursor : cursors) {
+      cursor.context().priority = priority;
+      cursor.context().purpose =
+          request.includes_history ? IoPurpose::kBackfill : IoPurpose::kExport;
+    }
+    if (cursors.size() == 1) return ReadVersions(cursors.front(), request, byte_limit, packed);
+    if (!history) history.emplace(cursors, last_stamps);
+    return ReadVersions(*history, request, byte_limit, packed);
+  }
+
   KeyRange range;
   size_t memory_bytes;
   uint64_t drop_count;
-  RangeSnapshot snapshot;
-  std::optional<MergingCursor> cursor;
+  // One element for each input of a HistoryCursor, which a single input does not need.
+  std::vector<RangeSnapshot> snapshots;
+  std::vector<Stamp> last_stamps;
+  std::deque<MergingCursor> cursors;
+  std::optional<HistoryCursor> history;
   size_t returned_bytes = 0;
   std::optional<Duration> first_read_duration;
 };
@@ -195,7 +223,8 @@ Task<size_t> Scanner::AwaitTurn(const Scan& scan) {
 Status Scanner::CheckReadable(const Scan& scan) const {
   const KeyRange& range = scan.request.range;
   if (const Stamp horizon = store_.horizon().GetMaxStamp(range);
-      !range.IsEmpty() && horizon > scan.request.end_stamp) {
+      !range.IsEmpty() && horizon > scan.request.end_stamp &&
+      (scan.request.includes_history || !store_.IsReadable(range, scan.request.end_stamp))) {
     return Status::Invalid("the horizon ", horizon, " has passed the scan's end_stamp ",
                            scan.request.end_stamp);
   }
@@ -214,21 +243,36 @@ IoPriority Scanner::ChoosePriority() const {
                                                              : IoPriority::kForeground;
 }
 
+std::unique_ptr<Scanner::Reader> Scanner::OpenReader(const ScanRequest& request,
+                                                     size_t memory_bytes) {
+  auto reader = std::make_unique<Reader>(
+      request.range.Intersect(store_.nodes().FindLeafParent(request.range.lower).range),
+      memory_bytes, store_.GetDropCount());
+  KeyRange& range = reader->range;
+  if (!request.includes_history) {
+    reader->AddInput(store_.TakeReaderSnapshot(range, request.end_stamp), request.end_stamp);
+    return reader;
+  }
+  // A copy must serve every reader that this tree can. The range ends where its snapshots change.
+  for (const FrozenSnapshot* frozen : store_.frozen_snapshots().Select(range)) {
+    range.upper = std::min(
+        range.upper, frozen->range.lower > range.lower ? frozen->range.lower : frozen->range.upper);
+  }
+  reader->AddInput(store_.TakeSnapshot(range, store_.GetHorizon(range)), request.end_stamp);
+  for (const FrozenSnapshot* frozen :
+       store_.frozen_snapshots().Select(range) | std::views::reverse) {
+    reader->AddInput(store_.TakeReaderSnapshot(range, frozen->stamps.first),
+                     frozen->stamps.end - 1);
+  }
+  return reader;
+}
+
 Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
-  const TreeLimits& limits = context_.limits;
   ScanRequest& request = scan.request;
   const size_t memory_bytes = scan.reader ? scan.reader->memory_bytes : co_await AwaitTurn(scan);
   BUFTREE_CO_RETURN_NOT_OK(CheckReadable(scan));
   if (request.range.IsEmpty()) co_return ScanChunk{.is_last = true};
-  if (!scan.reader) {
-    const KeyRange range =
-        request.range.Intersect(store_.nodes().FindLeafParent(request.range.lower).range);
-    // A copy must serve every reader that this tree can.
-    const Stamp read_stamp =
-        request.includes_history ? store_.GetHorizon(range) : request.end_stamp;
-    scan.reader = std::make_unique<Reader>(range, memory_bytes, store_.GetDropCount(),
-                                           store_.TakeSnapshot(range, read_stamp));
-  }
+  if (!scan.reader) scan.reader = OpenReader(request, memory_bytes);
   Reader& reader = *scan.reader;
   // Each read blocks a worker.
   while (running_read_count_ >= reader_count_) co_await read_ended_.Wait();
@@ -236,26 +280,22 @@ Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
   const Time start_time = context_.runtime.GetTime();
   ScanChunk chunk;
   const IoPriority priority = ChoosePriority();
+  ScanRequest remainder = request;
   const bool has_more = co_await Offload(context_.runtime, [&] {
-    if (!reader.cursor) {
-      reader.cursor.emplace(
-          RemoveLaterExtents(reader.snapshot.TakeSources(limits), request.end_stamp), reader.range,
-          memory_bytes, limits);
-    }
-    reader.cursor->context().priority = priority;
-    reader.cursor->context().purpose =
-        request.includes_history ? IoPurpose::kBackfill : IoPurpose::kExport;
-    return ReadVersions(*reader.cursor, request, std::max<size_t>(byte_limit, 1), chunk.packed);
+    return reader.Read(remainder, std::max<size_t>(byte_limit, 1), priority, context_.limits,
+                       chunk.packed);
   });
   --running_read_count_;
   read_ended_.NotifyAll();
   if (!reader.first_read_duration) {
     reader.first_read_duration = context_.runtime.GetTime() - start_time;
   }
-  if (const Status status = reader.cursor->status(); !status.ok()) {
-    store_.AddDamage(reader.cursor->context().damaged_range, status, reader.drop_count);
-    co_return status;
+  for (MergingCursor& cursor : reader.cursors) {
+    if (cursor.status().ok()) continue;
+    store_.AddDamage(cursor.context().damaged_range, cursor.status(), reader.drop_count);
+    co_return cursor.status();
   }
+  request = std::move(remainder);
   if (!has_more) {
     request.range.lower = reader.range.upper;
     request.resume_stamp.reset();

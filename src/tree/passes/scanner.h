@@ -41,6 +41,8 @@ class Scanner {
   bool ReclaimMemory(size_t byte_count);
   Status CheckReadable(const Scan& scan) const;
   IoPriority ChoosePriority() const;
+  // Covers the first keys of `request`, up to the end of their leaf-parent.
+  std::unique_ptr<Reader> OpenReader(const ScanRequest& request, size_t memory_bytes);
 
   TreeContext& context_;
   VersionStore& store_;

@@ -16,8 +16,9 @@
 namespace buftree::tree {
 namespace {
 
-// Stands for the extents of all previous generations, which follow the last run.
-constexpr RunId kGenerationsRunId = UINT64_MAX;
+// These stand for the extents of all generations and frozen snapshots, which follow the last run.
+constexpr RunId kGenerationsRunId = UINT64_MAX - 1;
+constexpr RunId kFrozenRunId = UINT64_MAX;
 constexpr int kStepsPerInterval = 64;
 constexpr Duration kMaxStepInterval = std::chrono::seconds(10);
 // The first delay leaves time to report the damage, so that another replica replaces the blocks.
@@ -72,7 +73,7 @@ void RecordDamage(VersionStore& store, const Damage& damage, uint64_t drop_count
   store.AddDamage(damage.ranges, damage.reason, drop_count);
 }
 
-// Returns the parts within `range` of the extents of all runs and generations.
+// Returns the parts within `range` of the extents of all runs, generations and frozen snapshots.
 ExtentList CollectExtents(const VersionStore& store, const KeyRange& range) {
   ExtentList extents;
   const auto add_runs = [&](const RunMap& runs) {
@@ -81,6 +82,9 @@ ExtentList CollectExtents(const VersionStore& store, const KeyRange& range) {
   };
   add_runs(store.runs());
   for (const Generation* generation : store.generations().Select(range)) add_runs(generation->runs);
+  for (const FrozenSnapshot* snapshot : store.frozen_snapshots().Select(range)) {
+    add_runs(snapshot->runs);
+  }
   return extents;
 }
 
@@ -127,12 +131,14 @@ bool NeedsChecksumMigration(const VersionStore& store) {
 
 ExtentPtr FindExtent(const VersionStore& store, RunId run_id, size_t index) {
   if (run_id == kGenerationsRunId) return store.generations().FindExtent(index);
+  if (run_id == kFrozenRunId) return store.frozen_snapshots().FindExtent(index);
   const ExtentList& extents = GetRun(store.runs(), run_id).extents();
   return index < extents.size() ? extents[index] : nullptr;
 }
 
 RunId FindNextRunId(const VersionStore& store, RunId run_id) {
-  if (run_id == kGenerationsRunId) return kLeafRunId;
+  if (run_id == kGenerationsRunId) return kFrozenRunId;
+  if (run_id == kFrozenRunId) return kLeafRunId;
   const auto next_run = store.runs().upper_bound(run_id);
   return next_run == store.runs().end() ? kGenerationsRunId : next_run->first;
 }
@@ -238,10 +244,10 @@ Task<> Scrubber::VerifyPeriodically() {
   while (true) {
     co_await Sleep(context_.runtime, step_interval);
     if (context_.has_open_repairs) continue;
-    uint64_t stored_bytes = store_.generations().GetBytes();
+    uint64_t stored_bytes = store_.GetRetainedBytes();
     for (const Run& run : store_.runs() | std::views::values) stored_bytes += run.GetBytes();
     credit_bytes += static_cast<double>(stored_bytes) * step_interval.count() / interval.count();
-    while (!store_.runs().empty() || store_.generations().GetBytes() != 0) {
+    while (!store_.runs().empty() || store_.GetRetainedBytes() != 0) {
       const ExtentPtr extent = FindExtent(store_, run_id, extent_index);
       if (extent == nullptr) {
         run_id = FindNextRunId(store_, run_id);

@@ -187,30 +187,50 @@ Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_
       if (!is_tree_small) record.dense_ranges = plan->dense_ranges;
       store_.RecordSweep(range, record.dense_ranges);
     }
-    // The versions in a dropped range are gone, so its queries must not be answered from them.
-    for (RangeSet& dropped : batch.dropped_ranges) dropped.Add(pass.dropped_ranges);
-    pass.dropped_ranges = {};
-    const bool is_dense = plan->dense_ranges == RangeSet(range);
-    Merge* merge = is_dense ? begin_merge_(range) : nullptr;
-    overflow_key = co_await JoinQueries(pass, std::move(batch), std::move(*plan), merge);
+    overflow_key = co_await AnswerBatch(pass, std::move(batch), std::move(*plan));
   }
   passes_.remove_if([&](const Pass& other) { return &other == &pass; });
   context_.NotifyChange();
   co_return overflow_key;
 }
 
+Task<std::optional<std::string>> Sweeper::AnswerBatch(Pass& pass, QueryBatch batch, ReadPlan plan) {
+  std::optional<std::string> overflow_key;
+  for (StampInterval stamps{.end = batch.min_stamp}; stamps.end != kMaxStamp;) {
+    // The versions in a dropped range are gone, so its queries must not be answered from them.
+    for (RangeSet& dropped : batch.dropped_ranges) dropped.Add(pass.dropped_ranges);
+    pass.dropped_ranges = {};
+    stamps = store_.FindReaderStamps(batch.range, stamps.end);
+    std::optional<std::string> key;
+    if (stamps.end != kMaxStamp) {
+      key = co_await JoinQueries(pass, batch, plan, stamps, nullptr);
+    } else {
+      Merge* merge =
+          plan.dense_ranges == RangeSet(batch.range) ? begin_merge_(batch.range) : nullptr;
+      key = co_await JoinQueries(pass, std::exchange(batch, {}), std::exchange(plan, {}), stamps,
+                                 merge);
+    }
+    if (key && (!overflow_key || key < overflow_key)) overflow_key = std::move(key);
+  }
+  co_return overflow_key;
+}
+
 Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBatch batch,
-                                                      ReadPlan plan, Merge* merge) {
+                                                      ReadPlan plan, StampInterval stamps,
+                                                      Merge* merge) {
   const TreeLimits& limits = context_.limits;
   const KeyRange range = batch.range;
   const size_t read_bytes = context_.GetPassReadBytes();
-  const Stamp horizon = store_.GetHorizon(range);
   const uint64_t drop_count = store_.GetDropCount();
   // A pass over blocked keys reads no versions. It only sets aside the queries that start there.
   const bool is_blocked = pass.is_blocked;
-  const Stamp read_stamp = std::clamp(batch.min_stamp, horizon,
-                                      merge != nullptr ? merge->GetReadStamp(horizon) : kMaxStamp);
-  RangeSnapshot snapshot = is_blocked ? RangeSnapshot() : store_.TakeSnapshot(range, read_stamp);
+  const Stamp read_stamp = std::min(
+      stamps.first, merge != nullptr ? merge->GetReadStamp(store_.GetHorizon(range)) : kMaxStamp);
+  RangeSnapshot snapshot;
+  if (!is_blocked) {
+    snapshot = stamps.end == kMaxStamp ? store_.TakeSnapshot(range, read_stamp)
+                                       : store_.TakeReaderSnapshot(range, read_stamp);
+  }
   std::optional<MergeOutput> output;
   if (merge != nullptr) output.emplace(context_, store_, merger_, *merge, range, snapshot);
 
@@ -222,7 +242,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
     has_more = co_await Offload(context_.runtime, [&] {
       if (!join) {
         const size_t query_bytes = ComputeQueryReadBytes(batch, snapshot, read_bytes);
-        join.emplace(std::move(batch), query_bytes, horizon, limits);
+        join.emplace(std::move(batch), query_bytes, stamps, limits);
         versions.emplace(snapshot.TakeSources(limits), range, read_bytes - query_bytes, limits);
         versions->context().purpose = IoPurpose::kSweep;
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);

@@ -66,12 +66,14 @@ class Sweeper {
 
   KeyRange FindPassRange(const std::string& key) const;
   Task<> RunPass(KeyRange range);
-  // These two return QueryJoin::overflow_key.
+  // These three return QueryJoin::overflow_key.
   Task<std::optional<std::string>> SweepRange(KeyRange range, bool takes_only_returned,
                                               SweepMeter::PassRecord& record);
-  // Ends `merge`, which may be null.
+  // Runs one join for each frozen snapshot that the batch may need, and one for the current runs.
+  Task<std::optional<std::string>> AnswerBatch(Pass& pass, QueryBatch batch, ReadPlan plan);
+  // Answers the queries with `stamps`. Ends `merge`, which may be null.
   Task<std::optional<std::string>> JoinQueries(const Pass& pass, QueryBatch batch, ReadPlan plan,
-                                               Merge* merge);
+                                               StampInterval stamps, Merge* merge);
   void RecordQueryLoss(const Pass& pass, const Status& reason);
   void PublishOutput(const Pass& pass, QueryJoin::Output output);
   bool HasOutputSpace() const;

@@ -53,13 +53,13 @@ struct PassOutput {
 
 // Answers as much of `packed` as one pass may, and defers the rest. Blocks.
 PassOutput JoinQueries(std::string_view packed, QueryBatch batch, RangeSnapshot snapshot,
-                       Stamp horizon, const TreeLimits& limits) {
+                       StampInterval stamps, const TreeLimits& limits) {
   batch.sources.push_back(BuildResidentExtents(packed, limits.run_block_bytes));
   MergingCursor versions(snapshot.TakeSources(limits), batch.range, limits.pass_read_bytes / 8,
                          limits);
   versions.context().needed_ranges = PlanReads(batch, Run(), limits).ValueOrDie().needed_ranges;
   versions.context().priority = IoPriority::kLog;
-  QueryJoin join(std::move(batch), 0, horizon, limits);
+  QueryJoin join(std::move(batch), 0, stamps, limits);
   // A deferred query starts again at its key's newest version, so the first key has no limit.
   const auto is_within_limit = [&](size_t count) {
     return count < kMaxPassEntryCount || versions.entry().key == versions.context().range.lower;
@@ -283,14 +283,20 @@ Task<> UrgentPasses::RunPass(std::shared_ptr<Job> job) {
   if (packed.empty()) co_return LeaveToSweep(job);
 
   QueryBatch batch{.range = range, .dropped_ranges = {job->dropped_ranges}};
+  Stamp max_stamp = 0;
   for (const Entry query : EntryRange(packed)) {
     batch.min_stamp = std::min(batch.min_stamp, query.stamp);
+    max_stamp = std::max(max_stamp, query.stamp);
   }
-  const Stamp horizon = store_.GetHorizon(range);
+  const StampInterval stamps = store_.FindReaderStamps(range, batch.min_stamp);
+  if (max_stamp >= stamps.end) {
+    sweep_queries_.ReturnQueries(packed, job->arrival_time, job->dropped_ranges, false);
+    co_return LeaveToSweep(job);
+  }
   const uint64_t drop_count = store_.GetDropCount();
-  RangeSnapshot snapshot = store_.TakeSnapshot(range, std::max(batch.min_stamp, horizon));
+  RangeSnapshot snapshot = store_.TakeReaderSnapshot(range, stamps.first);
   PassOutput output = co_await Offload(context_.runtime, [&] {
-    return JoinQueries(packed, std::move(batch), std::move(snapshot), horizon, context_.limits);
+    return JoinQueries(packed, std::move(batch), std::move(snapshot), stamps, context_.limits);
   });
 
   const ReadContext& reads = output.reads;

@@ -21,9 +21,7 @@ Task<> RunGenerationLimiter(TreeContext& context, VersionStore& store, Merger& m
   for (;; co_await Sleep(context.runtime, kCheckInterval)) {
     const DiskSpace space = context.file_system.GetDiskSpace().ValueOr(DiskSpace());
     const uint64_t reserved_bytes = ComputeReservedBytes(space, context.options.memory_bytes);
-    // Generations may take half of the space that would otherwise be free above the reserve.
-    store.SetHasSpaceForGenerations(space.available_bytes >
-                                    reserved_bytes + store.generations().GetBytes());
+    store.SetSpareBytes(space.available_bytes - std::min(space.available_bytes, reserved_bytes));
     context.is_space_low = space.available_bytes < reserved_bytes;
     if (!context.is_space_low) continue;
     // The latest generation would stay longest. One per interval leaves time to see the effect.

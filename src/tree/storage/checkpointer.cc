@@ -263,11 +263,14 @@ Task<> Checkpointer::CommitEdits() {
                               context_.has_unverified_blocks || !store_.damaged_ranges().IsEmpty(),
                               context_.data_file->GetOutdatedGranuleOffset(),
                               store_.uncompared_ranges()};
-  // The index in memory is somewhat larger than a snapshot of it.
-  std::optional<std::tuple<RunMap, Generations, SetAsideRuns>> snapshot;
+  // The index in memory is somewhat larger than a snapshot of it, which repeats shared extents.
+  const size_t index_bytes =
+      context_.data_file->index_bytes() + store_.frozen_snapshots().GetIndexBytes();
+  std::optional<std::tuple<RunMap, Generations, SetAsideRuns, FrozenSnapshots>> snapshot;
   if (std::exchange(is_snapshot_requested_, false) ||
-      manifest_bytes_ > (2 * context_.data_file->index_bytes()) + context_.limits.extent_bytes) {
-    snapshot.emplace(store_.runs(), store_.generations(), store_.set_aside_runs());
+      manifest_bytes_ > (2 * index_bytes) + context_.limits.extent_bytes) {
+    snapshot.emplace(store_.runs(), store_.generations(), store_.set_aside_runs(),
+                     store_.frozen_snapshots());
   }
   if (context_.options.commit_barrier) co_await context_.options.commit_barrier();
   const auto commit = [&](bool frees_space) -> Status {
@@ -275,8 +278,9 @@ Task<> Checkpointer::CommitEdits() {
       ARROW_RETURN_NOT_OK(ForbidRetry(context_.data_file->file().Sync()));
     }
     if (snapshot) {
-      const auto& [runs, generations, set_aside_runs] = *snapshot;
-      const Status status = manifest_.WriteSnapshot(runs, generations, set_aside_runs, checkpoint);
+      const auto& [runs, generations, set_aside_runs, frozen_snapshots] = *snapshot;
+      const Status status =
+          manifest_.WriteSnapshot(runs, generations, set_aside_runs, frozen_snapshots, checkpoint);
       if (!IsDiskFull(status)) return status;
     }
     const Status status = manifest_.Append(uncommitted.edits, checkpoint);

@@ -20,10 +20,10 @@ constexpr const char* kTemporaryName = "tree-manifest.tmp";
 constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
-// Version 2 added generations, write numbers and runs that are set aside. Its records may follow
-// those of version 1 in one file.
+// Version 2 added generations, write numbers and runs that are set aside, and version 3 frozen
+// snapshots. The records of a version may follow those of earlier ones in one file.
 constexpr uint64_t kMinFormatVersion = 1;
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 constexpr size_t kFrameBytes = 256 * kKiB;
 constexpr size_t kExtentsPerSnapshotRecord = 64;
 
@@ -63,6 +63,11 @@ Result<Header> ReadHeader(File& file, uint64_t offset) {
   Header header;
   std::memcpy(&header, page.data(), sizeof header);
   return header;
+}
+
+void StoreStamps(StampInterval stamps, stored::StampInterval& output) {
+  output.set_first(stamps.first);
+  output.set_end(stamps.end);
 }
 
 void StoreExtent(const Extent& extent, stored::Extent& output) {
@@ -136,7 +141,9 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
                .removes_generations = input.removes_generations(),
                .generation_end_stamp = input.generation_end_stamp(),
                .sets_sources_aside = input.sets_sources_aside(),
-               .releases_set_aside_runs = input.releases_set_aside_runs()};
+               .releases_set_aside_runs = input.releases_set_aside_runs(),
+               .frozen_stamps = {input.frozen_stamps().first(), input.frozen_stamps().end()},
+               .released_stamps = {input.released_stamps().first(), input.released_stamps().end()}};
   if (edit.generation_end_stamp != 0 &&
       (edit.range.IsEmpty() ||
        edit.generation_end_stamp < contents.generations.GetEndStamp(edit.range))) {
@@ -149,6 +156,7 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
   }
   const ExtentList added_extents = std::exchange(edit.added_extents, {});
   contents.set_aside_runs.ApplyEdit(edit, contents.runs);
+  contents.frozen_snapshots.ApplyEdit(edit, contents.runs, contents.generations);
   ApplyEdit(edit, contents.runs, contents.generations);
   if (!GetRun(contents.runs, edit.target_id).CanInsert(added_extents)) {
     return MakeCorruption(kManifestName, " has overlapping extents in run ", edit.target_id);
@@ -230,6 +238,12 @@ class CommitWriter {
     output.set_generation_end_stamp(edit.generation_end_stamp);
     output.set_sets_sources_aside(edit.sets_sources_aside);
     output.set_releases_set_aside_runs(edit.releases_set_aside_runs);
+    if (!edit.frozen_stamps.IsEmpty()) {
+      StoreStamps(edit.frozen_stamps, *output.mutable_frozen_stamps());
+    }
+    if (!edit.released_stamps.IsEmpty()) {
+      StoreStamps(edit.released_stamps, *output.mutable_released_stamps());
+    }
     for (const ExtentPtr& extent : edit.added_extents) {
       StoreExtent(*extent, *output.add_added_extents());
     }
@@ -255,6 +269,14 @@ class CommitWriter {
                                  .source_ids = ids,
                                  .generation_end_stamp = generation.end_stamp}));
     return AddEdit({.range = generation.range, .source_ids = ids});
+  }
+
+  // As AddGeneration. REQUIRES: there are no other runs, and no generations.
+  Status AddFrozenSnapshot(const FrozenSnapshot& snapshot) {
+    ARROW_RETURN_NOT_OK(AddRuns(snapshot.runs));
+    return AddEdit({.range = snapshot.range,
+                    .source_ids = {std::from_range, snapshot.runs | std::views::keys},
+                    .frozen_stamps = snapshot.stamps});
   }
 
   // REQUIRES: there are no other runs.
@@ -344,7 +366,7 @@ Result<Manifest::Contents> Manifest::Recover() {
   } else {
     ARROW_ASSIGN_OR_RAISE(const uint64_t data_size, data->GetSize());
     if (data_size != 0) return MakeCorruption(kManifestName, " is missing");
-    ARROW_RETURN_NOT_OK(WriteSnapshot({}, {}, {}, {}));
+    ARROW_RETURN_NOT_OK(WriteSnapshot({}, {}, {}, {}, {}));
   }
   ARROW_RETURN_NOT_OK(contents.data_file->FinishRecovery());
   return contents;
@@ -371,11 +393,16 @@ Status Manifest::Append(std::span<const RunEdit> edits, const Checkpoint& checkp
 }
 
 Status Manifest::WriteSnapshot(const RunMap& runs, const Generations& generations,
-                               const SetAsideRuns& set_aside_runs, const Checkpoint& checkpoint) {
+                               const SetAsideRuns& set_aside_runs,
+                               const FrozenSnapshots& frozen_snapshots,
+                               const Checkpoint& checkpoint) {
   ARROW_ASSIGN_OR_RAISE(std::shared_ptr<File> file, file_system_.CreateFile(kTemporaryName));
   const Result<uint64_t> size = [&]() -> Result<uint64_t> {
     CommitWriter writer(*file, kIoAlignment);
     for (const Run& run : set_aside_runs.runs()) ARROW_RETURN_NOT_OK(writer.AddSetAsideRun(run));
+    for (const FrozenSnapshot* snapshot : frozen_snapshots.Select({})) {
+      ARROW_RETURN_NOT_OK(writer.AddFrozenSnapshot(*snapshot));
+    }
     for (const Generation* generation : generations.Select({})) {
       ARROW_RETURN_NOT_OK(writer.AddGeneration(*generation));
     }

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "io/file_system.h"
 #include "tree/storage/data_file.h"
+#include "tree/storage/frozen_snapshots.h"
 #include "tree/storage/generations.h"
 #include "tree/storage/run.h"
 #include "tree/storage/set_aside_runs.h"
@@ -41,6 +42,7 @@ class Manifest {
     RunMap runs;
     Generations generations;
     SetAsideRuns set_aside_runs;
+    FrozenSnapshots frozen_snapshots;
     Checkpoint checkpoint;
   };
 
@@ -55,7 +57,8 @@ class Manifest {
 
   // As Append, but replaces all earlier contents.
   Status WriteSnapshot(const RunMap& runs, const Generations& generations,
-                       const SetAsideRuns& set_aside_runs, const Checkpoint& checkpoint);
+                       const SetAsideRuns& set_aside_runs, const FrozenSnapshots& frozen_snapshots,
+                       const Checkpoint& checkpoint);
 
   // Reads the file as Recover would. Returns a corruption error if it is damaged, outdated or
   // missing, which WriteSnapshot repairs, and an I/O error if the data file is missing.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "tree/horizon.h"
 #include "tree/storage/extent.h"
 
 namespace buftree::tree {
@@ -69,6 +70,10 @@ struct RunEdit {
   // Whether `range` of the source runs is kept in the SetAsideRuns, or removed from them.
   bool sets_sources_aside = false;
   bool releases_set_aside_runs = false;
+  // Unless this is empty, `range` gets a frozen snapshot for these readers.
+  StampInterval frozen_stamps;
+  // `range` is removed from the frozen snapshots whose readers are all among these.
+  StampInterval released_stamps;
 };
 
 // Erases runs that become empty. Returns the extents that were removed or replaced.

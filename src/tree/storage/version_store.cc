@@ -47,12 +47,14 @@ std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
 
 VersionStore::VersionStore(TreeContext& context, RunMap runs, Horizon horizon,
                            Generations generations, SetAsideRuns set_aside_runs,
-                           std::optional<RangeSet> uncompared_ranges)
+                           std::optional<RangeSet> uncompared_ranges,
+                           FrozenSnapshots frozen_snapshots)
     : context_(context),
       memory_(context),
       runs_(std::move(runs)),
       generations_(std::move(generations)),
       set_aside_runs_(std::move(set_aside_runs)),
+      frozen_snapshots_(std::move(frozen_snapshots)),
       last_run_id_(runs_.empty() ? kLeafRunId : runs_.rbegin()->first),
       uncompared_ranges_(uncompared_ranges ? *std::move(uncompared_ranges)
                                            : FindUnnumberedRanges(runs_)),
@@ -75,6 +77,31 @@ void VersionStore::AddEntries(std::string_view packed) {
 }
 
 void VersionStore::AdvanceHorizon(const Horizon& horizon) {
+  RaiseHorizon(horizon);
+  for (const RangeHorizon& step : horizon.SelectSteps()) {
+    ReleaseFrozenSnapshots(step.range, {0, step.stamp});
+  }
+}
+
+void VersionStore::FreezeSnapshot(const KeyRange& range, Stamp end_stamp) {
+  for (const RangeHorizon& step : horizon_.SelectSteps(range)) {
+    BUFTREE_CHECK(step.stamp < end_stamp);
+    InstallEdit({.range = step.range.Intersect(range), .frozen_stamps = {step.stamp, end_stamp}});
+  }
+  ++generation_counts_.frozen_count;
+  RaiseHorizon(Horizon(0, {{range, end_stamp}}));
+}
+
+void VersionStore::ReleaseFrozenSnapshots(const KeyRange& range, StampInterval stamps) {
+  const auto is_released = [&](const FrozenSnapshot* snapshot) {
+    return stamps.Contains(snapshot->stamps);
+  };
+  if (std::ranges::any_of(frozen_snapshots_.Select(range), is_released)) {
+    InstallEdit({.range = range, .released_stamps = stamps});
+  }
+}
+
+void VersionStore::RaiseHorizon(const Horizon& horizon) {
   Horizon raised = horizon_.Raise(horizon);
   if (raised == horizon_) return;
   horizon_ = std::move(raised);
@@ -91,7 +118,9 @@ void VersionStore::SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges) {
   RecordChange();
 }
 
-void VersionStore::SetHasSpaceForGenerations(bool has_space) {
+void VersionStore::SetSpareBytes(uint64_t spare_bytes) {
+  spare_bytes_ = spare_bytes;
+  const bool has_space = spare_bytes > generations_.GetBytes();
   if (std::exchange(has_space_for_generations_, has_space) != has_space) RecordChange();
 }
 
@@ -147,10 +176,15 @@ void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
   uncompared_ranges_.Remove(range);
   UpdateBlockedRanges();
   incomplete_ranges_.Add(range);
+  // A backfill adds the versions of the pinned readers to the runs, where merges must keep them.
+  for (const FrozenSnapshot* snapshot : frozen_snapshots_.Select(range) | std::views::reverse) {
+    horizon_ = horizon_.Replace(snapshot->range.Intersect(range), snapshot->stamps.first);
+  }
   InstallEdit({.range = range,
                .source_ids = {std::from_range, runs_ | std::views::keys},
                .removes_generations = true,
-               .sets_sources_aside = sets_aside});
+               .sets_sources_aside = sets_aside,
+               .released_stamps = {0, kMaxStamp}});
 }
 
 void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
@@ -237,6 +271,7 @@ void VersionStore::CloseRun(RunId id) {
 
 void VersionStore::InstallEdit(RunEdit edit) {
   uncommitted_.removed_extents.append_range(set_aside_runs_.ApplyEdit(edit, runs_));
+  uncommitted_.removed_extents.append_range(frozen_snapshots_.ApplyEdit(edit, runs_, generations_));
   uncommitted_.removed_extents.append_range(ApplyEdit(edit, runs_, generations_));
   if (!edit.source_ids.empty() || edit.target_id == kLeafRunId) nodes_.Refresh(edit.range);
   uncommitted_.edits.push_back(std::move(edit));
@@ -279,6 +314,46 @@ RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range, Stamp min_read_s
   if (add_source(view.leaves)) snapshot.run_ids.push_back(kLeafRunId);
   for (const Run& run : memory_.runs() | std::views::values) add_source(run);
   return snapshot;
+}
+
+RangeSnapshot VersionStore::TakeReaderSnapshot(const KeyRange& range, Stamp stamp) {
+  if (frozen_snapshots_.Select(range, stamp).empty()) return TakeSnapshot(range, stamp);
+  ++generation_counts_.frozen_read_count;
+  RangeSnapshot result;
+  for (const auto& [part, frozen] : frozen_snapshots_.DivideRange(range, stamp)) {
+    // Versions with stamp 0 would contradict those of another snapshot, so no source exceeds its
+    // part.
+    const auto add_source = [&](const Run& run) {
+      if (!run.Select(part).empty()) result.sources.push_back(run.Clip(part).extents());
+    };
+    if (frozen != nullptr) {
+      std::ranges::for_each(frozen->runs | std::views::values, add_source);
+    } else {
+      const RangeSnapshot current = TakeSnapshot(part, std::max(stamp, GetHorizon(part)));
+      for (const ExtentList& source : current.sources) add_source(Run(source));
+      result.unsealed_entries += current.unsealed_entries;
+    }
+  }
+  result.run_ids.assign(result.sources.size(), kLeafRunId);
+  return result;
+}
+
+StampInterval VersionStore::FindReaderStamps(const KeyRange& range, Stamp min_stamp) const {
+  StampInterval stamps{kMaxStamp, kMaxStamp};
+  for (const auto& [part, frozen] : frozen_snapshots_.DivideRange(range, min_stamp)) {
+    const StampInterval served =
+        frozen != nullptr ? frozen->stamps : StampInterval{GetHorizon(part), kMaxStamp};
+    stamps = {std::min(stamps.first, served.first), std::min(stamps.end, served.end)};
+  }
+  return {std::max(stamps.first, min_stamp), stamps.end};
+}
+
+bool VersionStore::IsReadable(const KeyRange& range, Stamp stamp) const {
+  return std::ranges::all_of(
+      frozen_snapshots_.DivideRange(range, stamp), [&](const ServedRange& part) {
+        return stamp >= (part.snapshot != nullptr ? part.snapshot->stamps.first
+                                                  : horizon_.GetMaxStamp(part.range));
+      });
 }
 
 Stamp VersionStore::GetMinUnbufferedStamp() const {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tree/storage/frozen_snapshots.h"
 #include "tree/storage/generations.h"
 #include "tree/storage/memory_buffer.h"
 #include "tree/storage/run.h"
@@ -37,18 +38,21 @@ struct UncommittedEdits {
 };
 
 // All stored versions: the memory buffer, the runs on disk, the tree over them, and the previous
-// generations, which are in neither runs() nor nodes().
+// generations and frozen snapshots, which are in neither runs() nor nodes().
 class VersionStore {
  public:
   VersionStore(TreeContext& context, RunMap runs, Horizon horizon, Generations generations = {},
                SetAsideRuns set_aside_runs = {},
-               std::optional<RangeSet> uncompared_ranges = RangeSet());
+               std::optional<RangeSet> uncompared_ranges = RangeSet(),
+               FrozenSnapshots frozen_snapshots = {});
 
   MemoryBuffer& memory() { return memory_; }
   const MemoryBuffer& memory() const { return memory_; }
   const RunMap& runs() const { return runs_; }
   const Generations& generations() const { return generations_; }
   const SetAsideRuns& set_aside_runs() const { return set_aside_runs_; }
+  const FrozenSnapshots& frozen_snapshots() const { return frozen_snapshots_; }
+  const RangeSet& incomplete_ranges() const { return incomplete_ranges_; }
   const TreeNodes& nodes() const { return nodes_; }
   const RangeSet& damaged_ranges() const { return damaged_ranges_; }
   const RangeSet& uncompared_ranges() const { return uncompared_ranges_; }
@@ -76,14 +80,28 @@ class VersionStore {
   // Returns the highest stamp below which a leaf merge of `range` may combine versions. That is at
   // least the horizon. A merge above it must keep its inputs, with KeepGeneration.
   Stamp GetMergeStamp(const KeyRange& range) const;
-  // While this is false, every merge stamp is the horizon.
-  void SetHasSpaceForGenerations(bool has_space);
+  // Sets the free disk space above the reserve. While the generations exceed it, every merge stamp
+  // is the horizon, so they take at most half of the space that would otherwise be spare.
+  void SetSpareBytes(uint64_t spare_bytes);
+  uint64_t spare_bytes() const { return spare_bytes_; }
+  uint64_t GetRetainedBytes() const {
+    return generations_.GetBytes() + frozen_snapshots_.GetBytes();
+  }
 
   // Keeps `range` of `source_ids` for readers below `end_stamp`, unless the horizon has reached it.
   void KeepGeneration(const KeyRange& range, const std::vector<RunId>& source_ids, Stamp end_stamp);
   // Undoes the leaf merges of `range` that are past the horizon, which frees their output.
   // REQUIRES: no running merge of `range` installs anything further.
   void RestoreGenerations(const KeyRange& range);
+
+  // As AdvanceHorizon, but releases no frozen snapshot.
+  void RaiseHorizon(const Horizon& horizon);
+  // Raises the horizon of `range` to `end_stamp`, and keeps a snapshot for the readers that it
+  // passes. REQUIRES: the horizon of every key is lower, and every version below `end_stamp` is on
+  // disk.
+  void FreezeSnapshot(const KeyRange& range, Stamp end_stamp);
+  // Removes `range` from the frozen snapshots whose readers are all within `stamps`.
+  void ReleaseFrozenSnapshots(const KeyRange& range, StampInterval stamps);
 
   // Records a failed read of `range`, which started when GetDropCount() was `drop_count`.
   void AddDamage(const KeyRange& range, const Status& reason, uint64_t drop_count) {
@@ -113,6 +131,16 @@ class VersionStore {
   // REQUIRES: `min_read_stamp` is at least GetHorizon(range).
   RangeSnapshot TakeSnapshot(const KeyRange& range, Stamp min_read_stamp);
 
+  // As TakeSnapshot, but takes the keys that have a frozen snapshot for `stamp`, or a later one,
+  // from there. The result is no input for a merge. REQUIRES: FindReaderStamps(range, stamp) has
+  // `stamp`.
+  RangeSnapshot TakeReaderSnapshot(const KeyRange& range, Stamp stamp);
+  // Returns the first stamps from `min_stamp` on that one such snapshot serves. The last interval
+  // of a range ends at kMaxStamp and needs no frozen snapshot.
+  StampInterval FindReaderStamps(const KeyRange& range, Stamp min_stamp) const;
+  // Returns whether every key of `range` can be read at `stamp`.
+  bool IsReadable(const KeyRange& range, Stamp stamp) const;
+
   // Aborts unless every reader of `range` below `stamp` is past the horizon or has a generation.
   void CheckPurge(const KeyRange& range, Stamp stamp) const;
 
@@ -136,6 +164,7 @@ class VersionStore {
   RunMap runs_;
   Generations generations_;
   SetAsideRuns set_aside_runs_;
+  FrozenSnapshots frozen_snapshots_;
   RunId last_run_id_;
   std::set<RunId> open_run_ids_;
   RangeSet damaged_ranges_;
@@ -147,6 +176,7 @@ class VersionStore {
   TreeNodes nodes_;
   Stamp complete_stamp_ = 0;
   RangeSet incomplete_ranges_;
+  uint64_t spare_bytes_ = 0;
   bool has_space_for_generations_ = false;
   GenerationCounts generation_counts_;
   UncommittedEdits uncommitted_;

@@ -1,0 +1,112 @@
+#include "tree/storage/frozen_snapshots.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace buftree::tree {
+namespace {
+
+void AddRun(const Run& run, FrozenSnapshot& snapshot) {
+  ExtentList extents = run.Clip(snapshot.range).extents();
+  std::erase_if(extents, [&](const ExtentPtr& extent) {
+    return extent->summary().min_stamp >= snapshot.stamps.end;
+  });
+  if (!extents.empty()) snapshot.runs.emplace(snapshot.runs.size(), Run(extents));
+}
+
+auto ViewRuns(const std::vector<FrozenSnapshot>& snapshots) {
+  return snapshots | std::views::transform(&FrozenSnapshot::runs) | std::views::join |
+         std::views::values;
+}
+
+}  // namespace
+
+uint64_t FrozenSnapshot::GetBytes() const {
+  uint64_t bytes = 0;
+  for (const Run& run : runs | std::views::values) bytes += run.GetBytes();
+  return bytes;
+}
+
+FrozenSnapshot BuildFrozenSnapshot(const KeyRange& range, StampInterval stamps, const RunMap& runs,
+                                   const Generations& generations) {
+  FrozenSnapshot snapshot{range, stamps};
+  const GenerationView view = generations.BuildView(range, stamps.first, GetRun(runs, kLeafRunId));
+  AddRun(view.leaves, snapshot);
+  for (const Run& slice : view.slices) AddRun(slice, snapshot);
+  for (const auto& [id, run] : runs) {
+    if (id != kLeafRunId) AddRun(run, snapshot);
+  }
+  return snapshot;
+}
+
+ExtentList FrozenSnapshots::ApplyEdit(const RunEdit& edit, const RunMap& runs,
+                                      const Generations& generations) {
+  if (!edit.frozen_stamps.IsEmpty()) {
+    const auto get_end = [](const FrozenSnapshot& snapshot) { return snapshot.stamps.end; };
+    snapshots_.insert(std::ranges::upper_bound(snapshots_, edit.frozen_stamps.end, {}, get_end),
+                      BuildFrozenSnapshot(edit.range, edit.frozen_stamps, runs, generations));
+  }
+  ExtentList removed;
+  if (edit.released_stamps.IsEmpty()) return removed;
+  for (FrozenSnapshot& snapshot : std::exchange(snapshots_, {})) {
+    if (!snapshot.range.Overlaps(edit.range) || !edit.released_stamps.Contains(snapshot.stamps)) {
+      snapshots_.push_back(std::move(snapshot));
+      continue;
+    }
+    for (const Run& run : snapshot.runs | std::views::values) removed.append_range(run.extents());
+    for (const KeyRange& range : RangeSet(snapshot.range).Subtract(RangeSet(edit.range))) {
+      FrozenSnapshot& part = snapshots_.emplace_back(range, snapshot.stamps);
+      for (const Run& run : snapshot.runs | std::views::values) AddRun(run, part);
+    }
+  }
+  return removed;
+}
+
+std::vector<const FrozenSnapshot*> FrozenSnapshots::Select(const KeyRange& range,
+                                                           Stamp stamp) const {
+  std::vector<const FrozenSnapshot*> selected;
+  for (const FrozenSnapshot& snapshot : snapshots_) {
+    if (snapshot.stamps.end > stamp && snapshot.range.Overlaps(range)) {
+      selected.push_back(&snapshot);
+    }
+  }
+  return selected;
+}
+
+std::vector<ServedRange> FrozenSnapshots::DivideRange(const KeyRange& range, Stamp stamp) const {
+  std::vector<ServedRange> parts;
+  RangeSet remaining_ranges(range);
+  for (const FrozenSnapshot* snapshot : Select(range, stamp)) {
+    for (const KeyRange& part : remaining_ranges.Intersect(RangeSet(snapshot->range))) {
+      parts.push_back({part, snapshot});
+    }
+    remaining_ranges.Remove(snapshot->range);
+  }
+  for (const KeyRange& part : remaining_ranges) parts.push_back({part});
+  return parts;
+}
+
+uint64_t FrozenSnapshots::GetBytes() const {
+  uint64_t bytes = 0;
+  for (const FrozenSnapshot& snapshot : snapshots_) bytes += snapshot.GetBytes();
+  return bytes;
+}
+
+size_t FrozenSnapshots::GetIndexBytes() const {
+  size_t bytes = 0;
+  for (const Run& run : ViewRuns(snapshots_)) {
+    for (const ExtentPtr& extent : run.extents()) bytes += extent->GetIndexBytes();
+  }
+  return bytes;
+}
+
+ExtentPtr FrozenSnapshots::FindExtent(size_t index) const {
+  for (const Run& run : ViewRuns(snapshots_)) {
+    if (index < run.extents().size()) return run.extents()[index];
+    index -= run.extents().size();
+  }
+  return nullptr;
+}
+
+}  // namespace buftree::tree
