@@ -56,6 +56,31 @@ def test_operator_lists_and_releases_pins(
     assert _list_pins(client, id_table) == []
 
 
+def test_old_pins_read_frozen_snapshots_also_after_a_drain(private_cluster: LocalCluster) -> None:
+    cluster = private_cluster
+    cluster.start(3, "--hosts=3", "--history-retention=100ms", "--flush-interval=500ms")
+    row_count = 20_000
+    with buftree.connect(cluster.directory) as client:
+        bulk_data.create_table(client, "rows")
+        client.submit("rows", bulk_data.open_reader(range(0, 2 * row_count, 2)))
+        sequence = client.submit("rows", bulk_data.create_range_batch(0, 2 * row_count)).sequence
+        with client.open_export("rows") as export:
+            client.submit("rows", bulk_data.create_key_batch("delete", range(0, 2 * row_count, 2)))
+            client.submit("rows", bulk_data.open_reader(range(1, 2 * row_count, 2)))
+            cluster.wait_for_status(
+                lambda _: any(cluster.get_node_counters("frozen_snapshot_count"))
+            )
+            cluster.run("drain-node", 0)
+            for rows in (export.open_reader().read_all(), client.read_result("rows", sequence)):
+                bulk_data.assert_records_equal(rows, range(0, 2 * row_count, 2))
+            cluster.wait_for_status(
+                lambda _: any(cluster.get_node_counters("frozen_snapshot_read_count"))
+            )
+        client.release_pins(table="rows")
+        cluster.wait_for_status(lambda _: not any(cluster.get_node_counters("retained_bytes")))
+        bulk_data.assert_records_equal(read_export(client, "rows"), range(1, 2 * row_count, 2))
+
+
 def test_release_needs_an_existing_table_or_a_session(
     cluster: LocalCluster, client: buftree.Client
 ) -> None:

@@ -208,7 +208,8 @@ TEST_F(IsolationTest, ReleasedPinsFreeTheirVersionsAndFail) {
     return *CallGateway<uint64_t>(
         [=](Gateway& gateway) { return gateway.ReleasePins(table, session, std::nullopt); });
   };
-  EXPECT_GT(OverwriteTable(), 10 * kTableBytes);
+  EXPECT_LT(OverwriteTable(), 4 * kTableBytes);
+  EXPECT_GT(GetMaxCounter("retained_bytes"), 0);
   const Json pins = list_pins();
   ASSERT_EQ(pins.size(), 2);
   EXPECT_EQ(pins[0]["session"], "session");
@@ -223,6 +224,7 @@ TEST_F(IsolationTest, ReleasedPinsFreeTheirVersionsAndFail) {
   EXPECT_TRUE(list_pins().empty());
   RunFor(seconds(90));
   EXPECT_LT(GetMaxCounter("tree_disk_bytes"), 3 * kTableBytes);
+  EXPECT_EQ(GetMaxCounter("retained_bytes"), 0);
   const auto chunk = CallGateway<ExportChunk>(
       [&](Gateway& gateway) { return gateway.ReadExport(info.id, info.ranges.front()); });
   EXPECT_THAT(chunk.status().message(), HasSubstr("released by an operator"));

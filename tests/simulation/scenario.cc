@@ -109,6 +109,7 @@ class Scenario {
     }
     Start(ExportRepeatedly(clients_.front()));
     Start(CancelRepeatedly(clients_.back()));
+    Start(FetchResultsLate());
     if (side_table_count_ > 0) Start(UseSideTables());
     Start(CountLayoutChanges());
     cluster_.RunTask(injector_.Run(kFaultDuration));
@@ -209,6 +210,19 @@ class Scenario {
                                        : random_.GenerateDuration({}, milliseconds(300)));
       co_await Pause(random_.GenerateBool(0.9) ? milliseconds(300) : seconds(5));
     }
+  }
+
+  // Its pins last long enough for frozen snapshots, and for backfills of those.
+  Task<> FetchResultsLate() {
+    SimulatedClient& client = side_clients_.emplace_back(cluster_, history_, "late");
+    while (!is_stopping_) {
+      for (size_t count = random_.GenerateBetween(1, 3); count > 0 && !is_stopping_; --count) {
+        co_await client.SubmitBatches({generator_.GenerateBatch(100)});
+        co_await Pause(seconds(15));
+      }
+      co_await client.FetchResults();
+    }
+    while (client.HasOutstandingResults()) co_await client.FetchResults();
   }
 
   Task<> CancelRepeatedly(SimulatedClient& client) {

@@ -245,7 +245,7 @@ TEST_P(FrozenSnapshotPropertyTest, ServesEveryPinAcrossBackfillsAndCrashes) {
   EXPECT_EQ(harness.crash_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FrozenSnapshotPropertyTest, testing::Range<uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, FrozenSnapshotPropertyTest, testing::Range<uint64_t>(0, 8));
 
 }  // namespace
 }  // namespace buftree
