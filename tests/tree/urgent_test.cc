@@ -112,7 +112,9 @@ TEST_F(TreeUrgentTest, ManyRequestsKeepToTheirShareAndAdmitCheaperOnes) {
   const auto add_request = [&](int lookup_count) {
     std::string packed;
     for (int index = 0; index < lookup_count; ++index) {
-      AppendEntry({MakeKey(harness_.DrawBelow(kRecordCount)), {}, 0, EntryKind::kLookup}, packed);
+      // The key is absent, so the harness gets no row.
+      const std::string key = MakeKey(harness_.DrawBelow(kRecordCount)) + 'x';
+      AppendEntry({key, {}, harness_.next_stamp, EntryKind::kLookup}, packed);
     }
     return harness_.tree().AddUrgentQueries({.round = 1}, packed);
   };
