@@ -8,6 +8,7 @@
 
 #include "base/error_reason.h"
 #include "control/process_report.h"
+#include "control/proposal_samples.h"
 #include "control/recovery_transitions.h"
 
 namespace buftree {
@@ -18,23 +19,15 @@ constexpr Duration kFenceInterval = std::chrono::milliseconds(500);
 constexpr size_t kMinRoutedNodeCount = 256;
 constexpr int kThinnedSampleCount = 256;
 
-// Drops most dense samples once another batch has given their table its splitters.
-void ThinSamples(const ControlState& state, wire::Propose& proposal) {
-  const wire::CommitBatch& commit = proposal.command().client_request().commit_batch();
-  const wire::TableRecord* table = state.FindTable(commit.table_id());
-  if (!proposal.has_dense_samples() ||
-      (table != nullptr && table->committed_bytes() < CountUpdateBytes(commit.segments()))) {
-    return;
-  }
+// Only the updates of a small table need dense samples.
+void DropUnneededSamples(const ControlState& state, wire::Propose& proposal) {
+  if (!proposal.has_dense_samples()) return;
+  ThinSamples(proposal, /*selects_queries=*/true, kThinnedSampleCount);
+  const wire::TableRecord* table =
+      state.FindTable(proposal.command().client_request().commit_batch().table_id());
+  if (table != nullptr && state.IsSmall(*table)) return;
+  ThinSamples(proposal, /*selects_queries=*/false, kThinnedSampleCount);
   proposal.set_has_dense_samples(false);
-  for (auto* samples : {proposal.mutable_key_samples(), proposal.mutable_query_samples()}) {
-    const int stride = samples->size() / kThinnedSampleCount + 1;
-    int count = 0;
-    for (int index = stride / 2; index < samples->size(); index += stride) {
-      samples->SwapElements(count++, index);
-    }
-    samples->DeleteSubrange(count, samples->size() - count);
-  }
 }
 
 }  // namespace
@@ -132,7 +125,7 @@ Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
                                                  std::function<bool()> is_cancelled) {
   while (true) {
     const auto outcome = co_await Retry([&] {
-      ThinSamples(state(), proposal);
+      DropUnneededSamples(state(), proposal);
       return Propose(proposal);
     });
     if (!outcome.ok()) {

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/balancing/level_planner.h"
 #include "coordinator/placement_fixture.h"
@@ -104,7 +103,7 @@ TEST_F(LevellingTest, KeysThatAStripingHasReplacedAreNoExcess) {
   ApplyCommand(MakeLayoutChange({prefix + "100006", prefix + "100007"}, 8, 80, 1, chooser).value());
   SetBytes(2, 2, 2);
   SetBytes(3, 2, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(PlanMoves(), IsEmpty()), "PlanMoves");
+  EXPECT_THAT(PlanMoves(), IsEmpty());
   // A node that lacks bytes is still filled.
   SetBytes(7, 0.5, 1);
   EXPECT_THAT(PlanMoves(), testing::Contains(testing::Field(&Move::to, 7)));

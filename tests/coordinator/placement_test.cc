@@ -10,7 +10,6 @@
 #include <vector>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "coordinator/balancing/table_placer.h"
@@ -64,6 +63,12 @@ class PlacementTest : public PlacementFixture {
     std::ranges::generate(keys, [&] { return MakeZipfKey(table_id); });
     if (stride > 1) std::ranges::sort(keys);
     return MakeBatch(table_id, record_count, {std::from_range, keys | std::views::stride(stride)});
+  }
+
+  static wire::Propose SetBatchBytes(wire::Propose request, uint64_t byte_count) {
+    auto& commit = *request.mutable_command()->mutable_client_request()->mutable_commit_batch();
+    commit.mutable_segments(0)->set_packed_bytes(byte_count);
+    return request;
   }
 
   // Its samples are spread evenly over its records.
@@ -139,7 +144,7 @@ TEST_F(PlacementTest, EightNodesGetEqualShares) {
 TEST_F(PlacementTest, LargeClusterIsPlacedAccuratelyInManyEntries) {
   AddNodes(256, 16);
   const uint32_t table_id = AddTable();
-  EXPECT_GT(CommitBatch(MakeZipfBatch(table_id, 100'000, 3)), 8);
+  EXPECT_GT(CommitBatch(SetBatchBytes(MakeZipfBatch(table_id, 100'000, 3), 256 * kMiB)), 8);
   const Imbalance imbalance = RouteKeys(2000, [&] { return MakeZipfKey(table_id); });
   EXPECT_LT(imbalance.stored, 1.2);
   EXPECT_LT(imbalance.queried, 1.3);
@@ -189,8 +194,8 @@ TEST_F(PlacementTest, ThousandNodesArePlacedFromBatchesThatArriveDuringAPlacemen
   propose_batches(250);
   while (placer_.DelaysCommits(table_id)) ApplyNextEntry(std::chrono::milliseconds(50));
   const Imbalance imbalance = RouteKeys(1000, [&] { return MakeZipfKey(table_id, 100); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.stored, 1.2), "imbalance");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.queried, 1.3), "imbalance");
+  EXPECT_LT(imbalance.stored, 1.2);
+  EXPECT_LT(imbalance.queried, 1.3);
 }
 
 TEST_F(PlacementTest, TableOfSmallBatchesIsLevelForALaterFlood) {
@@ -199,8 +204,8 @@ TEST_F(PlacementTest, TableOfSmallBatchesIsLevelForALaterFlood) {
   for (int count = 0; count < 100; ++count) CommitBatch(MakeZipfBatch(table_id, 200));
   for (int count = 0; count < 8; ++count) CommitBatch(MakeSampledBatch(table_id, 100'000, 6000));
   const Imbalance imbalance = RouteKeys(10'000, [&] { return MakeZipfKey(table_id, 10); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.stored, 1.1), "imbalance");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance.queried, 1.15), "imbalance");
+  EXPECT_LT(imbalance.stored, 1.1);
+  EXPECT_LT(imbalance.queried, 1.15);
 }
 
 TEST_F(PlacementTest, TakeoverBeforeTheFinalPlacementOnlyPostponesIt) {
@@ -210,9 +215,7 @@ TEST_F(PlacementTest, TakeoverBeforeTheFinalPlacementOnlyPostponesIt) {
   AddCommittedBytes(table_id, 63 * kMiB);
   placer_.Reset();
   for (int count = 0; count < 40; ++count) CommitBatch(MakeSampledBatch(table_id, 20'000, 256));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LT(RouteKeys(10'000, [&] { return MakeZipfKey(table_id, 10); }).stored, 1.3),
-      "stored");
+  EXPECT_LT(RouteKeys(10'000, [&] { return MakeZipfKey(table_id, 10); }).stored, 1.3);
 }
 
 TEST_F(PlacementTest, SparselySampledBatchDoesNotThinTheOthers) {
@@ -222,17 +225,18 @@ TEST_F(PlacementTest, SparselySampledBatchDoesNotThinTheOthers) {
     placer_.AddBatch(MakeSampledBatch(table_id, 120'000, count == 1 ? 500 : 5000), now_);
   }
   while (placer_.DelaysCommits(table_id)) ApplyNextEntry(std::chrono::seconds(1));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LT(RouteKeys(4000, [&] { return MakeZipfKey(table_id, 100); }).stored, 1.15),
-      "stored");
+  EXPECT_LT(RouteKeys(4000, [&] { return MakeZipfKey(table_id, 100); }).stored, 1.15);
 }
 
 TEST_F(PlacementTest, PlacementFromFewSamplesIsRepeated) {
   AddNodes(256, 16);
   const uint32_t table_id = AddTable();
-  CommitBatch(MakeZipfBatch(table_id, 100'000, 12));
+  const auto commit_batch = [&] {
+    CommitBatch(SetBatchBytes(MakeZipfBatch(table_id, 100'000, 12), 32 * kMiB));
+  };
+  commit_batch();
   EXPECT_THAT(state_.GetLayout()->stripings(), testing::IsEmpty());
-  for (int count = 0; count < 7; ++count) CommitBatch(MakeZipfBatch(table_id, 100'000, 12));
+  for (int count = 0; count < 7; ++count) commit_batch();
   EXPECT_THAT(state_.GetLayout()->stripings(), testing::Not(testing::IsEmpty()));
   EXPECT_LT(RouteKeys(2000, [&] { return MakeZipfKey(table_id, 100); }).stored, 1.2);
 }

@@ -4,8 +4,6 @@
 #include <chrono>
 #include <ranges>
 
-#include <gtest/gtest-spi.h>
-
 #include "block/entry.h"
 #include "coordinator/balancing/move_planner.h"
 #include "simulation/cluster_fixture.h"
@@ -201,7 +199,7 @@ TEST_F(HotRangeTest, BurstLargerThanItsTableIsSpread) {
     ReadWholeTable();
     CheckRecordedHistory();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(imbalances, testing::Each(testing::Lt(1.2))), "imbalances");
+  EXPECT_THAT(imbalances, testing::Each(testing::Lt(1.2)));
 }
 
 TEST_F(HotRangeTest, LoadInKeyOrderIsStripedOnce) {
@@ -220,7 +218,7 @@ TEST_F(HotRangeTest, LoadInKeyOrderIsStripedOnce) {
   };
   submit_batches(7);
   submit_batches(40);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(GetStatus()["hot_ranges"], testing::SizeIs(1)), "hot_ranges");
+  EXPECT_THAT(GetStatus()["hot_ranges"], testing::SizeIs(1));
   ReadWholeTable();
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -67,18 +66,15 @@ TEST(FloodBalanceTest, ClientsStartTogether) {
 }
 
 TEST(FloodBalanceTest, OneClientStartsEarly) {
-  const double imbalance = MeasureFloodImbalance(TableStart::kUneven);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
+  EXPECT_LT(MeasureFloodImbalance(TableStart::kUneven), kMaxImbalance);
 }
 
 TEST(FloodBalanceTest, TableBeginsWithSmallBatches) {
-  const double imbalance = MeasureFloodImbalance(TableStart::kTrickle);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
+  EXPECT_LT(MeasureFloodImbalance(TableStart::kTrickle), kMaxImbalance);
 }
 
 TEST(FloodBalanceTest, TableIsLoadedInKeyOrder) {
-  const double imbalance = MeasureFloodImbalance(TableStart::kKeyOrder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
+  EXPECT_LT(MeasureFloodImbalance(TableStart::kKeyOrder), kMaxImbalance);
 }
 
 TEST(BurstBalanceTest, BurstIntoEmptyTable) {
@@ -86,13 +82,11 @@ TEST(BurstBalanceTest, BurstIntoEmptyTable) {
 }
 
 TEST(BurstBalanceTest, BurstIntoTableWithOneShard) {
-  const double imbalance = MeasureBurstImbalance(BurstTarget::kTinyTable);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
+  EXPECT_LT(MeasureBurstImbalance(BurstTarget::kTinyTable), kMaxImbalance);
 }
 
 TEST(BurstBalanceTest, BurstIntoOneRangeOfASmallerTable) {
-  const double imbalance = MeasureBurstImbalance(BurstTarget::kRange);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(imbalance, kMaxImbalance), "imbalance");
+  EXPECT_LT(MeasureBurstImbalance(BurstTarget::kRange), kMaxImbalance);
 }
 
 }  // namespace

@@ -57,12 +57,13 @@ double SumWeights(std::span<const KeySample> samples) {
                                 std::plus());
 }
 
-std::vector<KeySample> ResampleEvenly(std::span<const KeySample> samples, double weight) {
+std::vector<KeySample> MergeLightSamples(std::span<const KeySample> samples, double min_weight) {
   std::vector<KeySample> kept_samples;
-  double credit = weight / 2;
+  double credit = min_weight / 2;
   for (const KeySample& sample : samples) {
     credit += sample.weight;
-    if (credit < weight) continue;
+    if (credit < min_weight) continue;
+    const double weight = std::max(min_weight, sample.weight);
     credit -= weight;
     kept_samples.emplace_back(sample).weight = weight;
   }

@@ -19,6 +19,8 @@ struct KeySample {
   // The work that it stands for on one node, in packed bytes of updates.
   double weight = 0;
   bool is_query = false;
+  // Equal for the samples of one batch.
+  uint32_t batch_number = 0;
   // Increases with the time of arrival.
   double position = 0;
 };
@@ -30,9 +32,9 @@ double SumWeights(std::span<const KeySample> samples);
 
 inline size_t GetMemoryBytes(const KeySample& sample) { return sizeof sample + sample.key.size(); }
 
-// Returns samples of `weight` each that represent `samples`, in the same order.
-// REQUIRES: no sample is heavier than `weight`.
-std::vector<KeySample> ResampleEvenly(std::span<const KeySample> samples, double weight);
+// Returns samples that represent `samples`, in the same order. Those lighter than `min_weight` are
+// replaced by fewer of that weight.
+std::vector<KeySample> MergeLightSamples(std::span<const KeySample> samples, double min_weight);
 
 // Returns the number of stripes for an interval with `load_share` of all traffic.
 uint32_t ChooseStripeCount(double load_share, size_t node_count);

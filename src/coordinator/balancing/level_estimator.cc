@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -56,6 +57,21 @@ double EstimateMergeNoise(const wire::NodeUsage& usage) {
   return std::min(kMaxMergeNoise,
                   kMergeNoisePerBufferedByte * static_cast<double>(usage.buffered_bytes()) /
                       static_cast<double>(std::max<uint64_t>(usage.stored_bytes(), 1)));
+}
+
+// Returns the nodes with range shards that a striping has replaced, and will drop when it settles.
+std::set<NodeId> FindNodesWithFrozenKeys(const ControlState& state) {
+  std::set<NodeId> nodes;
+  for (const wire::LayoutChange& change : state.layout_changes) {
+    for (const Layout::Interval& interval :
+         state.settled_layout.SplitRange(FromWire(change.striping().range()))) {
+      if (interval.striping != nullptr) continue;
+      for (const size_t index : state.directory->FindShards(interval.range)) {
+        nodes.insert_range(GetLastingNodes(state.directory->GetShard(index)));
+      }
+    }
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -125,6 +141,10 @@ NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeL
           average - error - measurement.surplus_bytes / divisor,
           average + error + measurement.missing_bytes / divisor};
     }
+  }
+  for (const NodeId node : FindNodesWithFrozenKeys(state)) {
+    const auto level = levels.find(node);
+    if (level != levels.end()) level->second.stored.lower = level->second.queried.lower = 0;
   }
   return levels;
 }

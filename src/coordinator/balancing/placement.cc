@@ -1,8 +1,9 @@
 #include "coordinator/balancing/placement.h"
 
 #include <algorithm>
-#include <cstdlib>
+#include <cmath>
 #include <functional>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <span>
@@ -26,8 +27,8 @@ constexpr size_t kShardBudgetPerNode = 32;
 constexpr size_t kMinSamplesPerShard = 16;
 // A sixteenth of the samples is cut into smaller shards, which are assigned last and even the
 // totals.
-constexpr size_t kFineFractionDivisor = 16;
-constexpr size_t kFineSizeDivisor = 4;
+constexpr double kFineFractionDivisor = 16;
+constexpr double kFineSizeDivisor = 4;
 // A separator this much longer than the table's shortest one lies inside a key prefix, such as one
 // merchant. Keys within a prefix tend to grow at its right edge, so a cut there moves no load.
 constexpr size_t kPrefixSeparatorBytes = 6;
@@ -39,29 +40,45 @@ constexpr size_t kOverlapDivisor = 10;
 // has one replica for each node.
 constexpr double kSortedShardRounds = 2;
 constexpr size_t kMaxSortedShardCount = 2048;
+// A table is level if no node has more than this multiple of the mean.
+constexpr double kMaxLevelImbalance = 1.05;
 
 struct Piece {
   KeyRange range;
   std::span<const KeySample> samples;
+  double weight = 0;
   bool is_striped = false;
 };
 
 class SampleSplitter {
  public:
   // REQUIRES: `samples` is sorted and has no duplicates.
-  SampleSplitter(std::span<const KeySample> samples, size_t node_count, size_t shard_count,
+  SampleSplitter(std::span<const KeySample> samples, double node_weight, size_t shard_count,
                  bool may_stripe)
       : samples_(samples),
-        target_count_(std::max(kMinSamplesPerShard, samples.size() / shard_count)),
-        max_prefix_count_(static_cast<size_t>(kMaxPrefixLoad * static_cast<double>(samples.size()) /
-                                              static_cast<double>(node_count))),
-        may_stripe_(may_stripe) {}
+        max_prefix_weight_(kMaxPrefixLoad * node_weight),
+        may_stripe_(may_stripe) {
+    for (const KeySample& sample : samples) {
+      cumulative_weights_.push_back(cumulative_weights_.back() + sample.weight);
+    }
+    const double total_weight = cumulative_weights_.back();
+    target_weight_ = total_weight / static_cast<double>(std::clamp<size_t>(
+                                        samples.size() / kMinSamplesPerShard, 1, shard_count));
+  }
 
-  std::vector<Piece> SplitTable(const KeyRange& range) {
+  // Omits the ranges without a sample.
+  std::vector<Piece> SplitRanges(const RangeSet& ranges) {
     if (samples_.size() > 1) {
       shortest_size_ = FindShortestSeparator(samples_.front().key, samples_.back().key).size();
     }
-    SplitRange(range, 0, samples_.size());
+    const auto find_index = [this](const std::string& key) -> size_t {
+      return std::ranges::lower_bound(samples_, key, {}, &KeySample::key) - samples_.begin();
+    };
+    for (const KeyRange& range : ranges) {
+      const size_t begin = find_index(range.lower);
+      const size_t end = find_index(range.upper);
+      if (begin < end) SplitRange(range, begin, end);
+    }
     return std::move(pieces_);
   }
 
@@ -80,22 +97,24 @@ class SampleSplitter {
   // Returns the index of the first sample on the right: near the middle, and between two prefixes
   // if possible.
   size_t ChooseCut(size_t begin, size_t end) const {
+    const double middle = (cumulative_weights_[begin] + cumulative_weights_[end]) / 2;
     return std::ranges::min(std::views::iota(begin + 1, end), {}, [&](size_t index) {
-      return std::pair(IsInsidePrefix(index),
-                       std::abs(static_cast<ptrdiff_t>(2 * index - begin - end)));
+      return std::pair(IsInsidePrefix(index), std::abs(cumulative_weights_[index] - middle));
     });
   }
 
   void SplitRange(const KeyRange& range, size_t begin, size_t end) {
     const std::span samples = samples_.subspan(begin, end - begin);
-    const size_t divisor = end <= samples_.size() / kFineFractionDivisor ? kFineSizeDivisor : 1;
-    if (samples.size() <= target_count_ / divisor) {
-      pieces_.push_back({range, samples});
+    const double weight = cumulative_weights_[end] - cumulative_weights_[begin];
+    const bool is_fine =
+        cumulative_weights_[end] <= cumulative_weights_.back() / kFineFractionDivisor;
+    if (samples.size() == 1 || weight <= target_weight_ / (is_fine ? kFineSizeDivisor : 1)) {
+      pieces_.push_back({range, samples, weight});
       return;
     }
     const size_t cut = ChooseCut(begin, end);
-    if (IsInsidePrefix(cut) && (may_stripe_ || samples.size() <= max_prefix_count_)) {
-      pieces_.push_back({range, samples, samples.size() > max_prefix_count_});
+    if (IsInsidePrefix(cut) && (may_stripe_ || weight <= max_prefix_weight_)) {
+      pieces_.push_back({range, samples, weight, weight > max_prefix_weight_});
       return;
     }
     const std::string separator = GetSeparator(cut);
@@ -104,8 +123,10 @@ class SampleSplitter {
   }
 
   std::span<const KeySample> samples_;
-  size_t target_count_;
-  size_t max_prefix_count_;
+  // Element i is the weight of the first i samples.
+  std::vector<double> cumulative_weights_ = {0};
+  double target_weight_ = 0;
+  double max_prefix_weight_;
   bool may_stripe_;
   size_t shortest_size_ = 0;
   std::vector<Piece> pieces_;
@@ -139,32 +160,33 @@ bool IsInKeyOrder(std::span<const KeySample> samples) {
 
 std::vector<Piece> SplitEvenly(const KeyRange& range, std::span<const KeySample> samples,
                                size_t max_count) {
-  const size_t size = samples.size() / max_count + 1;
-  std::vector<Piece> pieces;
-  std::string lower = range.lower;
-  for (; samples.size() > size; samples = samples.subspan(size)) {
-    const std::string upper = FindShortestSeparator(samples[size - 1].key, samples[size].key);
-    pieces.push_back({{std::exchange(lower, upper), upper}, samples.first(size)});
+  const double target_weight = SumWeights(samples) / static_cast<double>(max_count);
+  std::vector<Piece> pieces = {{.range = range}};
+  for (size_t index = 0; index < samples.size(); ++index) {
+    if (pieces.back().weight > target_weight) {
+      const std::string bound = FindShortestSeparator(samples[index - 1].key, samples[index].key);
+      pieces.back().range.upper = bound;
+      pieces.push_back({.range = {bound, range.upper}});
+    }
+    pieces.back().weight += samples[index].weight;
   }
-  pieces.push_back({{lower, range.upper}, samples});
   return pieces;
 }
 
-std::vector<wire::Command> AssignPieces(std::span<const Piece> pieces, size_t sample_count,
+std::vector<wire::Command> AssignPieces(std::span<const Piece> pieces, double total_weight,
                                         ReplicaChooser& chooser) {
   std::vector<wire::Command> commands;
   for (const Piece& piece : pieces) {
-    const auto weight = static_cast<double>(piece.samples.size());
     if (piece.is_striped) {
       const uint32_t stripe_count =
-          ChooseStripeCount(weight / static_cast<double>(sample_count), chooser.node_count());
+          ChooseStripeCount(piece.weight / total_weight, chooser.node_count());
       auto command = MakeLayoutChange(piece.range, stripe_count, ChooseHashedBits(piece.samples),
-                                      weight, chooser);
+                                      piece.weight, chooser);
       if (!command) return {};
       commands.push_back(*std::move(command));
       continue;
     }
-    const auto nodes = chooser.ChooseReplicas(weight);
+    const auto nodes = chooser.ChooseReplicas(piece.weight);
     if (!nodes) return {};
     commands.push_back(MakeSetReplicas(piece.range, *nodes));
   }
@@ -174,6 +196,20 @@ std::vector<wire::Command> AssignPieces(std::span<const Piece> pieces, size_t sa
 
 }  // namespace
 
+double ComputeMaxNodeWeight(const ControlState& state, std::span<const KeySample> samples) {
+  const std::shared_ptr<const Layout> layout = state.GetLayout();
+  const Directory& directory = *state.directory;
+  std::map<NodeId, double> weights;
+  double max_weight = 0;
+  for (const KeySample& sample : samples) {
+    const size_t index = directory.FindShard(layout->GetStoredKey(sample.key));
+    for (const wire::Replica& replica : directory.GetShard(index).replicas()) {
+      max_weight = std::max(max_weight, weights[replica.node()] += sample.weight);
+    }
+  }
+  return max_weight;
+}
+
 std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLoads& loads,
                                          const CoordinatorOptions& options,
                                          const wire::TableRecord& table,
@@ -181,13 +217,16 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
   ReplicaChooser chooser(state, loads);
   const size_t node_count = chooser.node_count();
   const KeyRange table_range = GetTableRange(table.id());
+  RangeSet ranges;
   const std::shared_ptr<const Layout> layout = state.GetLayout();
-  const auto is_striped = [](const Layout::Interval& interval) { return interval.striping; };
-  // An empty table has stripings only from a placement that a takeover has interrupted.
-  if (node_count == 0 || (table.committed_bytes() != 0 &&
-                          std::ranges::any_of(layout->SplitRange(table_range), is_striped))) {
-    return {};
+  for (const Layout::Interval& interval : layout->SplitRange(table_range)) {
+    // An empty table has stripings only from a placement that a takeover has interrupted.
+    if (interval.striping == nullptr || table.committed_bytes() == 0) ranges.Add(interval.range);
   }
+  const bool has_striped_records = ranges != RangeSet(table_range);
+  const double table_weight = SumWeights(samples);
+  std::erase_if(samples, [&](const KeySample& sample) { return !ranges.Contains(sample.key); });
+  if (node_count == 0 || samples.empty() || (has_striped_records && is_provisional)) return {};
 
   const double byte_count = SumWeights(samples);
   const double round_count = byte_count / static_cast<double>(options.round_bytes_per_node);
@@ -198,9 +237,13 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
                           (table.committed_bytes() == 0 ? node_count : chooser.host_count()) >
                               state.cluster.replication_factor();
   const bool is_sorted_burst =
+      !has_striped_records &&
       round_count > static_cast<double>(options.round_window * node_count) && IsInKeyOrder(samples);
   std::ranges::sort(samples, {}, &KeySample::key);
   samples.erase(std::ranges::unique(samples, {}, &KeySample::key).begin(), samples.end());
+  // Of the distinct keys, striped ones included.
+  const double total_weight = table_weight * SumWeights(samples) / byte_count;
+  const double node_weight = total_weight / static_cast<double>(node_count);
 
   const size_t shard_count = ChooseShardCount(state, options, node_count, byte_count);
   if (shard_count < 2) return {};
@@ -212,14 +255,22 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
                                         kMaxSortedShardCount + shard_count);
     pieces = SplitEvenly(table_range, samples, std::max(shard_count, burst_count));
   } else {
-    pieces = SampleSplitter(samples, node_count, shard_count, may_stripe).SplitTable(table_range);
+    pieces = SampleSplitter(samples, node_weight, shard_count, may_stripe).SplitRanges(ranges);
+    if (!is_provisional && table.committed_bytes() != 0 &&
+        node_count > state.cluster.replication_factor() &&
+        std::ranges::none_of(pieces, &Piece::is_striped) &&
+        ComputeMaxNodeWeight(state, samples) <=
+            kMaxLevelImbalance * state.cluster.replication_factor() * SumWeights(samples) /
+                static_cast<double>(node_count)) {
+      return {};
+    }
     // Stripes load the nodes evenly only while nothing else is assigned.
     std::ranges::stable_sort(pieces, std::greater(), [](const Piece& piece) {
       return std::pair(piece.is_striped, piece.samples.size());
     });
   }
   if (pieces.size() < 2) return {};
-  return AssignPieces(pieces, samples.size(), chooser);
+  return AssignPieces(pieces, total_weight, chooser);
 }
 
 }  // namespace buftree

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "control/commands.pb.h"
@@ -11,12 +12,16 @@
 
 namespace buftree {
 
+// Returns the highest weight of `samples` that one node's replicas get, retiring ones included.
+double ComputeMaxNodeWeight(const ControlState& state, std::span<const KeySample> samples);
+
 // Cuts a table into shards at splitters from the `samples` of its updates, and assigns them so that
 // updates and queries that follow the samples load all nodes alike. A key prefix that would
 // overload a node is striped. Stripings come last, so that the rest is in place if only some
 // commands are applied. A large batch in key order gets small shards that rotate over the nodes.
-// A placement that `is_provisional` stripes nothing, because no later one could replace that.
-// REQUIRES: `samples` have equal weights, and are in order of arrival.
+// A placement that `is_provisional` stripes nothing, because no later one could replace that. A
+// final one leaves striped records where they are, and is empty if it would not improve the
+// balance. REQUIRES: `samples` are in order of arrival.
 std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLoads& loads,
                                          const CoordinatorOptions& options,
                                          const wire::TableRecord& table,

@@ -7,16 +7,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "block/entry.h"
 #include "coordinator/balancing/node_loads.h"
 #include "coordinator/balancing/placement.h"
 
 namespace buftree {
 namespace {
 
-// A batch with this many times the bytes of its table so far chooses the splitters by itself.
+// A batch with this many times the bytes of its table so far waits for a placement.
 constexpr uint64_t kOutgrowingFactor = 3;
-// A table is placed again once it has this many times the bytes and the samples of a placement that
-// had fewer than the sufficient number of samples.
+// A provisional placement from fewer than the sufficient number of samples is repeated once the
+// table has this many times the bytes and the samples.
 constexpr uint64_t kByteGrowthFactor = 8;
 constexpr double kSampleGrowthFactor = 4;
 constexpr size_t kMinSufficientSampleCount = 4096;
@@ -29,10 +30,16 @@ constexpr uint64_t kMinPlacedBytesDivisor = 8;
 constexpr size_t kTargetSamplesPerNode = 384;
 constexpr Duration kBatchTimeoutPerNode = std::chrono::milliseconds(1);
 constexpr Duration kCollectionTimeout = std::chrono::seconds(4);
+// A retiring replica first answers its queries, which takes a cycle of the sweep under a flood.
+constexpr Duration kRemovalTimeout = std::chrono::minutes(2);
+// Batches wait for that if they would give one node this multiple of its share.
+constexpr double kMaxRetiringLoad = 2;
 
 constexpr size_t kMinSampleBytes = 2 * kMiB;
 constexpr size_t kSampleBytesPerNode = 48 * kKiB;
 constexpr size_t kMaxSampleBytes = 48 * kMiB;
+// At the memory limit, the number of samples is divided by about this.
+constexpr double kThinningFactor = 1.5;
 // Keeps an entry below the store's limit, however long the keys are.
 constexpr size_t kMaxCommandBytesPerEntry = 128 * kKiB;
 
@@ -40,68 +47,88 @@ size_t CountShards(const wire::Command& command) {
   return std::max<size_t>(command.change_layout().striping().stripe_count(), 1);
 }
 
-}  // namespace
-
-void TablePlacer::Table::AddSample(KeySample sample) {
-  sample_bytes += GetMemoryBytes(sample);
-  total_weight += sample.weight;
-  max_weight = std::max(max_weight, sample.weight);
-  samples.push_back(std::move(sample));
+// Returns whether the table has a retiring replica whose removal no fault holds up.
+bool ExpectsReplicaRemoval(const ControlState& state, uint32_t table_id) {
+  const auto is_working = [&](const wire::Replica& replica) {
+    return state.IsUp(replica.node()) && !IsSuspended(replica) && !replica.is_damaged();
+  };
+  return std::ranges::any_of(state.directory->FindShards(GetTableRange(table_id)),
+                             [&](size_t index) {
+                               const auto& replicas = state.directory->GetShard(index).replicas();
+                               return std::ranges::any_of(replicas, &wire::Replica::is_retiring) &&
+                                      std::ranges::all_of(replicas, is_working);
+                             });
 }
 
-void TablePlacer::Table::ClearSamples() {
-  *this = {.placed_bytes = placed_bytes,
-           .placed_sample_count = placed_sample_count,
-           .use_number = use_number};
+}  // namespace
+
+void TablePlacer::SampleSet::AddSample(KeySample sample) {
+  memory_bytes += GetMemoryBytes(sample);
+  total_weight += sample.weight;
+  total_squared_weight += sample.weight * sample.weight;
+  elements.push_back(std::move(sample));
 }
 
 void TablePlacer::AddBatch(const wire::Propose& request, Time now) {
   const wire::CommitBatch& commit = request.command().client_request().commit_batch();
+  const uint32_t table_id = commit.table_id();
   const uint64_t batch_bytes = CountUpdateBytes(commit.segments());
-  const wire::TableRecord* record = state_.FindTable(commit.table_id());
-  if (record == nullptr || !state_.IsSmall(*record) || batch_bytes == 0 ||
-      std::ranges::contains(placements_, record->id(), &Placement::table_id)) {
+  const wire::TableRecord* record = state_.FindTable(table_id);
+  if (record == nullptr || batch_bytes == 0 ||
+      (!state_.IsSmall(*record) && !tables_.contains(table_id))) {
     return;
   }
-  const uint64_t min_bytes =
-      std::min<uint64_t>(options_.min_move_bytes, options_.round_bytes_per_node) /
-      kMinPlacedBytesDivisor;
-  const auto [entry, is_new] = tables_.try_emplace(record->id());
+  const auto [entry, is_new] = tables_.try_emplace(table_id);
   Table& table = entry->second;
-  if (is_new && record->committed_bytes() >= min_bytes) {
-    table.placed_bytes = record->committed_bytes();
+  if (is_new) {
+    table.byte_count = record->committed_bytes();
+    if (table.byte_count >= GetMinPlacedBytes()) table.placed_bytes = table.byte_count;
   }
-  table.use_number = ++use_count_;
-
-  const uint64_t byte_count = record->committed_bytes() + batch_bytes;
   const bool outgrows_table =
-      request.has_dense_samples() &&
+      request.has_dense_samples() && state_.IsSmall(*record) &&
       batch_bytes > kOutgrowingFactor * std::max(record->committed_bytes(), table.placed_bytes);
-  if (!collections_.contains(record->id())) {
-    if (outgrows_table || IsWellPlaced(table)) table.ClearSamples();
-    if (!outgrows_table && IsWellPlaced(table)) return;
-    if (outgrows_table && byte_count >= min_bytes) collections_[record->id()].start_time = now;
-  }
-  const auto collection = collections_.find(record->id());
-  if (collection != collections_.end()) {
-    // A few heavy samples would make the dense ones count for as little.
-    if (!request.has_dense_samples() ||
-        !collection->second.request_ids.insert(request.command().client_request().id()).second) {
-      return;
-    }
-    collection->second.last_batch_time = now;
-    collection->second.byte_count += batch_bytes;
-  }
+  if (table.has_final_placement && !outgrows_table) return;
+  if (!DelaysCommit(commit)) table.request_ids.clear();
+  if (!table.request_ids.insert(request.command().client_request().id()).second) return;
+
+  table.use_number = ++use_count_;
+  table.byte_count += batch_bytes;
   for (KeySample& sample : GetKeySamples(request)) {
-    if (!sample.is_query) table.AddSample(std::move(sample));
+    if (!sample.is_query) table.samples.AddSample(std::move(sample));
   }
-  if (collection != collections_.end()) {
-    FinishDueCollections(now);
-  } else if (byte_count >= std::max(min_bytes, kByteGrowthFactor * table.placed_bytes) &&
-             table.CountEffectiveSamples() >= kSampleGrowthFactor * table.placed_sample_count) {
-    PlaceTable(*record, table, byte_count, /*delays_commits=*/false);
+  if (collections_.contains(table_id) || NeedsFinalPlacement(table) ||
+      (outgrows_table && table.byte_count >= GetMinPlacedBytes())) {
+    collections_.try_emplace(table_id, Collection{.start_time = now})
+        .first->second.last_batch_time = now;
+    std::erase_if(placements_, [table_id](const Placement& placement) {
+      return placement.table_id == table_id;
+    });
+  } else if (NeedsProvisionalPlacement(table) &&
+             !std::ranges::contains(placements_, table_id, &Placement::table_id)) {
+    PlaceTable(*record, table, /*delays_commits=*/false);
   }
-  LimitMemory(table);
+  LimitMemory(table, now);
+}
+
+bool TablePlacer::NeedsFinalPlacement(const Table& table) const {
+  wire::TableRecord grown_record;
+  grown_record.set_committed_bytes(table.byte_count);
+  if (state_.IsSmall(grown_record) &&
+      table.byte_count < options_.round_bytes_per_node * state_.nodes.size()) {
+    return false;
+  }
+  // A takeover loses the samples, which postpones the placement.
+  const double unsampled_bytes = static_cast<double>(table.byte_count) - table.samples.total_weight;
+  return table.has_final_placement ||
+         table.samples.CountEffectiveSamples() >= GetSufficientSampleCount() ||
+         kByteGrowthFactor * unsampled_bytes <= static_cast<double>(table.byte_count);
+}
+
+bool TablePlacer::NeedsProvisionalPlacement(const Table& table) const {
+  return table.placed_sample_count < GetSufficientSampleCount() &&
+         table.byte_count >=
+             std::max(GetMinPlacedBytes(), kByteGrowthFactor * table.placed_bytes) &&
+         table.samples.CountEffectiveSamples() >= kSampleGrowthFactor * table.placed_sample_count;
 }
 
 void TablePlacer::FinishDueCollections(Time now) {
@@ -110,72 +137,78 @@ void TablePlacer::FinishDueCollections(Time now) {
       std::max(kMinSufficientSampleCount, kTargetSamplesPerNode * node_count);
   for (auto next = collections_.begin(); next != collections_.end();) {
     const auto& [table_id, collection] = *next++;
-    const Table& table = tables_.at(table_id);
-    if (table.CountEffectiveSamples() >= static_cast<double>(target_count) ||
-        table.sample_bytes > GetMaxSampleBytes() ||
+    const SampleSet& samples = tables_.at(table_id).samples;
+    if (samples.CountEffectiveSamples() >= static_cast<double>(target_count) ||
+        samples.has_reached_memory_limit ||
         now - collection.last_batch_time >= kBatchTimeoutPerNode * node_count ||
         now - collection.start_time >= kCollectionTimeout) {
-      FinishCollection(table_id);
+      FinishCollection(table_id, now);
     }
   }
 }
 
-void TablePlacer::FinishCollection(uint32_t table_id) {
-  const uint64_t byte_count = collections_.extract(table_id).mapped().byte_count;
-  if (const wire::TableRecord* record = state_.FindTable(table_id)) {
-    PlaceTable(*record, tables_.at(table_id), record->committed_bytes() + byte_count,
-               /*delays_commits=*/true);
+void TablePlacer::FinishCollection(uint32_t table_id, Time now) {
+  collections_.erase(table_id);
+  const wire::TableRecord* record = state_.FindTable(table_id);
+  if (record == nullptr) return;
+  Table& table = tables_.at(table_id);
+  const double node_weight = table.samples.total_weight * state_.cluster.replication_factor() /
+                             static_cast<double>(state_.nodes.size());
+  const auto window_bytes =
+      static_cast<double>(options_.round_window * options_.round_bytes_per_node);
+  if (record->committed_bytes() != 0 &&
+      ComputeMaxNodeWeight(state_, table.samples.elements) >
+          std::max(window_bytes, kMaxRetiringLoad * node_weight)) {
+    removal_deadlines_[table_id] = now + kRemovalTimeout;
   }
+  PlaceTable(*record, table, /*delays_commits=*/true);
 }
 
-void TablePlacer::PlaceTable(const wire::TableRecord& record, Table& table, uint64_t byte_count,
-                             bool delays_commits) {
-  table.placed_bytes = byte_count;
-  table.placed_sample_count = table.CountEffectiveSamples();
-  std::vector<KeySample> samples = ResampleEvenly(table.samples, table.max_weight);
-  if (IsWellPlaced(table)) table.ClearSamples();
-  // Only a small table is placed again.
-  wire::TableRecord grown_record;
-  grown_record.set_committed_bytes(kByteGrowthFactor * byte_count);
-  const bool is_provisional = samples.size() < kSufficientSamplesPerNode * state_.nodes.size() &&
-                              state_.IsSmall(grown_record);
+void TablePlacer::PlaceTable(const wire::TableRecord& record, Table& table, bool delays_commits) {
+  table.has_final_placement = NeedsFinalPlacement(table);
+  table.placed_bytes = table.byte_count;
+  table.placed_sample_count = table.samples.CountEffectiveSamples();
+  SampleSet samples = table.has_final_placement ? std::exchange(table.samples, {}) : table.samples;
   std::vector<wire::Command> commands =
       PlanPlacement(state_, ComputeNodeLoads(state_, monitor_), options_, record,
-                    std::move(samples), is_provisional);
+                    std::move(samples.elements), !table.has_final_placement);
   if (commands.empty()) return;
-  spdlog::info("placing table {} with {} commands, from {:.0f} samples of {} bytes", record.name(),
-               commands.size(), table.placed_sample_count, byte_count);
+  spdlog::info("placing table {}{} with {} commands, from {:.0f} samples of {} bytes",
+               record.name(), table.has_final_placement ? "" : " provisionally", commands.size(),
+               table.placed_sample_count, table.byte_count);
   placements_.push_back(
       {record.id(), delays_commits, {std::from_range, commands | std::views::as_rvalue}});
 }
 
-size_t TablePlacer::GetMaxSampleBytes() const {
-  return kMinSampleBytes + std::min(kSampleBytesPerNode * state_.nodes.size(), kMaxSampleBytes);
+uint64_t TablePlacer::GetMinPlacedBytes() const {
+  return std::min<uint64_t>(options_.min_move_bytes, options_.round_bytes_per_node) /
+         kMinPlacedBytesDivisor;
 }
 
-bool TablePlacer::IsWellPlaced(const Table& table) const {
-  return table.placed_sample_count >=
-         static_cast<double>(
-             std::max(kMinSufficientSampleCount, kSufficientSamplesPerNode * state_.nodes.size()));
+double TablePlacer::GetSufficientSampleCount() const {
+  return static_cast<double>(
+      std::max(kMinSufficientSampleCount, kSufficientSamplesPerNode * state_.nodes.size()));
 }
 
-void TablePlacer::LimitMemory(Table& current_table) {
-  const size_t max_bytes = GetMaxSampleBytes();
-  if (current_table.sample_bytes > max_bytes) {
-    std::vector<KeySample> samples =
-        ResampleEvenly(current_table.samples, 2 * current_table.max_weight);
-    current_table.ClearSamples();
-    for (KeySample& sample : samples) current_table.AddSample(std::move(sample));
+void TablePlacer::LimitMemory(Table& current_table, Time now) {
+  const size_t max_bytes =
+      kMinSampleBytes + std::min(kSampleBytesPerNode * state_.nodes.size(), kMaxSampleBytes);
+  for (SampleSet& samples = current_table.samples; samples.memory_bytes > max_bytes;) {
+    std::vector<KeySample> kept_samples =
+        MergeLightSamples(samples.elements, kThinningFactor * samples.total_weight /
+                                                static_cast<double>(samples.elements.size()));
+    samples = {.has_reached_memory_limit = true};
+    for (KeySample& sample : kept_samples) samples.AddSample(std::move(sample));
   }
   size_t byte_count = 0;
   for (const Table& table : std::views::values(tables_)) {
-    byte_count += sizeof table + table.sample_bytes;
+    byte_count += sizeof table + table.samples.memory_bytes;
   }
   while (byte_count > max_bytes && tables_.size() > 1) {
     const auto oldest = std::ranges::min_element(
         tables_, {}, [](const auto& entry) { return entry.second.use_number; });
-    byte_count -= sizeof(Table) + oldest->second.sample_bytes;
-    if (collections_.contains(oldest->first)) FinishCollection(oldest->first);
+    byte_count -= sizeof(Table) + oldest->second.samples.memory_bytes;
+    if (collections_.contains(oldest->first)) FinishCollection(oldest->first, now);
     tables_.erase(oldest);
   }
 }
@@ -187,18 +220,30 @@ bool TablePlacer::DelaysCommits(uint32_t table_id) const {
          });
 }
 
+bool TablePlacer::DelaysCommit(const wire::CommitBatch& commit) const {
+  return DelaysCommits(commit.table_id()) ||
+         (removal_deadlines_.contains(commit.table_id()) &&
+          CountUpdateBytes(commit.segments()) >= GetMinPlacedBytes());
+}
+
 void TablePlacer::AddCommands(wire::ControlEntry& entry, Time now) {
+  std::erase_if(placements_, [](const Placement& placement) { return placement.commands.empty(); });
   FinishDueCollections(now);
+  std::erase_if(removal_deadlines_, [&](const auto& element) {
+    const auto& [table_id, deadline] = element;
+    return !DelaysCommits(table_id) &&
+           (now >= deadline || !ExpectsReplicaRemoval(state_, table_id));
+  });
   size_t shard_count = 0;
   size_t byte_count = 0;
-  while (!placements_.empty() && shard_count < kShardsPerEntry &&
-         byte_count < kMaxCommandBytesPerEntry) {
-    std::deque<wire::Command>& commands = placements_.front().commands;
-    shard_count += CountShards(commands.front());
-    byte_count += commands.front().ByteSizeLong();
-    *entry.add_commands() = std::move(commands.front());
-    commands.pop_front();
-    if (commands.empty()) placements_.pop_front();
+  for (Placement& placement : placements_) {
+    std::deque<wire::Command>& commands = placement.commands;
+    for (; !commands.empty(); commands.pop_front()) {
+      if (shard_count >= kShardsPerEntry || byte_count >= kMaxCommandBytesPerEntry) return;
+      shard_count += CountShards(commands.front());
+      byte_count += commands.front().ByteSizeLong();
+      *entry.add_commands() = std::move(commands.front());
+    }
   }
 }
 
@@ -206,6 +251,7 @@ void TablePlacer::Reset() {
   tables_.clear();
   collections_.clear();
   placements_.clear();
+  removal_deadlines_.clear();
 }
 
 }  // namespace buftree

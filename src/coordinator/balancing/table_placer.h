@@ -28,11 +28,14 @@ class TablePlacer {
   // Takes the samples of a batch that is proposed, also repeatedly.
   void AddBatch(const wire::Propose& request, Time now);
 
-  // Returns whether the table's batches must wait for further samples, or for commands that are in
-  // no entry yet.
+  // Returns whether all batches of the table must wait for further samples, or for commands that
+  // have not been applied yet.
   bool DelaysCommits(uint32_t table_id) const;
+  // A large batch also waits for the removal of replaced replicas that it would overload.
+  bool DelaysCommit(const wire::CommitBatch& commit) const;
 
   // Appends the next commands, which change about kShardsPerEntry shards at most.
+  // REQUIRES: the previous entry has been applied.
   void AddCommands(wire::ControlEntry& entry, Time now);
 
   // Forgets everything, because another coordinator may have been active.
@@ -41,45 +44,57 @@ class TablePlacer {
   static constexpr size_t kShardsPerEntry = 256;
 
  private:
+  struct SampleSet {
+    // In order of arrival.
+    std::vector<KeySample> elements;
+    size_t memory_bytes = 0;
+    double total_weight = 0;
+    double total_squared_weight = 0;
+    bool has_reached_memory_limit = false;
+
+    void AddSample(KeySample sample);
+    // Returns the number of samples of equal weight that would have the same variance.
+    double CountEffectiveSamples() const {
+      return total_weight > 0 ? total_weight * total_weight / total_squared_weight : 0;
+    }
+  };
+
   struct Table {
+    // Committed or proposed.
+    uint64_t byte_count = 0;
+    // The batches that are counted, and wait for a placement.
+    std::set<uint64_t> request_ids;
     // What the latest placement was chosen from.
     uint64_t placed_bytes = 0;
     double placed_sample_count = 0;
-    // Of the updates since the latest batch that outgrew the table, in order of arrival.
-    std::vector<KeySample> samples;
-    size_t sample_bytes = 0;
-    double total_weight = 0;
-    double max_weight = 0;
+    bool has_final_placement = false;
+    // Of the updates.
+    SampleSet samples;
     uint64_t use_number = 0;
-
-    void AddSample(KeySample sample);
-    void ClearSamples();
-    // Returns the number of samples of equal weight that `samples` amounts to.
-    double CountEffectiveSamples() const { return max_weight > 0 ? total_weight / max_weight : 0; }
   };
 
   // The batches that wait for a placement from the samples of them all.
   struct Collection {
     Time start_time{};
     Time last_batch_time{};
-    std::set<uint64_t> request_ids;
-    uint64_t byte_count = 0;
   };
 
   struct Placement {
     uint32_t table_id = 0;
     bool delays_commits = false;
+    // Those that are in no entry yet.
     std::deque<wire::Command> commands;
   };
 
-  void PlaceTable(const wire::TableRecord& record, Table& table, uint64_t byte_count,
-                  bool delays_commits);
+  bool NeedsFinalPlacement(const Table& table) const;
+  bool NeedsProvisionalPlacement(const Table& table) const;
+  void PlaceTable(const wire::TableRecord& record, Table& table, bool delays_commits);
   // Ends the collections that have enough samples or have waited long enough.
   void FinishDueCollections(Time now);
-  void FinishCollection(uint32_t table_id);
-  size_t GetMaxSampleBytes() const;
-  bool IsWellPlaced(const Table& table) const;
-  void LimitMemory(Table& current_table);
+  void FinishCollection(uint32_t table_id, Time now);
+  uint64_t GetMinPlacedBytes() const;
+  double GetSufficientSampleCount() const;
+  void LimitMemory(Table& current_table, Time now);
 
   const ControlState& state_;
   const ProcessMonitor& monitor_;
@@ -88,6 +103,8 @@ class TablePlacer {
   uint64_t use_count_ = 0;
   std::map<uint32_t, Collection> collections_;
   std::deque<Placement> placements_;
+  // By table: until when large batches wait for the removal of its retiring replicas.
+  std::map<uint32_t, Time> removal_deadlines_;
 };
 
 }  // namespace buftree

@@ -26,8 +26,8 @@ constexpr Duration kCoolingInterval = milliseconds(1000);
 // After this long, the horizon is probably held by an abandoned export or result, which expires
 // only after 10 minutes or an hour.
 constexpr Duration kHorizonStallTimeout = std::chrono::seconds(30);
-// Commits wait for a measurement.
-constexpr CallTimeouts kMeasureTimeouts = {milliseconds(100), milliseconds(300)};
+// Commits wait for a measurement. Without one, a burst goes to the old replicas.
+constexpr CallTimeouts kMeasureTimeouts = {milliseconds(100), milliseconds(1000)};
 // A range is striped once the excess that it has caused is this fraction of the bytes to copy.
 constexpr double kCopyBytesPerExcessByte = 16;
 // Results wait for the copy, so no node's part of it exceeds this many rounds' bytes. Unstriping
@@ -37,9 +37,10 @@ constexpr uint64_t kUnstripingRounds = 16;
 // Scattering copies while the old owners still take the traffic, which only works up to this
 // multiple of a node's share.
 constexpr double kMaxScatteredLoad = 6;
-// A burst ends, so its old owners can take more.
-constexpr double kMaxScatteredBurstLoad = 24;
-constexpr double kTableBytesPerBurstByte = 4;
+// This share of the traffic in one shard is a table that has outgrown its placement. Stripes would
+// hash most of that table, so its old owners take more.
+constexpr double kOutgrownShare = 0.6;
+constexpr double kMaxScatteredOutgrownLoad = 24;
 // Beyond this many stripes, the striping with the least traffic is removed although it is warm.
 constexpr size_t kMaxStripesPerNode = 24;
 constexpr size_t kMinStripeLimit = 512;
@@ -88,16 +89,18 @@ Task<> TrafficBalancer::HandleOverloads() {
     std::vector<Task<>> spreads;
     std::vector<Task<>> moves;
     for (const TrafficMonitor::Overload& overload : overloads) {
-      std::optional<HotRange> hot_range;
-      if (overload.is_severe) hot_range = planner.FindHotRange(overload);
-      if (hot_range) {
-        if (hot_range->node_weight < cooling_bytes / kHotRangeDivisor) continue;
-        const KeyRange range = hot_range->range;
-        if (hot_ranges.Overlaps(range.lower, range.upper)) continue;
-        hot_ranges.Add(range);
-        spreads.push_back(SpreadRange(*std::move(hot_range), overload));
-      } else if (may_move && move_credit > 0 &&
-                 overload.excess >= cooling_bytes / kMovedExcessDivisor) {
+      std::vector<HotRange> node_ranges;
+      if (overload.is_severe) node_ranges = planner.FindHotRanges(overload);
+      for (HotRange& hot_range : node_ranges) {
+        if (hot_range.node_weight < cooling_bytes / kHotRangeDivisor ||
+            hot_ranges.Overlaps(hot_range.range.lower, hot_range.range.upper)) {
+          continue;
+        }
+        hot_ranges.Add(hot_range.range);
+        spreads.push_back(SpreadRange(std::move(hot_range), overload));
+      }
+      if (node_ranges.empty() && may_move && move_credit > 0 &&
+          overload.excess >= cooling_bytes / kMovedExcessDivisor) {
         --move_credit;
         std::optional<Move> move = planner.PlanTrafficMove(overload.node, loads);
         if (!move) continue;
@@ -121,25 +124,26 @@ bool TrafficBalancer::CanChangeLayout() const {
          state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
 }
 
-bool TrafficBalancer::PrefersStriping(const HotRange& hot_range, double excess) const {
+bool TrafficBalancer::IsBurst(const HotRange& hot_range) const {
+  return hot_range.max_batch_weight >=
+         static_cast<double>(options_.cooling_bytes_per_node) / kHotRangeDivisor;
+}
+
+bool TrafficBalancer::PrefersStriping(const HotRange& hot_range) const {
   if (options_.hot_range_policy != HotRangePolicy::kMixed) {
     return AllowsStriping(options_.hot_range_policy);
   }
-  const double load = hot_range.load_share * static_cast<double>(state_.nodes.size());
-  if (hot_range.striping || hot_range.is_moving) return true;
-  if (hot_range.load_share < 0.6) return load > kMaxScatteredLoad;
-  // Most of the traffic in one shard is a table that has outgrown its placement, unless the table
-  // is far larger than that traffic. Then it is a burst.
-  const wire::TableRecord* table = state_.FindTable(GetTableId(hot_range.range.lower));
-  return load > kMaxScatteredBurstLoad && table != nullptr &&
-         static_cast<double>(table->committed_bytes()) > kTableBytesPerBurstByte * excess;
+  // After a scattering, the old replicas would still apply all of a burst.
+  if (hot_range.striping || hot_range.is_moving || IsBurst(hot_range)) return true;
+  return hot_range.load_share * static_cast<double>(state_.nodes.size()) >
+         (hot_range.load_share < kOutgrownShare ? kMaxScatteredLoad : kMaxScatteredOutgrownLoad);
 }
 
 Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload) {
   const auto max_bytes =
       static_cast<double>(GetMaxCopyBytes(state_, kMaxCopyRounds * options_.round_bytes_per_node));
   const double byte_limit = std::min(kCopyBytesPerExcessByte * overload.excess, max_bytes);
-  bool stripes = PrefersStriping(hot_range, overload.excess) && CanChangeLayout();
+  bool stripes = PrefersStriping(hot_range) && CanChangeLayout();
   if (stripes) {
     const auto limited =
         co_await LimitRange(hot_range.stored_range, static_cast<uint64_t>(byte_limit));

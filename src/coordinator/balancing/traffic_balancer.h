@@ -37,7 +37,9 @@ class TrafficBalancer {
   Task<> UnstripeRanges();
   Task<> SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload);
   bool CanChangeLayout() const;
-  bool PrefersStriping(const HotRange& hot_range, double excess) const;
+  // Returns whether one batch alone makes the range worth spreading.
+  bool IsBurst(const HotRange& hot_range) const;
+  bool PrefersStriping(const HotRange& hot_range) const;
   // Considers stripings whose change has not settled only if `is_horizon_stalled`.
   std::optional<wire::Striping> ChooseColdStriping(bool is_horizon_stalled) const;
   // Returns the start of `stored_range` that has about `byte_count` bytes on a replica, or all of

@@ -57,6 +57,7 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
   double position = position_;
   for (size_t index = 0; index < samples.size(); ++index) {
     KeySample& sample = samples[index];
+    sample.batch_number = batch_count_;
     sample.position = position;
     const wire::Shard& shard =
         directory.GetShard(directory.FindShard(layout->GetStoredKey(sample.key)));
@@ -76,6 +77,7 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
 
   for (const auto& [node, weight] : weights) AddWeight(node, weight, position, now);
   position_ = position;
+  ++batch_count_;
   for (const auto& [node, weight] : weights) {
     has_severe_overload_ |= IsOverloaded(nodes_.at(node)) && IsSevere(node);
   }

@@ -83,6 +83,7 @@ class TrafficMonitor {
   const CoordinatorOptions& options_;
   double total_capacity_ = 1;
   double position_ = 0;
+  uint32_t batch_count_ = 0;
   std::map<NodeId, Node> nodes_;
   std::deque<KeySample> samples_;
   size_t sample_bytes_ = 0;

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "block/entry.h"
+#include "record/key_codec.h"
 
 namespace buftree {
 namespace {
@@ -18,30 +19,52 @@ constexpr double kOldestFraction = 0.25;
 // A range is moving if this fraction of its newer samples lies beyond all the older ones.
 constexpr double kMovingFraction = 0.08;
 constexpr ptrdiff_t kMinPrefixStepBytes = 3;
+// The neighbours at each end of a hot range leave its node at most this fraction of its fair share.
+constexpr double kMaxNeighbourLoad = 0.25;
 // Smaller moves are not worth a shard.
 constexpr double kMinMovedLevel = 0.03;
 
-// Removes the neighbours of a hot key prefix from both ends of `hot_range`. They share far fewer
-// bytes with the median key than the prefix's own keys do. A short separator at that step leaves
-// the keys that the prefix is yet to get inside the range.
-void TrimRange(HotRange& hot_range) {
+// Returns the prefix of `median_key` that separates the hot keys from their neighbours at one end
+// of a range. Those share far fewer bytes with `median_key`. The prefix is short, so that it
+// includes the keys that are yet to come. `samples` begins at that end, and `bound`, if set, counts
+// as a neighbour before them.
+std::optional<std::string> FindHotPrefix(const std::ranges::sized_range auto& samples,
+                                         const std::string& median_key, const std::string* bound,
+                                         double max_neighbour_weight) {
+  const auto count_shared_bytes = [&](const std::string& key) {
+    return std::ranges::mismatch(key, median_key).in1 - key.begin();
+  };
+  std::optional<std::string> prefix;
+  ptrdiff_t min_step = kMinPrefixStepBytes;
+  ptrdiff_t outer_size = count_shared_bytes(bound != nullptr ? *bound : samples.front().key);
+  for (const KeySample& sample : samples | std::views::take(samples.size() / 3)) {
+    const ptrdiff_t size = count_shared_bytes(sample.key);
+    if (size - outer_size >= min_step) {
+      min_step = size - outer_size + 1;
+      prefix = median_key.substr(0, outer_size + kMinPrefixStepBytes - 1);
+    }
+    outer_size = size;
+    max_neighbour_weight -= sample.weight;
+    if (max_neighbour_weight < 0) break;
+  }
+  return prefix;
+}
+
+// Removes the neighbours of a hot key prefix from both ends of `hot_range`.
+void TrimRange(HotRange& hot_range, double max_neighbour_weight) {
   std::vector<KeySample>& samples = hot_range.samples;
   KeyRange& range = hot_range.range;
-  const size_t count = samples.size();
-  const auto count_shared_bytes = [&](size_t index) {
-    const std::string& key = samples[index].key;
-    return std::ranges::mismatch(key, samples[count / 2].key).in1 - key.begin();
-  };
-  const auto get_step = [&](size_t index) {
-    return std::abs(count_shared_bytes(index) - count_shared_bytes(index - 1));
-  };
-  const auto trim_bound = [&](size_t first_index, size_t end_index, std::string& bound) {
-    const size_t index = std::ranges::max(std::views::iota(first_index, end_index), {}, get_step);
-    if (get_step(index) < kMinPrefixStepBytes) return;
-    bound = FindShortestSeparator(samples[index - 1].key, samples[index].key);
-  };
-  trim_bound(1, count / 3, range.lower);
-  trim_bound(count - count / 3, count, range.upper);
+  const std::string& median_key = samples[samples.size() / 2].key;
+  // Each remainder of a striping keeps all its stripes, so only sampled neighbours justify one.
+  const bool is_striped = hot_range.striping.has_value();
+  if (auto prefix = FindHotPrefix(samples, median_key, is_striped ? nullptr : &range.lower,
+                                  max_neighbour_weight)) {
+    range.lower = *std::move(prefix);
+  }
+  if (auto prefix = FindHotPrefix(samples | std::views::reverse, median_key,
+                                  is_striped ? nullptr : &range.upper, max_neighbour_weight)) {
+    range.upper = std::min(range.upper, GetPrefixEnd(*std::move(prefix)));
+  }
   std::erase_if(samples, [&](const KeySample& sample) { return !range.Contains(sample.key); });
 }
 
@@ -73,44 +96,58 @@ TrafficPlanner::TrafficPlanner(const ControlState& state, TrafficMonitor& monito
   }
 }
 
-std::optional<HotRange> TrafficPlanner::FindHotRange(
+std::vector<HotRange> TrafficPlanner::FindHotRanges(
     const TrafficMonitor::Overload& overload) const {
   const auto node_samples = samples_by_node_.find(overload.node);
-  if (node_samples == samples_by_node_.end()) return std::nullopt;
+  if (node_samples == samples_by_node_.end()) return {};
   const double onset = std::max(overload.onset_position, samples_.front().sample->position);
   const double total_weight = monitor_.position() - onset;
+  const double fair_share = monitor_.GetFairShare(overload.node);
 
-  std::map<size_t, double> shard_weights;
-  const RoutedSample* heaviest = nullptr;
-  double heaviest_weight = 0;
+  struct ShardTraffic {
+    const RoutedSample* member = nullptr;
+    double weight = 0;
+    double oldest_weight = 0;
+  };
+  std::map<size_t, ShardTraffic> traffic_by_shard;
   for (const RoutedSample* routed : node_samples->second) {
-    if (routed->sample->position < onset) continue;
-    const double weight = shard_weights[routed->shard_index] += routed->sample->weight;
-    if (weight > heaviest_weight) std::tie(heaviest, heaviest_weight) = std::pair(routed, weight);
+    const KeySample& sample = *routed->sample;
+    if (sample.position < onset) continue;
+    ShardTraffic& traffic = traffic_by_shard[routed->shard_index];
+    traffic.member = routed;
+    traffic.weight += sample.weight;
+    if (sample.position <= onset + kOldestFraction * total_weight) {
+      traffic.oldest_weight += sample.weight;
+    }
   }
-  if (heaviest == nullptr ||
-      heaviest_weight < kHotLoad * monitor_.GetFairShare(overload.node) * total_weight) {
-    return std::nullopt;
+  std::vector<HotRange> hot_ranges;
+  for (const ShardTraffic& traffic : std::views::values(traffic_by_shard)) {
+    if (traffic.weight < kHotLoad * fair_share * total_weight) continue;
+    std::optional<HotRange> hot_range = DescribeHotRange(*traffic.member, onset, fair_share);
+    if (!hot_range) continue;
+    // The traffic from the overload's onset to the first sample is taken to be like that of the
+    // oldest samples.
+    hot_range->node_weight = traffic.weight + traffic.oldest_weight *
+                                                  (onset - overload.onset_position) /
+                                                  (kOldestFraction * total_weight);
+    hot_ranges.push_back(*std::move(hot_range));
   }
+  return hot_ranges;
+}
 
+std::optional<HotRange> TrafficPlanner::DescribeHotRange(const RoutedSample& member, double onset,
+                                                         double fair_share) const {
+  const double total_weight = monitor_.position() - onset;
+  const std::string& key = member.sample->key;
+  const KeyRange table_range = GetTableRange(GetTableId(key));
   HotRange hot_range;
-  // The traffic from the overload's onset to the first sample is taken to be like that of the
-  // oldest samples.
-  hot_range.node_weight = heaviest_weight;
-  for (const RoutedSample* routed : node_samples->second) {
-    if (routed->sample->position > onset + kOldestFraction * total_weight) break;
-    if (routed->shard_index != heaviest->shard_index) continue;
-    hot_range.node_weight += routed->sample->weight * (onset - overload.onset_position) /
-                             (kOldestFraction * total_weight);
-  }
-  const std::string& key = heaviest->sample->key;
-  if (heaviest->striping != nullptr) {
-    hot_range.striping = *heaviest->striping;
-    hot_range.range = FromWire(heaviest->striping->range());
+  if (member.striping != nullptr) {
+    hot_range.striping = *member.striping;
+    hot_range.range = FromWire(member.striping->range());
   } else {
     // A shard may span several tables, but a striping cannot.
     const KeyRange shard_range =
-        state_.directory->GetRange(heaviest->shard_index).Intersect(GetTableRange(GetTableId(key)));
+        state_.directory->GetRange(member.shard_index).Intersect(table_range);
     for (const Layout::Interval& interval : layout_->SplitRange(shard_range)) {
       if (interval.range.Contains(key)) hot_range.range = interval.range;
     }
@@ -122,20 +159,29 @@ std::optional<HotRange> TrafficPlanner::FindHotRange(
   }
   if (hot_range.samples.size() < kMinHotSamples) return std::nullopt;
   std::ranges::sort(hot_range.samples, {}, &KeySample::key);
-  TrimRange(hot_range);
+  // A load in key order goes on to the keys beyond its present prefix.
+  const bool is_at_table_edge =
+      hot_range.range.lower == table_range.lower || hot_range.range.upper == table_range.upper;
+  if (!is_at_table_edge || !IsMoving(hot_range.samples)) {
+    TrimRange(hot_range, kMaxNeighbourLoad * fair_share * total_weight);
+  }
 
   // Nothing spreads one key.
   const std::vector<KeySample>& samples = hot_range.samples;
   if (samples[samples.size() / 4].key == samples[samples.size() * 3 / 4].key) return std::nullopt;
   const double copy_count = state_.cluster.replication_factor();
+  std::map<uint32_t, double> batch_weights;
   for (const KeySample& sample : samples) {
     hot_range.load_share += sample.weight * (sample.is_query ? 1 : copy_count) / total_weight;
+    batch_weights[sample.batch_number] += sample.weight;
   }
+  hot_range.batch_count = batch_weights.size();
+  hot_range.max_batch_weight = std::ranges::max(std::views::values(batch_weights));
   hot_range.is_moving = IsMoving(samples);
   hot_range.stored_range = hot_range.range;
   if (hot_range.striping) {
     hot_range.stored_range =
-        GetStoredRange(*hot_range.striping, GetStripeIndex(heaviest->stored_key), hot_range.range);
+        GetStoredRange(*hot_range.striping, GetStripeIndex(member.stored_key), hot_range.range);
   }
   return hot_range;
 }

@@ -26,6 +26,9 @@ struct HotRange {
   double load_share = 0;
   // What its shard has given the overloaded node since the overload began, in packed bytes.
   double node_weight = 0;
+  // The number of batches with samples in it, and the most that one of them has given it.
+  size_t batch_count = 0;
+  double max_batch_weight = 0;
   // Whether the newer samples lie beyond the older ones, so that a cut would spread nothing.
   bool is_moving = false;
   // Set if the range is striped already.
@@ -40,7 +43,8 @@ class TrafficPlanner {
  public:
   TrafficPlanner(const ControlState& state, TrafficMonitor& monitor);
 
-  std::optional<HotRange> FindHotRange(const TrafficMonitor::Overload& overload) const;
+  // Returns a range for each shard that gives the overloaded node much of its share.
+  std::vector<HotRange> FindHotRanges(const TrafficMonitor::Overload& overload) const;
 
   // Returns a move of the node's traffic above its fair share to a node with less, and has the
   // monitor anticipate it.
@@ -54,6 +58,10 @@ class TrafficPlanner {
     const wire::Striping* striping = nullptr;
   };
   using Samples = std::vector<const RoutedSample*>;
+
+  // Returns the hot range around `member`, from the samples at `onset` and later positions.
+  std::optional<HotRange> DescribeHotRange(const RoutedSample& member, double onset,
+                                           double fair_share) const;
 
   // Returns the part of a shard, from its lower bound on, with up to `weight` of `samples`.
   std::pair<KeyRange, double> CutShard(Samples samples, double weight) const;

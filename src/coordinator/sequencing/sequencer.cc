@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "control/control_timeouts.h"
 #include "control/holder_set.h"
+#include "control/proposal_samples.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 #include "coordinator/sequencing/round_size.h"
@@ -224,6 +225,12 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   disk_admission_.ForgetFlushedShares();
   DeferExpiredProposals(now);
   placer_.AddCommands(entry, now);
+  for (const auto& proposal : waiting_proposals_) {
+    if (proposal->awaits_placement && !placer_.DelaysCommit(*FindCommit(proposal->request))) {
+      proposal->awaits_placement = false;
+      RecordTraffic(proposal->request);
+    }
+  }
   if (!waiting_proposals_.empty()) {
     unreachable_segment_ = FindUnreachableSegment(state_, monitor_, closed_round);
   }
@@ -304,8 +311,7 @@ Sequencer::Proposals Sequencer::TakeProposals(bool is_fenced) {
       if (awaits_fence && WaitsForFence(state_, request.command())) continue;
       const wire::CommitBatch* commit = FindCommit(request);
       if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
-          (are_commits_paused_ || traffic_.has_severe_overload() ||
-           placer_.DelaysCommits(commit->table_id()) ||
+          (are_commits_paused_ || traffic_.has_severe_overload() || placer_.DelaysCommit(*commit) ||
            !AdmitProposal(**proposal, next_counters))) {
         continue;
       }
@@ -384,6 +390,14 @@ void Sequencer::SetCommitsPaused(bool is_paused) {
   NotifyInput();
 }
 
+void Sequencer::RecordTraffic(wire::Propose& request) {
+  traffic_.AddBatch(request, runtime_.GetTime());
+  if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
+  // Clear() would keep the memory.
+  request.mutable_key_samples()->DeleteSubrange(0, request.key_samples_size());
+  request.mutable_query_samples()->DeleteSubrange(0, request.query_samples_size());
+}
+
 Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller caller) {
   if (!is_active_) co_return Status::IOError("this coordinator is a standby");
   if (request.command().ByteSizeLong() > kMaxCommandBytes) {
@@ -391,22 +405,24 @@ Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller cal
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
   DiskAdmission::Shares shares;
+  bool awaits_placement = false;
   if (const wire::CommitBatch* commit = FindCommit(request)) {
     placer_.AddBatch(request, runtime_.GetTime());
     // The directory does not show yet where a delayed batch will go.
-    if (!placer_.DelaysCommits(commit->table_id())) {
-      traffic_.AddBatch(request, runtime_.GetTime());
+    awaits_placement = placer_.DelaysCommit(*commit);
+    if (awaits_placement) {
+      // The batches that wait may have far more samples than the coordinator has memory.
+      for (const bool selects_queries : {false, true}) ThinSamples(request, selects_queries, 0);
+    } else {
       shares = disk_admission_.EstimateShares(request);
+      RecordTraffic(request);
     }
-    if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
-    // The batches that wait may have far more samples than the coordinator has memory.
-    request.mutable_key_samples()->DeleteSubrange(0, request.key_samples_size());
-    request.mutable_query_samples()->DeleteSubrange(0, request.query_samples_size());
   }
   const auto proposal =
       std::make_shared<Proposal>(std::move(request), std::move(caller),
                                  runtime_.GetTime() + kAdmissionTimeout, Notifier(runtime_));
   proposal->shares = std::move(shares);
+  proposal->awaits_placement = awaits_placement;
   waiting_proposals_.push_back(proposal);
   NotifyInput();
   co_await proposal->finished.WaitUntil([&] { return proposal->result.has_value(); });

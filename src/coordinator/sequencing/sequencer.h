@@ -75,6 +75,8 @@ class Sequencer {
     DiskAdmission::Shares shares;
     // If set, it replaces the control log's refusal of the command.
     std::optional<Status> refusal;
+    // Whether the traffic monitor is yet to get its samples.
+    bool awaits_placement = false;
 
     void Finish(Result<wire::Outcome> outcome);
   };
@@ -85,6 +87,8 @@ class Sequencer {
   // Returns nothing if no entry is needed yet.
   std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
   void DeferExpiredProposals(Time now);
+  // Passes the samples of a batch to the traffic monitor, and removes them from `request`.
+  void RecordTraffic(wire::Propose& request);
   // Adds the commands that complete the fence, or change the holder set after that. Returns whether
   // the term is fenced after them.
   bool AddFenceCommands(wire::ControlEntry& entry) const;
