@@ -243,6 +243,8 @@ void AddWorkloadOptions(CLI::App& command, FloodArguments& arguments) {
   command.add_option("--batch-size", flood.batch_size, "Operations per batch")
       ->check(CLI::Range(1, 100'000'000));
   command.add_option("--clients", flood.workload.client_count, "Independent sessions");
+  command.add_flag("--shared-merchants", flood.workload.shares_merchants,
+                   "Give all clients the same merchant ids; ranges then return fewer rows");
   command.option_defaults()->always_capture_default(false);
   command.add_option("--seed", arguments.seed, "Seed of the workload (default: random)");
 }

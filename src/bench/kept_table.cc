@@ -75,10 +75,12 @@ Result<TableState> OpenKeptTable(const Client& client, const std::string& table,
   }
   ARROW_RETURN_NOT_OK(messages);
   auto state = messages->at(0).get<TableState>();
-  if (state.workload.mix != workload.mix || state.workload.client_count != workload.client_count) {
+  if (state.workload.mix != workload.mix || state.workload.client_count != workload.client_count ||
+      state.workload.shares_merchants != workload.shares_merchants) {
     return Status::Invalid("table '", table, "' needs --mix ",
                            state.workload.mix == Mix::kSteady ? "steady" : "growth", " --clients ",
-                           state.workload.client_count);
+                           state.workload.client_count,
+                           state.workload.shares_merchants ? " --shared-merchants" : "");
   }
   if (state.open_run) {
     ARROW_ASSIGN_OR_RAISE(state.next_steps, RecoverSteps(client, state, *state.open_run));

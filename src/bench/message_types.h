@@ -49,8 +49,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckedExportPart, first_key, last_key, tally
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessObservations, unix_time_offset,
                                    unsubmitted_lateness_seconds, batches, tally, next_steps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportShare, sequence, tickets)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkloadOptions, seed, mix, hot_mode, record_count, client_count,
-                                   supports_all_hot_modes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkloadOptions, seed, mix, hot_mode, record_count,
+                                                client_count, supports_all_hot_modes,
+                                                shares_merchants)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, hot_mode, batch_size, fixed_rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableState, workload, table_nonce, is_loaded, run_count,
                                    next_steps, open_run)

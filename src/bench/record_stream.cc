@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kFirstTimestamp = 1'790'000'000'000'000;
 constexpr int64_t kMicrosecondsPerSlot = 1'000;
 constexpr int64_t kJitterMicroseconds = 3'000'000;
+constexpr int64_t kWindowMicroseconds = 1 << 20;
 // The newest 1/20 of the records are "recent".
 constexpr uint64_t kRecentDivisor = 20;
 // A record is overwritten at most once per period by one schedule, so shorter periods are closer to
@@ -59,6 +60,10 @@ class MixedStream final : public RecordStream {
   [[nodiscard]] OverwriteSchedule MakeOverwriteSchedule(OperationKind kind, uint64_t size) const;
   [[nodiscard]] uint64_t GetMerchantId(uint32_t merchant) const;
   [[nodiscard]] int64_t GetTimestamp(uint64_t index) const;
+  // GetTimestamp and MakeLocalRange return times as if the stream used every window. This maps them
+  // to its own windows.
+  [[nodiscard]] int64_t MapTimestamp(int64_t timestamp) const;
+  [[nodiscard]] RangeQuery MakeLocalRange(uint64_t step) const;
   // Returns the smallest interval that is known to hold every present record.
   [[nodiscard]] Interval GetIndexes(uint64_t step) const;
   [[nodiscard]] uint64_t GetDeletedIndex(uint64_t ordinal) const;
@@ -119,9 +124,15 @@ int64_t MixedStream::GetTimestamp(uint64_t index) const {
          ComputeHash(jitter_seed_, index) % kJitterMicroseconds;
 }
 
+int64_t MixedStream::MapTimestamp(int64_t timestamp) const {
+  const int64_t window = (timestamp - kFirstTimestamp) / kWindowMicroseconds;
+  return timestamp +
+         (window * (options_.window_stride - 1) + options_.first_window) * kWindowMicroseconds;
+}
+
 Key MixedStream::MakeKey(uint64_t index) const {
   const uint64_t packed = (uint64_t{options_.stream_id} << kIndexBits) | index;
-  return {GetMerchantId(layout_->GetMerchant(index)), GetTimestamp(index),
+  return {GetMerchantId(layout_->GetMerchant(index)), MapTimestamp(GetTimestamp(index)),
           kTransactionIds.Apply(ComputeHash(options_.seed, 2), packed)};
 }
 
@@ -190,6 +201,14 @@ Key MixedStream::MakeLookupKey(uint64_t step) const {
 }
 
 RangeQuery MixedStream::MakeRangeQuery(uint64_t step) const {
+  RangeQuery range = MakeLocalRange(step);
+  const int64_t offset = MapTimestamp(range.begin_timestamp) - range.begin_timestamp;
+  range.begin_timestamp += offset;
+  range.end_timestamp += offset;
+  return range;
+}
+
+RangeQuery MixedStream::MakeLocalRange(uint64_t step) const {
   const Interval indexes = GetIndexes(step);
   const uint64_t index = indexes.begin + ComputeHash(query_seed_, step) % indexes.size();
   const uint32_t merchant = layout_->GetMerchant(index);
@@ -197,8 +216,16 @@ RangeQuery MixedStream::MakeRangeQuery(uint64_t step) const {
   const auto get_mean_timestamp = [](uint64_t slot) -> int64_t {
     return kFirstTimestamp + slot * kMicrosecondsPerSlot + kJitterMicroseconds / 2;
   };
-  return {merchant, GetMerchantId(merchant), get_mean_timestamp(slots.begin),
-          get_mean_timestamp(slots.end)};
+  int64_t begin = get_mean_timestamp(slots.begin);
+  int64_t end = get_mean_timestamp(slots.end);
+  if (options_.window_stride > 1) {
+    // The adjacent windows have the records of other streams, whose state is not known.
+    const int64_t timestamp = std::clamp(GetTimestamp(index), begin, end - 1);
+    const int64_t window_begin = timestamp - (timestamp - kFirstTimestamp) % kWindowMicroseconds;
+    begin = std::max(begin, window_begin);
+    end = std::min(end, window_begin + kWindowMicroseconds);
+  }
+  return {merchant, GetMerchantId(merchant), begin, end};
 }
 
 uint64_t MixedStream::CountRecords(uint64_t step) const {
@@ -245,7 +272,7 @@ uint64_t MixedStream::CountResultRows(uint64_t step) const {
     const Lookup lookup = ChooseLookup(step);
     return !lookup.is_altered && IsPresent(lookup.index, step) ? 1 : 0;
   }
-  const RangeQuery range = MakeRangeQuery(step);
+  const RangeQuery range = MakeLocalRange(step);
   const auto get_slot = [](int64_t timestamp) -> uint64_t {
     return std::max<int64_t>(timestamp - kFirstTimestamp, 0) / kMicrosecondsPerSlot;
   };

@@ -37,6 +37,11 @@ struct RecordStreamOptions {
   bool is_read_only = false;
   // The records of a read-only stream have been deleted before step 0.
   bool is_deleted = false;
+  // Time is divided into windows of about a second, of which this stream uses one in every
+  // `window_stride`, from `first_window` on. Streams with equal merchant ids thus have disjoint
+  // keys.
+  uint32_t window_stride = 1;
+  uint32_t first_window = 0;
 };
 
 // An endless sequence of operations on a set of keys that no other stream touches, together with

@@ -75,12 +75,17 @@ Result<Workload> Workload::Create(const WorkloadOptions& options) {
 }
 
 void Workload::AddStream(uint32_t client_index, HotMode mode, uint64_t load_count) {
-  const RecordStreamOptions options{.seed = options_.seed,
-                                    .stream_id = static_cast<uint32_t>(streams_.size()),
-                                    .merchant_id_offset = client_index,
-                                    .load_count = load_count,
-                                    .mix = options_.mix,
-                                    .is_read_only = mode == HotMode::kReads};
+  RecordStreamOptions options{.seed = options_.seed,
+                              .stream_id = static_cast<uint32_t>(streams_.size()),
+                              .merchant_id_offset = client_index,
+                              .load_count = load_count,
+                              .mix = options_.mix,
+                              .is_read_only = mode == HotMode::kReads};
+  if (options_.shares_merchants) {
+    options.merchant_id_offset = 0;
+    options.window_stride = options_.client_count;
+    options.first_window = client_index;
+  }
   const uint64_t layout_seed = ComputeHash(ComputeHash(options_.seed, 3), client_index);
   const uint32_t merchant = ZipfSequence::kRankCount + options.stream_id % stream_modes_.size();
   switch (mode) {

@@ -46,6 +46,8 @@ struct WorkloadOptions {
   uint32_t client_count = 1;
   // The table holds the records of every hot mode, so that runs with different modes can share it.
   bool supports_all_hot_modes = false;
+  // All clients use the same merchant ids, in alternating windows of time.
+  bool shares_merchants = false;
 };
 
 // One operation of a stream.

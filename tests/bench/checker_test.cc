@@ -44,15 +44,16 @@ std::map<std::string_view, uint64_t> GetMismatches(const CheckTally& tally) {
   return mismatches;
 }
 
-class ModelTest : public ::testing::TestWithParam<std::tuple<Mix, HotMode, uint32_t>> {};
+class ModelTest : public ::testing::TestWithParam<std::tuple<Mix, HotMode, uint32_t, bool>> {};
 
 // The tables are small, so records are overwritten, deleted and read within one batch, and the
 // loaded records are all deleted several times over.
 TEST_P(ModelTest, AcceptsExactlyTheResultsOfASequentialRun) {
-  const auto [mix, hot_mode, client_count] = GetParam();
+  const auto [mix, hot_mode, client_count, shares_merchants] = GetParam();
   const uint64_t record_count = hot_mode == HotMode::kMoving ? 17'500 : 2'100;
-  Workload workload =
-      Workload::Create({7, mix, hot_mode, record_count * client_count, client_count}).ValueOrDie();
+  Workload workload = Workload::Create({7, mix, hot_mode, record_count * client_count, client_count,
+                                        false, shares_merchants})
+                          .ValueOrDie();
   MapModel model(workload);
   EXPECT_EQ(model.GetRecords().size(), record_count * client_count);
   std::mt19937_64 random(1);
@@ -80,7 +81,7 @@ INSTANTIATE_TEST_SUITE_P(AllWorkloads, ModelTest,
                                             ::testing::Values(HotMode::kNone, HotMode::kAppend,
                                                               HotMode::kFixed, HotMode::kMoving,
                                                               HotMode::kReads, HotMode::kKey),
-                                            ::testing::Values(1, 2)));
+                                            ::testing::Values(1, 2), ::testing::Bool()));
 
 class DetectionTest : public ::testing::TestWithParam<OperationKind> {
  protected:
