@@ -202,6 +202,28 @@ TEST_F(HotRangeTest, BurstLargerThanItsTableIsSpread) {
   EXPECT_THAT(imbalances, testing::Each(testing::Lt(1.2)));
 }
 
+TEST_F(HotRangeTest, BurstIsSpreadInAShardThatIsTooLargeToCopy) {
+  StartLoadedCluster(HotRangePolicy::kMixed, 0, 8 * kMiB);
+  // No prefix separates the keys of the burst from their neighbours.
+  SeededRandom& random = cluster_->random();
+  for (int count = 0; count < 50; ++count) {
+    Batch batch = MakeInserts(0, 100);
+    for (Operation& operation : batch) {
+      operation.key = WorkloadGenerator::MakeKey(random.GenerateBelow(kColdKeyCount));
+      operation.value = random.GenerateString(2000);
+    }
+    SubmitUntilSaved(batch);
+  }
+  ControlProposer proposer(*cluster_);
+  ASSERT_EQ(proposer.Propose(MakeSetReplicas(GetTableRange(1), {0, 1})), Status::OK());
+  Batch burst = MakeInserts(0, 3 * kColdKeyCount);
+  for (Operation& operation : burst) {
+    operation.key = MakeHotKey(random.GenerateBetween(950, 1050), random.GenerateBelow(100'000));
+  }
+  EXPECT_LT(MeasureImbalance([&] { SubmitUntilSaved(burst); }), 1.2);
+  ReadWholeTable();
+}
+
 TEST_F(HotRangeTest, LoadInKeyOrderIsStripedOnce) {
   StartLoadedCluster(HotRangePolicy::kMixed, 0, 4 * kMiB);
   const auto submit_batches = [this](int batch_count) {

@@ -7,7 +7,6 @@
 #include <ranges>
 #include <string_view>
 
-#include "base/data_scale.h"
 #include "block/entry.h"
 #include "control/layout.h"
 
@@ -21,9 +20,9 @@ constexpr double kStripeLoad = 0.25;
 constexpr size_t kMinStripeCount = 8;
 // Up to this many nodes, each gets a stripe, so that striping shifts no load between them.
 constexpr size_t kMaxFullWidthNodeCount = 32;
-// The traffic that a chunk should get where the samples are densest. Smaller chunks would spread
-// short range queries over more stripes.
-constexpr size_t kChunkWeight = 32 * kKiB;
+// A chunk should get this fraction of round_bytes_per_node, 32 KiB by default, where the samples
+// are densest. Smaller chunks would spread short range queries over more stripes.
+constexpr double kChunkWeightDivisor = 128;
 
 uint32_t CountCommonBits(std::string_view left, std::string_view right) {
   const auto [left_end, right_end] = std::ranges::mismatch(left, right);
@@ -77,12 +76,12 @@ uint32_t ChooseStripeCount(double load_share, size_t node_count) {
   return std::clamp(count, kMinStripeCount, std::min<size_t>(node_count, kMaxStripeCount));
 }
 
-uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples) {
+uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t round_bytes_per_node) {
   const double sample_weight = SumWeights(sorted_samples) / std::ssize(sorted_samples);
   // Samples this far apart should rarely share a chunk.
   const size_t distance = std::clamp<size_t>(
-      std::llround(static_cast<double>(ScaleDataBytes(kChunkWeight)) / sample_weight), 1,
-      std::max<size_t>(sorted_samples.size() / 256, 1));
+      std::llround(static_cast<double>(round_bytes_per_node) / kChunkWeightDivisor / sample_weight),
+      1, std::max<size_t>(sorted_samples.size() / 256, 1));
   std::vector<uint32_t> bit_counts;
   for (size_t index = distance; index < sorted_samples.size(); ++index) {
     const std::string& left = sorted_samples[index - distance].key;

@@ -40,7 +40,7 @@ std::vector<KeySample> MergeLightSamples(std::span<const KeySample> samples, dou
 uint32_t ChooseStripeCount(double load_share, size_t node_count);
 
 // Returns the hashed_bits with which chunks are small enough to spread `sorted_samples` evenly.
-uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples);
+uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t round_bytes_per_node);
 
 // Returns the command that stripes `range`, or unstripes it if `stripe_count` is 0. Returns nothing
 // if too few hosts can take data.

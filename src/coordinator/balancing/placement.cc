@@ -174,13 +174,15 @@ std::vector<Piece> SplitEvenly(const KeyRange& range, std::span<const KeySample>
 }
 
 std::vector<wire::Command> AssignPieces(std::span<const Piece> pieces, double total_weight,
+                                        const CoordinatorOptions& options,
                                         ReplicaChooser& chooser) {
   std::vector<wire::Command> commands;
   for (const Piece& piece : pieces) {
     if (piece.is_striped) {
       const uint32_t stripe_count =
           ChooseStripeCount(piece.weight / total_weight, chooser.node_count());
-      auto command = MakeLayoutChange(piece.range, stripe_count, ChooseHashedBits(piece.samples),
+      auto command = MakeLayoutChange(piece.range, stripe_count,
+                                      ChooseHashedBits(piece.samples, options.round_bytes_per_node),
                                       piece.weight, chooser);
       if (!command) return {};
       commands.push_back(*std::move(command));
@@ -270,7 +272,7 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
     });
   }
   if (pieces.size() < 2) return {};
-  return AssignPieces(pieces, total_weight, chooser);
+  return AssignPieces(pieces, total_weight, options, chooser);
 }
 
 }  // namespace buftree

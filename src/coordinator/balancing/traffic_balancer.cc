@@ -149,6 +149,12 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
         co_await LimitRange(hot_range.stored_range, static_cast<uint64_t>(byte_limit));
     if (!limited) co_return;
     stripes = *limited == hot_range.stored_range;
+    const KeyRange sampled_range = {hot_range.samples.front().key, hot_range.samples.back().key};
+    if (!stripes && IsBurst(hot_range) && !hot_range.striping && hot_range.range != sampled_range) {
+      hot_range.range = hot_range.stored_range = sampled_range;
+      co_await SpreadRange(std::move(hot_range), overload);
+      co_return;
+    }
     // The overload is reported again when its excess has doubled.
     if (!stripes && byte_limit < max_bytes) co_return;
   }
@@ -158,7 +164,7 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
   std::vector<wire::Command> commands;
   if (stripes) {
     const uint32_t stripe_count = ChooseStripeCount(hot_range.load_share, chooser.node_count());
-    const uint32_t hashed_bits = ChooseHashedBits(hot_range.samples);
+    const uint32_t hashed_bits = ChooseHashedBits(hot_range.samples, options_.round_bytes_per_node);
     if (hot_range.striping && stripe_count < hot_range.striping->stripe_count() * 3 / 2 &&
         hashed_bits < hot_range.striping->hashed_bits() + 3) {
       co_return;
