@@ -23,6 +23,10 @@ constexpr size_t kMaxFullWidthNodeCount = 32;
 // A chunk should get this fraction of round_bytes_per_node, 32 KiB by default, where the samples
 // are densest. Smaller chunks would spread short range queries over more stripes.
 constexpr double kChunkWeightDivisor = 128;
+// Keys that are yet to come may be 4 times as dense as the densest sampled ones.
+constexpr uint32_t kDensityMarginBits = 2;
+
+}  // namespace
 
 uint32_t CountCommonBits(std::string_view left, std::string_view right) {
   const auto [left_end, right_end] = std::ranges::mismatch(left, right);
@@ -30,8 +34,6 @@ uint32_t CountCommonBits(std::string_view left, std::string_view right) {
   if (left_end == left.end() || right_end == right.end()) return bit_count;
   return bit_count + std::countl_zero(static_cast<uint8_t>(*left_end ^ *right_end));
 }
-
-}  // namespace
 
 std::vector<KeySample> GetKeySamples(const wire::Propose& request) {
   const wire::CommitBatch& commit = request.command().client_request().commit_batch();
@@ -76,7 +78,8 @@ uint32_t ChooseStripeCount(double load_share, size_t node_count) {
   return std::clamp(count, kMinStripeCount, std::min<size_t>(node_count, kMaxStripeCount));
 }
 
-uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t round_bytes_per_node) {
+uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t round_bytes_per_node,
+                          bool expects_denser_keys) {
   const double sample_weight = SumWeights(sorted_samples) / std::ssize(sorted_samples);
   // Samples this far apart should rarely share a chunk.
   const size_t distance = std::clamp<size_t>(
@@ -89,6 +92,7 @@ uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t roun
     if (left != right) bit_counts.push_back(CountCommonBits(left, right));
   }
   if (bit_counts.empty()) return 8 * kMaxEncodedKeyBytes;
+  if (expects_denser_keys) return std::ranges::max(bit_counts) + 1 + kDensityMarginBits;
   const auto quantile = bit_counts.begin() + std::ssize(bit_counts) * 4 / 5;
   std::ranges::nth_element(bit_counts, quantile);
   return *quantile + 1;

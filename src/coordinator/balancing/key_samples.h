@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/key_range.h"
@@ -28,6 +29,9 @@ struct KeySample {
 // Returns the samples of a batch that is proposed, with table keys.
 std::vector<KeySample> GetKeySamples(const wire::Propose& request);
 
+// Returns the length of the common prefix of two keys, in bits.
+uint32_t CountCommonBits(std::string_view left, std::string_view right);
+
 double SumWeights(std::span<const KeySample> samples);
 
 inline size_t GetMemoryBytes(const KeySample& sample) { return sizeof sample + sample.key.size(); }
@@ -40,7 +44,8 @@ std::vector<KeySample> MergeLightSamples(std::span<const KeySample> samples, dou
 uint32_t ChooseStripeCount(double load_share, size_t node_count);
 
 // Returns the hashed_bits with which chunks are small enough to spread `sorted_samples` evenly.
-uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t round_bytes_per_node);
+uint32_t ChooseHashedBits(std::span<const KeySample> sorted_samples, size_t round_bytes_per_node,
+                          bool expects_denser_keys = false);
 
 // Returns the command that stripes `range`, or unstripes it if `stripe_count` is 0. Returns nothing
 // if too few hosts can take data.

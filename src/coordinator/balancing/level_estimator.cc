@@ -59,15 +59,18 @@ double EstimateMergeNoise(const wire::NodeUsage& usage) {
                       static_cast<double>(std::max<uint64_t>(usage.stored_bytes(), 1)));
 }
 
-// Returns the nodes with range shards that a striping has replaced, and will drop when it settles.
+// Returns the nodes with stored keys that a striping has replaced, and will drop when it settles.
 std::set<NodeId> FindNodesWithFrozenKeys(const ControlState& state) {
   std::set<NodeId> nodes;
   for (const wire::LayoutChange& change : state.layout_changes) {
+    // The stripes of a cold range leave in small steps.
+    if (change.striping().stripe_count() <= 1) continue;
     for (const Layout::Interval& interval :
          state.settled_layout.SplitRange(FromWire(change.striping().range()))) {
-      if (interval.striping != nullptr) continue;
-      for (const size_t index : state.directory->FindShards(interval.range)) {
-        nodes.insert_range(GetLastingNodes(state.directory->GetShard(index)));
+      for (const KeyRange& range : interval.GetStoredRanges()) {
+        for (const size_t index : state.directory->FindShards(range)) {
+          nodes.insert_range(GetLastingNodes(state.directory->GetShard(index)));
+        }
       }
     }
   }

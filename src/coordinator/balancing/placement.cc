@@ -232,6 +232,7 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
 
   const double byte_count = SumWeights(samples);
   const double round_count = byte_count / static_cast<double>(options.round_bytes_per_node);
+  const bool is_in_key_order = IsInKeyOrder(samples);
   // A small batch says little about the traffic, and with so few nodes nothing can be spread. The
   // copy of a table's records must still find holders after the loss of a host.
   const bool may_stripe = AllowsStriping(options.hot_range_policy) && round_count >= 1 &&
@@ -240,7 +241,7 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
                               state.cluster.replication_factor();
   const bool is_sorted_burst =
       !has_striped_records &&
-      round_count > static_cast<double>(options.round_window * node_count) && IsInKeyOrder(samples);
+      round_count > static_cast<double>(options.round_window * node_count) && is_in_key_order;
   std::ranges::sort(samples, {}, &KeySample::key);
   samples.erase(std::ranges::unique(samples, {}, &KeySample::key).begin(), samples.end());
   // Of the distinct keys, striped ones included.
@@ -258,6 +259,8 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
     pieces = SplitEvenly(table_range, samples, std::max(shard_count, burst_count));
   } else {
     pieces = SampleSplitter(samples, node_weight, shard_count, may_stripe).SplitRanges(ranges);
+    // A load in key order goes on in one of these, whose samples do not show its future share.
+    if (is_in_key_order) pieces.front().is_striped = pieces.back().is_striped = false;
     if (!is_provisional && table.committed_bytes() != 0 &&
         node_count > state.cluster.replication_factor() &&
         std::ranges::none_of(pieces, &Piece::is_striped) &&

@@ -164,7 +164,8 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
   std::vector<wire::Command> commands;
   if (stripes) {
     const uint32_t stripe_count = ChooseStripeCount(hot_range.load_share, chooser.node_count());
-    const uint32_t hashed_bits = ChooseHashedBits(hot_range.samples, options_.round_bytes_per_node);
+    const uint32_t hashed_bits =
+        ChooseHashedBits(hot_range.samples, options_.round_bytes_per_node, hot_range.is_open_ended);
     if (hot_range.striping && stripe_count < hot_range.striping->stripe_count() * 3 / 2 &&
         hashed_bits < hot_range.striping->hashed_bits() + 3) {
       co_return;

@@ -12,7 +12,7 @@
 namespace buftree {
 namespace {
 
-// A shard or striping is hot if it alone gives a node this fraction of its fair share.
+// A node's busiest shard is hot at this fraction of the node's fair share, and others at all of it.
 constexpr double kHotLoad = 0.5;
 constexpr size_t kMinHotSamples = 16;
 constexpr double kOldestFraction = 0.25;
@@ -26,18 +26,18 @@ constexpr double kMinMovedLevel = 0.03;
 
 // Returns the prefix of `median_key` that separates the hot keys from their neighbours at one end
 // of a range. Those share far fewer bytes with `median_key`. The prefix is short, so that it
-// includes the keys that are yet to come. `samples` begins at that end, and `bound`, if set, counts
+// includes the keys that are yet to come. `samples` begins at that end, and `bound` counts
 // as a neighbour before them.
 std::optional<std::string> FindHotPrefix(const std::ranges::sized_range auto& samples,
-                                         const std::string& median_key, const std::string* bound,
+                                         const std::string& median_key, const std::string& bound,
                                          double max_neighbour_weight) {
   const auto count_shared_bytes = [&](const std::string& key) {
     return std::ranges::mismatch(key, median_key).in1 - key.begin();
   };
   std::optional<std::string> prefix;
   ptrdiff_t min_step = kMinPrefixStepBytes;
-  ptrdiff_t outer_size = count_shared_bytes(bound != nullptr ? *bound : samples.front().key);
-  for (const KeySample& sample : samples | std::views::take(samples.size() / 3)) {
+  ptrdiff_t outer_size = count_shared_bytes(bound);
+  for (const KeySample& sample : samples | std::views::take(samples.size() / 2)) {
     const ptrdiff_t size = count_shared_bytes(sample.key);
     if (size - outer_size >= min_step) {
       min_step = size - outer_size + 1;
@@ -50,22 +50,33 @@ std::optional<std::string> FindHotPrefix(const std::ranges::sized_range auto& sa
   return prefix;
 }
 
-// Removes the neighbours of a hot key prefix from both ends of `hot_range`.
-void TrimRange(HotRange& hot_range, double max_neighbour_weight) {
-  std::vector<KeySample>& samples = hot_range.samples;
-  KeyRange& range = hot_range.range;
-  const std::string& median_key = samples[samples.size() / 2].key;
-  // Each remainder of a striping keeps all its stripes, so only sampled neighbours justify one.
-  const bool is_striped = hot_range.striping.has_value();
-  if (auto prefix = FindHotPrefix(samples, median_key, is_striped ? nullptr : &range.lower,
-                                  max_neighbour_weight)) {
+// Returns `range` without the neighbours of the key prefix that has most of `sorted_samples`.
+KeyRange TrimRange(KeyRange range, std::span<const KeySample> sorted_samples,
+                   double max_neighbour_weight) {
+  const std::string& median_key = sorted_samples[sorted_samples.size() / 2].key;
+  if (auto prefix = FindHotPrefix(sorted_samples, median_key, range.lower, max_neighbour_weight)) {
     range.lower = *std::move(prefix);
   }
-  if (auto prefix = FindHotPrefix(samples | std::views::reverse, median_key,
-                                  is_striped ? nullptr : &range.upper, max_neighbour_weight)) {
+  if (auto prefix = FindHotPrefix(sorted_samples | std::views::reverse, median_key, range.upper,
+                                  max_neighbour_weight)) {
     range.upper = std::min(range.upper, GetPrefixEnd(*std::move(prefix)));
   }
-  std::erase_if(samples, [&](const KeySample& sample) { return !range.Contains(sample.key); });
+  return range;
+}
+
+// Returns the key prefix around a chunk that has a third of the `sorted_samples` of one stripe, or
+// else the whole range of `striping`.
+KeyRange FindHotChunkRange(const wire::Striping& striping,
+                           std::span<const KeySample> sorted_samples) {
+  const auto share_chunk = [&](const KeySample& left, const KeySample& right) {
+    return CountCommonBits(left.key, right.key) >= striping.hashed_bits();
+  };
+  const std::span<const KeySample> chunk =
+      std::ranges::max(sorted_samples | std::views::chunk_by(share_chunk), {}, std::ranges::size);
+  const KeyRange range = FromWire(striping.range());
+  return chunk.size() < std::max(kMinHotSamples, sorted_samples.size() / 3)
+             ? range
+             : TrimRange(range, chunk, 0);
 }
 
 // REQUIRES: `samples` is in key order.
@@ -110,19 +121,22 @@ std::vector<HotRange> TrafficPlanner::FindHotRanges(
     double oldest_weight = 0;
   };
   std::map<size_t, ShardTraffic> traffic_by_shard;
+  double max_weight = 0;
   for (const RoutedSample* routed : node_samples->second) {
     const KeySample& sample = *routed->sample;
     if (sample.position < onset) continue;
     ShardTraffic& traffic = traffic_by_shard[routed->shard_index];
     traffic.member = routed;
     traffic.weight += sample.weight;
+    max_weight = std::max(max_weight, traffic.weight);
     if (sample.position <= onset + kOldestFraction * total_weight) {
       traffic.oldest_weight += sample.weight;
     }
   }
   std::vector<HotRange> hot_ranges;
   for (const ShardTraffic& traffic : std::views::values(traffic_by_shard)) {
-    if (traffic.weight < kHotLoad * fair_share * total_weight) continue;
+    const double min_load = traffic.weight == max_weight ? kHotLoad : 1;
+    if (traffic.weight < min_load * fair_share * total_weight) continue;
     std::optional<HotRange> hot_range = DescribeHotRange(*traffic.member, onset, fair_share);
     if (!hot_range) continue;
     // The traffic from the overload's onset to the first sample is taken to be like that of the
@@ -159,12 +173,25 @@ std::optional<HotRange> TrafficPlanner::DescribeHotRange(const RoutedSample& mem
   }
   if (hot_range.samples.size() < kMinHotSamples) return std::nullopt;
   std::ranges::sort(hot_range.samples, {}, &KeySample::key);
-  // A load in key order goes on to the keys beyond its present prefix.
-  const bool is_at_table_edge =
-      hot_range.range.lower == table_range.lower || hot_range.range.upper == table_range.upper;
-  if (!is_at_table_edge || !IsMoving(hot_range.samples)) {
-    TrimRange(hot_range, kMaxNeighbourLoad * fair_share * total_weight);
+  if (member.striping != nullptr) {
+    const auto is_in_stripe = [&](const KeySample& sample) {
+      return ChooseStripe(*member.striping, sample.key) == GetStripeIndex(member.stored_key);
+    };
+    const std::vector stripe_samples(std::from_range,
+                                     hot_range.samples | std::views::filter(is_in_stripe));
+    hot_range.range = FindHotChunkRange(*member.striping, stripe_samples);
+  } else {
+    // A load in key order goes on to the keys beyond its present prefix.
+    const bool is_at_table_edge =
+        hot_range.range.lower == table_range.lower || hot_range.range.upper == table_range.upper;
+    hot_range.is_open_ended = is_at_table_edge && IsMoving(hot_range.samples);
+    if (!hot_range.is_open_ended) {
+      hot_range.range = TrimRange(hot_range.range, hot_range.samples,
+                                  kMaxNeighbourLoad * fair_share * total_weight);
+    }
   }
+  std::erase_if(hot_range.samples,
+                [&](const KeySample& sample) { return !hot_range.range.Contains(sample.key); });
 
   // Nothing spreads one key.
   const std::vector<KeySample>& samples = hot_range.samples;

@@ -31,6 +31,8 @@ struct HotRange {
   double max_batch_weight = 0;
   // Whether the newer samples lie beyond the older ones, so that a cut would spread nothing.
   bool is_moving = false;
+  // Whether it moves at one end of its table, as a load in key order does.
+  bool is_open_ended = false;
   // Set if the range is striped already.
   std::optional<wire::Striping> striping;
   // The stored keys of the range on the overloaded node.
