@@ -133,10 +133,11 @@ class SampleSplitter {
 };
 
 size_t ChooseShardCount(const ControlState& state, const CoordinatorOptions& options,
-                        size_t node_count, double byte_count) {
+                        const KeyRange& table_range, size_t node_count, double byte_count) {
   const size_t full_count = kShardsPerNode * node_count;
   const size_t budget = kMinShardBudget + kShardBudgetPerNode * node_count;
-  const size_t spare_count = (budget - std::min(budget, state.directory->size())) / 2;
+  const size_t other_count = state.directory->size() - state.directory->FindShards(table_range).size();
+  const size_t spare_count = (budget - std::min(budget, other_count)) / 2;
   return std::min(
       {full_count, kMaxFullShardCount + full_count / 2,
        std::max(spare_count, static_cast<size_t>(byte_count) / options.min_move_bytes)});
@@ -248,7 +249,7 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
   const double total_weight = table_weight * SumWeights(samples) / byte_count;
   const double node_weight = total_weight / static_cast<double>(node_count);
 
-  const size_t shard_count = ChooseShardCount(state, options, node_count, byte_count);
+  const size_t shard_count = ChooseShardCount(state, options, table_range, node_count, byte_count);
   if (shard_count < 2) return {};
   std::vector<Piece> pieces;
   if (is_sorted_burst) {

@@ -22,6 +22,11 @@ constexpr int kMaxMovesPerInterval = 16;
 // fractions of cooling_bytes_per_node. The overload is reported again when its excess has doubled.
 constexpr double kHotRangeDivisor = 40;
 constexpr double kMovedExcessDivisor = 64;
+// A range with more than this multiple of a node's share is severe. If that has lasted for
+// kLastingBatchCount batches, the range is spread at a smaller fraction.
+constexpr double kMaxMildLoad = 2;
+constexpr size_t kLastingBatchCount = 6;
+constexpr double kSevereRangeDivisor = 128;
 constexpr Duration kCoolingInterval = milliseconds(1000);
 // After this long, the horizon is probably held by an abandoned export or result, which expires
 // only after 10 minutes or an hour.
@@ -92,7 +97,7 @@ Task<> TrafficBalancer::HandleOverloads() {
       std::vector<HotRange> node_ranges;
       if (overload.is_severe) node_ranges = planner.FindHotRanges(overload);
       for (HotRange& hot_range : node_ranges) {
-        if (hot_range.node_weight < cooling_bytes / kHotRangeDivisor ||
+        if (!IsWorthSpreading(hot_range) ||
             hot_ranges.Overlaps(hot_range.range.lower, hot_range.range.upper)) {
           continue;
         }
@@ -124,6 +129,16 @@ bool TrafficBalancer::CanChangeLayout() const {
          state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
 }
 
+double TrafficBalancer::GetLoad(const HotRange& hot_range) const {
+  return hot_range.load_share * static_cast<double>(state_.nodes.size());
+}
+
+bool TrafficBalancer::IsWorthSpreading(const HotRange& hot_range) const {
+  const bool is_urgent = hot_range.node_load > kMaxMildLoad && hot_range.batch_count >= kLastingBatchCount;
+  return hot_range.node_weight >= static_cast<double>(options_.cooling_bytes_per_node) /
+                                      (is_urgent ? kSevereRangeDivisor : kHotRangeDivisor);
+}
+
 bool TrafficBalancer::IsBurst(const HotRange& hot_range) const {
   return hot_range.max_batch_weight >=
          static_cast<double>(options_.cooling_bytes_per_node) / kHotRangeDivisor;
@@ -135,7 +150,7 @@ bool TrafficBalancer::PrefersStriping(const HotRange& hot_range) const {
   }
   // After a scattering, the old replicas would still apply all of a burst.
   if (hot_range.striping || hot_range.is_moving || IsBurst(hot_range)) return true;
-  return hot_range.load_share * static_cast<double>(state_.nodes.size()) >
+  return GetLoad(hot_range) >
          (hot_range.load_share < kOutgrownShare ? kMaxScatteredLoad : kMaxScatteredOutgrownLoad);
 }
 

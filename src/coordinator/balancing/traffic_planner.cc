@@ -139,6 +139,7 @@ std::vector<HotRange> TrafficPlanner::FindHotRanges(
     if (traffic.weight < min_load * fair_share * total_weight) continue;
     std::optional<HotRange> hot_range = DescribeHotRange(*traffic.member, onset, fair_share);
     if (!hot_range) continue;
+    hot_range->node_load = traffic.weight / (fair_share * total_weight);
     // The traffic from the overload's onset to the first sample is taken to be like that of the
     // oldest samples.
     hot_range->node_weight = traffic.weight + traffic.oldest_weight *
