@@ -29,8 +29,6 @@ The commands are `simulate_scale --nodes 64 --nodes-per-gateway 8 --cores-per-ho
 
 ## Options
 
-The chosen ones are not built yet. Their tests are expected failures.
-
 | Option | Verdict |
 |---|---|
 | A flag in the table's record marks a provisional placement | Not needed: the table's size says it, so no transition changes and the log's format stays |

@@ -36,8 +36,6 @@ So nothing is wrong with results or closing. No node may be given the burst.
 
 ## Options
 
-The chosen ones are not built yet. Their tests are expected failures.
-
 | Option | Verdict |
 |---|---|
 | **Stripe every shard to which one batch gives a hot range's worth of bytes** | Chosen. A striping applies from its stamp on, so the old replicas get none of the batch |

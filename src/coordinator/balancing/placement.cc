@@ -136,7 +136,8 @@ size_t ChooseShardCount(const ControlState& state, const CoordinatorOptions& opt
                         const KeyRange& table_range, size_t node_count, double byte_count) {
   const size_t full_count = kShardsPerNode * node_count;
   const size_t budget = kMinShardBudget + kShardBudgetPerNode * node_count;
-  const size_t other_count = state.directory->size() - state.directory->FindShards(table_range).size();
+  const size_t other_count =
+      state.directory->size() - state.directory->FindShards(table_range).size();
   const size_t spare_count = (budget - std::min(budget, other_count)) / 2;
   return std::min(
       {full_count, kMaxFullShardCount + full_count / 2,

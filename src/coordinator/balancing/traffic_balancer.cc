@@ -134,7 +134,8 @@ double TrafficBalancer::GetLoad(const HotRange& hot_range) const {
 }
 
 bool TrafficBalancer::IsWorthSpreading(const HotRange& hot_range) const {
-  const bool is_urgent = hot_range.node_load > kMaxMildLoad && hot_range.batch_count >= kLastingBatchCount;
+  const bool is_urgent =
+      hot_range.node_load > kMaxMildLoad && hot_range.batch_count >= kLastingBatchCount;
   return hot_range.node_weight >= static_cast<double>(options_.cooling_bytes_per_node) /
                                       (is_urgent ? kSevereRangeDivisor : kHotRangeDivisor);
 }
