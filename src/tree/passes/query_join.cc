@@ -36,11 +36,14 @@ double ComputeDensity(const RangeSet& ranges, const Run& data, const KeyRange& b
   for (const ExtentPtr& extent : data.Select(bounds)) {
     const ExtentIndex& index = extent->index();
     const auto [first, end] = index.FindGranules(bounds);
-    for (size_t granule = first; granule < end; ++granule) {
-      const uint64_t bytes = index.GetBeginOffset(granule + 1) - index.GetBeginOffset(granule);
-      const KeyRange range = index.GetGranuleRange(granule);
-      total_bytes += bytes;
-      if (ranges.Overlaps(range.lower, range.upper)) needed_bytes += bytes;
+    total_bytes += index.GetBeginOffset(end) - index.GetBeginOffset(first);
+    size_t counted_end = first;
+    for (auto range = std::ranges::upper_bound(ranges, index.range.lower, {}, &KeyRange::upper);
+         range != ranges.end() && range->lower < index.range.upper; ++range) {
+      const auto [needed_first, needed_end] = index.FindGranules(*range);
+      const size_t counted_first = std::clamp(needed_first, counted_end, end);
+      counted_end = std::clamp(needed_end, counted_first, end);
+      needed_bytes += index.GetBeginOffset(counted_end) - index.GetBeginOffset(counted_first);
     }
   }
   return static_cast<double>(needed_bytes) / std::max<uint64_t>(total_bytes, 1);

@@ -36,20 +36,53 @@ ExtentSummary Run::Summarize(const RangeSet& ranges) const {
   return summary;
 }
 
+uint64_t Run::EstimateBytes(const KeyRange& range) const {
+  std::span<const ExtentPtr> extents = Select(range);
+  uint64_t bytes = 0;
+  for (; !extents.empty() && extents.front()->range().lower < range.lower;
+       extents = extents.subspan(1)) {
+    bytes += extents.front()->index().Summarize(range).bytes;
+  }
+  for (; !extents.empty() && extents.back()->range().upper > range.upper;
+       extents = extents.first(extents.size() - 1)) {
+    bytes += extents.back()->index().Summarize(range).bytes;
+  }
+  if (extents.empty()) return bytes;
+  const size_t first = extents.data() - extents_.data();
+  return bytes + end_bytes_[first + extents.size() - 1] - (first == 0 ? 0 : end_bytes_[first - 1]);
+}
+
+void Run::UpdateEndBytes(size_t first_index, size_t removed_count, size_t added_count) {
+  const auto get_begin_bytes = [this](size_t index) {
+    return index == 0 ? 0 : end_bytes_[index - 1];
+  };
+  const uint64_t previous_bytes = get_begin_bytes(first_index + removed_count);
+  const auto first = end_bytes_.begin() + static_cast<ptrdiff_t>(first_index);
+  end_bytes_.insert(end_bytes_.erase(first, first + static_cast<ptrdiff_t>(removed_count)),
+                    added_count, 0);
+  const size_t end_index = first_index + added_count;
+  for (size_t index = first_index; index < end_index; ++index) {
+    end_bytes_[index] = get_begin_bytes(index) + extents_[index]->summary().bytes;
+  }
+  // The difference wraps around if the run has shrunk.
+  const uint64_t difference = get_begin_bytes(end_index) - previous_bytes;
+  for (uint64_t& bytes : std::span(end_bytes_).subspan(end_index)) bytes += difference;
+}
+
 ExtentList Run::Remove(const KeyRange& range) {
   const std::span<const ExtentPtr> selected = Select(range);
   if (selected.empty()) return {};
   ExtentList removed(std::from_range, selected);
-  const auto first = extents_.begin() + (selected.data() - extents_.data());
+  const ptrdiff_t first_index = selected.data() - extents_.data();
+  const auto first = extents_.begin() + first_index;
   const auto position = extents_.erase(first, first + std::ssize(removed));
   ExtentList remainders;
   for (const ExtentPtr& extent : removed) {
-    bytes_ -= extent->summary().bytes;
     if (extent->range().lower < range.lower) remainders.push_back(extent->Clip({"", range.lower}));
     if (extent->range().upper > range.upper) remainders.push_back(extent->Clip({range.upper}));
   }
-  for (const ExtentPtr& extent : remainders) bytes_ += extent->summary().bytes;
   extents_.insert_range(position, remainders);
+  UpdateEndBytes(first_index, removed.size(), remainders.size());
   return removed;
 }
 
@@ -74,8 +107,8 @@ bool Run::CanInsert(const ExtentList& extents) const {
 void Run::Insert(const ExtentList& extents) {
   if (extents.empty()) return;
   BUFTREE_CHECK(CanInsert(extents));
-  extents_.insert_range(FindInsertPosition(*extents.front()), extents);
-  for (const ExtentPtr& extent : extents) bytes_ += extent->summary().bytes;
+  const auto first = extents_.insert_range(FindInsertPosition(*extents.front()), extents);
+  UpdateEndBytes(first - extents_.begin(), 0, extents.size());
 }
 
 ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs) {

@@ -21,7 +21,9 @@ class Run {
 
   const ExtentList& extents() const { return extents_; }
   bool IsEmpty() const { return extents_.empty(); }
-  uint64_t GetBytes() const { return bytes_; }
+  uint64_t GetBytes() const { return end_bytes_.empty() ? 0 : end_bytes_.back(); }
+  // Returns Summarize(range).bytes, in logarithmic time.
+  uint64_t EstimateBytes(const KeyRange& range) const;
 
   // Returns the extents that overlap [lower, upper).
   std::span<const ExtentPtr> Select(std::string_view lower, std::string_view upper) const;
@@ -46,9 +48,12 @@ class Run {
 
  private:
   ExtentList::const_iterator FindInsertPosition(const Extent& first) const;
+  // Follows a change of the extents from `first_index` on.
+  void UpdateEndBytes(size_t first_index, size_t removed_count, size_t added_count);
 
   ExtentList extents_;
-  uint64_t bytes_ = 0;
+  // For each extent, its bytes and those of all earlier ones.
+  std::vector<uint64_t> end_bytes_;
 };
 
 using RunId = uint64_t;

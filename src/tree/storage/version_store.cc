@@ -369,7 +369,7 @@ Stamp VersionStore::GetMinUnbufferedStamp() const {
 uint64_t VersionStore::EstimateBytes(const KeyRange& range) const {
   uint64_t bytes = 0;
   for (const RunMap* runs : {&runs_, &memory_.runs()}) {
-    for (const Run& run : *runs | std::views::values) bytes += run.Summarize(range).bytes;
+    for (const Run& run : *runs | std::views::values) bytes += run.EstimateBytes(range);
   }
   return bytes;
 }
