@@ -37,6 +37,15 @@ model's published peak. Virtual time, seed 1, one run each. Space is a multiple 
 | `--abandoned-result` | 154,500 | 0.03 s | 147 s | 194, 181 B | 3.26 |
 | `--abandoned-result --ignore-gaps`, as in 0.4.0 | 69,300 | 19.7 s | 725 s | 278, 166 B | 5.77 |
 
+`python -m benchmarks.failures --nodes 2` at 57,552 operations/s, with a bound of 40 s. One run each, side by side on two cores of a shared machine.
+
+| Scenario | Bounds | Completed | Longest acknowledgement | Longest result delay | Bounds with a result over 40 s | Peak disk use |
+|---|---|---|---|---|---|---|
+| `none` | 10 | 99% | 0.4 s | 45.0 s | 1 | 0.86 GB |
+| `abandoned_result` | 15 | 100% | 0.3 s | 46.6 s | 3 | 1.35 GB |
+
+The control run misses the bound too. The 0.48 GB are one copy of the trees with their slices at the time of the pin, not a compacted one.
+
 ## Wrong guesses
 
 - A first test froze 1.65 copies. It reported the gap only after twice the table had been overwritten, and an idle merge had by then

@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "io/async_reader.h"
 #include "io/io_scheduler.h"
 #include "os/files.h"
 
@@ -78,6 +79,7 @@ struct Schedulers {
   IoScheduler read;
   IoScheduler write;
   RunningCalls calls;
+  AsyncReader async_reader;
 };
 
 class DirectFile final : public File {
@@ -87,6 +89,32 @@ class DirectFile final : public File {
 
   Status Read(uint64_t offset, std::span<char> output, IoTag tag) override {
     return Transfer(pread, "read", schedulers_.read, offset, output, tag);
+  }
+
+  Status ReadBatch(std::span<const ReadRequest> requests, IoTag tag) override {
+    const auto needs_split = [](const ReadRequest& request) {
+      return request.output.size() > kMaxIoRequestBytes;
+    };
+    if (requests.size() == 1 || std::ranges::any_of(requests, needs_split)) {
+      return File::ReadBatch(requests, tag);
+    }
+    for (const auto& [offset, output] : requests) {
+      BUFTREE_CHECK(IsIoAligned(offset, output));
+      schedulers_.read.BeginRequest(output.size(), tag);
+    }
+    std::vector<bool> is_filled;
+    schedulers_.calls.RunCall([&] {
+      is_filled = schedulers_.async_reader.ReadAll(descriptor_.get(), requests);
+      return 0;
+    });
+    for (size_t count = 0; count < requests.size(); ++count) schedulers_.read.EndRequest();
+    // Read also reports the errors.
+    for (size_t index = 0; index < requests.size(); ++index) {
+      if (!is_filled[index]) {
+        ARROW_RETURN_NOT_OK(Read(requests[index].offset, requests[index].output, tag));
+      }
+    }
+    return Status::OK();
   }
 
   Status Write(uint64_t offset, std::span<const char> data, IoTag tag) override {

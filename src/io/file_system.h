@@ -87,6 +87,13 @@ struct IoVolume {
 // Indexed by IoPurpose.
 using IoVolumes = std::array<IoVolume, kIoPurposeNames.size()>;
 
+struct ReadRequest {
+  uint64_t offset = 0;
+  std::span<char> output;
+};
+
+constexpr size_t kMaxReadBatchSize = 128;
+
 // An open file. Calls block, so they belong in Runtime::RunBlocking. Thread-safe.
 class File {
  public:
@@ -94,6 +101,13 @@ class File {
 
   // Fills `output`. Returns a corruption error if the file ends first.
   virtual Status Read(uint64_t offset, std::span<char> output, IoTag tag) = 0;
+
+  // As Read for each request, but they may run at once. After an error, all outputs are
+  // unspecified. REQUIRES: there are at most kMaxReadBatchSize requests.
+  virtual Status ReadBatch(std::span<const ReadRequest> requests, IoTag tag) {
+    for (const auto& [offset, output] : requests) ARROW_RETURN_NOT_OK(Read(offset, output, tag));
+    return Status::OK();
+  }
 
   // Extends the file if necessary. Returns a disk-full error if space runs out. Until Sync
   // succeeds, a power loss may keep any subset of the written 4 KiB pages.

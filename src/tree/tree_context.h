@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -52,7 +53,8 @@ class TreeContext {
   size_t GetPassReadBytes() const {
     return (has_open_repairs ? GetRepairReadBytes()
                              : ScaleToWorkingMemory(limits.pass_read_bytes)) +
-           (has_open_scans ? 0 : limits.scan_read_bytes);
+           (has_open_scans ? 0 : limits.scan_read_bytes) +
+           (ScaleToWorkingMemory(GetUnusedFilterBytes()) / limits.pass_count);
   }
   // A repair's scan divides the passes' memory with them equally, so its reads are as large.
   size_t GetRepairReadBytes() const {
@@ -87,6 +89,11 @@ class TreeContext {
   bool is_sweep_late = false;
 
  private:
+  size_t GetUnusedFilterBytes() const {
+    const size_t used_bytes = std::min<size_t>(data_file->index_bytes(), limits.index_bytes);
+    return std::min(limits.index_bytes - used_bytes, limits.filter_bytes);
+  }
+
   size_t ScaleToWorkingMemory(size_t bytes) const {
     return static_cast<size_t>(working_fraction * bytes);
   }

@@ -2,12 +2,33 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace buftree::tree {
 namespace {
 
+constexpr size_t kUncappedSeekBytes = 32 * kKiB;
+
+// journal/sparse-passes.md has the measurements behind these constants.
+
+// A smaller tree needs all of its memory for the reads of dense passes.
+constexpr size_t kMinSparseMemoryBytes = 160 * kMiB;
+// What one query of a sparse pass costs.
+constexpr double kSecondsPerProbe = 40e-6;
+constexpr double kBytesPerProbe = 20 * kKiB;
+constexpr double kRequestsPerProbe = 2;
+
+double ComputeMaxProbeRate(const TreeOptions& options, size_t pass_count) {
+  double rate = static_cast<double>(pass_count) / kSecondsPerProbe;
+  for (const auto& [cap, cost] : {std::pair(options.disk_bytes_per_second, kBytesPerProbe),
+                                  std::pair(options.disk_requests_per_second, kRequestsPerProbe)}) {
+    if (cap != 0) rate = std::min(rate, static_cast<double>(cap) / cost);
+  }
+  return rate;
+}
+
 size_t ComputeSeekBytes(const TreeOptions& options) {
-  if (options.disk_requests_per_second == 0) return 32 * kKiB;
+  if (options.disk_requests_per_second == 0) return kUncappedSeekBytes;
   if (options.disk_bytes_per_second == 0) return kMaxIoRequestBytes;
   return options.disk_bytes_per_second / options.disk_requests_per_second;
 }
@@ -57,6 +78,13 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   min_separated_leaf_count = std::max<size_t>(2, min_fan_out / 4);
   min_record_count = memory / 16;
   query_run_count = std::clamp<size_t>(pass_read_bytes / (12 * run_block_bytes), 4, 1024);
+
+  if (memory >= kMinSparseMemoryBytes && seek_bytes <= kUncappedSeekBytes) {
+    filter_bytes = 16 * percent;
+    index_bytes += filter_bytes;
+    pass_read_bytes -= filter_bytes / pass_count;
+    cheap_query_rate = ComputeMaxProbeRate(options, pass_count) / 4;
+  }
 }
 
 }  // namespace buftree::tree

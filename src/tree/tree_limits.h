@@ -11,6 +11,9 @@ namespace buftree::tree {
 struct TreeLimits {
   explicit TreeLimits(const TreeOptions& options);
 
+  // Whether runs have filters, and passes with few queries read only the granules that they select.
+  bool HasSparsePasses() const { return filter_bytes != 0; }
+
   // Memory budgets.
   size_t update_bytes;        // Updates that have not been flushed.
   size_t query_bytes;         // Queries that have not been spilled.
@@ -19,6 +22,8 @@ struct TreeLimits {
   size_t index_bytes;         // The metadata of all extents.
   size_t result_bytes;        // Results that have not been taken.
   size_t active_range_bytes;  // Range queries that one pass has started and not finished.
+  // The part of `index_bytes` that makes room for filters. The passes have it while it is unused.
+  size_t filter_bytes = 0;
   // Memory up to this is never spare. Above it, updates and passes yield to the extent cache.
   size_t min_working_bytes;
 
@@ -44,6 +49,9 @@ struct TreeLimits {
 
   // For its limit on updates, a small tree counts as having this many records.
   size_t min_record_count;
+
+  // The queries per second that sparse passes answer with a quarter of the threads and of the disk.
+  double cheap_query_rate = 0;
 
   size_t query_run_count;
   // A pass plans its reads from a sample of this many queries per leaf.

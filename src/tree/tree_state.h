@@ -76,6 +76,9 @@ struct TreeState {
   // Whether few updates have arrived recently, so that the disk has room for optional work.
   bool is_idle = false;
   bool is_query_memory_full = false;
+  // The queries per second that have arrived recently, and TreeLimits::cheap_query_rate.
+  double query_rate = 0;
+  double cheap_query_rate = 0;
   // In [0, 1). It shortens the pauses of a first cycle, so that the nodes deliver results in turn.
   double phase = 0;
   SweepState sweep;

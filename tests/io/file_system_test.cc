@@ -54,6 +54,23 @@ TEST_P(FileSystemContractTest, ReadBeyondTheEndIsCorruption) {
   EXPECT_TRUE(IsCorruption(file_->Read(0, buffer.span(), IoPriority::kLog)));
 }
 
+TEST_P(FileSystemContractTest, BatchFillsAndCountsEachRequestOrFails) {
+  ASSERT_TRUE(WritePages(*file_, 0, "abcde").ok());
+  const AlignedBuffer buffer(kMaxReadBatchSize * kIoAlignment);
+  std::vector<ReadRequest> requests;
+  std::string expected;
+  for (size_t index = 0; index < kMaxReadBatchSize; ++index) {
+    requests.push_back(
+        {index % 5 * kIoAlignment, buffer.span().subspan(index * kIoAlignment, kIoAlignment)});
+    expected.append(kIoAlignment, "abcde"[index % 5]);
+  }
+  ASSERT_TRUE(file_->ReadBatch(requests, IoPriority::kLog).ok());
+  EXPECT_TRUE(std::string_view(buffer.data(), buffer.size()) == expected);
+  EXPECT_EQ(disk_->GetCounters().read_count, kMaxReadBatchSize);
+  requests[7].offset = 5 * kIoAlignment;
+  EXPECT_TRUE(IsCorruption(file_->ReadBatch(requests, IoPriority::kLog)));
+}
+
 TEST_P(FileSystemContractTest, OpenFileSurvivesReplacementAndRemoval) {
   ASSERT_TRUE(WritePages(*file_, 0, "a").ok());
   EXPECT_EQ(ReadPages(**disk_->CreateFile("b")), "");

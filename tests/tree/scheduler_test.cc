@@ -169,6 +169,17 @@ TEST(SchedulerTest, SweepSpreadsItsSlackOverItsPasses) {
   EXPECT_EQ(PlanJobs(state).pass_time, Time::max());
 }
 
+TEST(SchedulerTest, SweepPausesOnlyIfProbesCostMore) {
+  TreeState state = MakeState();
+  SetCycle(state, 5);
+  state.cheap_query_rate = state.query_rate = 50e3;
+  EXPECT_EQ(PlanJobs(state).pass_time, Time());
+  state.query_rate = 100e3;
+  EXPECT_GT(PlanJobs(state).pass_time, state.sweep.pass_end_time);
+  state.stored_bytes = 500e9;
+  EXPECT_EQ(PlanJobs(state).pass_time, Time());
+}
+
 TEST(SchedulerTest, SweepThatIsBehindKeepsOnePassThatOnlyReads) {
   TreeState state = MakeState();
   SetCycle(state, 50);

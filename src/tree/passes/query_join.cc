@@ -94,7 +94,32 @@ std::vector<ExtentList> SampleSources(const QueryBatch& batch, const Run& data,
   return sample;
 }
 
+// Lists the probes, and leaves only the ranges to the read-ahead of the cursors.
+Status AddProbes(const QueryBatch& batch, const TreeLimits& limits, ReadPlan& plan) {
+  plan.needed_ranges = {};
+  MergingCursor queries(batch.sources, batch.range, limits.pass_read_bytes, limits);
+  for (; queries.LoadEntry(); queries.Next()) {
+    const StoredQuery query = StoredQuery::FromEntry(queries.entry());
+    Probe& probe = plan.probes.emplace_back(std::string(query.key));
+    if (!query.is_range) continue;
+    const KeyRange range{probe.key, query.limits.limit == kNoLimit ? std::string(query.upper)
+                                                                   : GetSuccessor(query.key)};
+    probe.expected_upper = range.upper;
+    plan.needed_ranges.Add(range);
+  }
+  return queries.status();
+}
+
 }  // namespace
+
+std::unique_ptr<SparseReader> MakeSparseReader(const ReadPlan& plan,
+                                               const std::vector<ExtentList>& sources,
+                                               size_t& memory_bytes) {
+  if (plan.probes.empty()) return nullptr;
+  // The probes take up to a quarter.
+  memory_bytes = memory_bytes * 3 / 8;
+  return std::make_unique<SparseReader>(plan.probes, sources, memory_bytes);
+}
 
 Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits) {
   std::vector<ExtentList> sample = SampleSources(batch, data, limits);
@@ -102,6 +127,7 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
   MergingCursor queries(std::move(sample), batch.range, limits.pass_read_bytes, limits);
   ReadPlan plan;
   size_t list_bytes = 0;
+  size_t probe_bytes = 0;
   auto next_extent = data.extents().begin();
   std::optional<KeyRange> open_range;
   const auto is_gap_kept = [&](std::string_view key) {
@@ -114,6 +140,7 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
   };
   for (; queries.LoadEntry(); queries.Next()) {
     const StoredQuery query = StoredQuery::FromEntry(queries.entry());
+    probe_bytes += 2 * (sizeof(Probe) + query.key.size() + query.upper.size());
     if (open_range && open_range->upper < query.key && is_gap_kept(query.key)) {
       list_bytes += sizeof(KeyRange) + open_range->lower.size() + open_range->upper.size();
       plan.needed_ranges.Add(*std::exchange(open_range, std::nullopt));
@@ -131,6 +158,10 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
   plan.has_queries = is_sampled || open_range;
   plan.dense_ranges =
       FindDenseRanges(plan.needed_ranges, data, batch.range, limits.min_separated_leaf_count);
+  if (limits.HasSparsePasses() && !is_sampled && plan.dense_ranges != RangeSet(batch.range) &&
+      probe_bytes <= limits.pass_read_bytes / 4) {
+    ARROW_RETURN_NOT_OK(AddProbes(batch, limits, plan));
+  }
   return plan;
 }
 

@@ -25,11 +25,19 @@ struct ReadPlan {
   RangeSet needed_ranges;
   // The parts of the batch's range in which so much of `data` is needed that a merge is cheap.
   RangeSet dense_ranges;
+  // One for each query if the pass is sparse, and otherwise none.
+  std::vector<Probe> probes;
 };
 
 // Reads the batch, or a sample of it if it is dense. `data` is the largest run in its range; when
 // there are too many queries to list, only gaps that span one of its extents are kept. Blocks.
 Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeLimits& limits);
+
+// Returns the reader for the probes of `plan`, or null if it has none. `memory_bytes` is the pass's
+// memory for versions, of which the reader's part is subtracted.
+std::unique_ptr<SparseReader> MakeSparseReader(const ReadPlan& plan,
+                                               const std::vector<ExtentList>& sources,
+                                               size_t& memory_bytes);
 
 // Answers a batch of queries from the versions in its range, as a merge join in entry order. Its
 // calls block. Not thread-safe.

@@ -7,6 +7,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
+
 namespace buftree::tree {
 namespace {
 
@@ -243,7 +245,12 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
       if (!join) {
         const size_t query_bytes = ComputeQueryReadBytes(batch, snapshot, read_bytes);
         join.emplace(std::move(batch), query_bytes, stamps, limits);
-        versions.emplace(snapshot.TakeSources(limits), range, read_bytes - query_bytes, limits);
+        std::vector<ExtentList> sources = snapshot.TakeSources(limits);
+        size_t version_bytes = read_bytes - query_bytes;
+        auto sparse_reader = MakeSparseReader(plan, sources, version_bytes);
+        BUFTREE_CHECK(merge == nullptr || sparse_reader == nullptr);
+        versions.emplace(std::move(sources), range, version_bytes, limits);
+        versions->context().sparse_reader = std::move(sparse_reader);
         versions->context().purpose = IoPurpose::kSweep;
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);
       }

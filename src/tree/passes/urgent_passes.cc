@@ -55,9 +55,13 @@ struct PassOutput {
 PassOutput JoinQueries(std::string_view packed, QueryBatch batch, RangeSnapshot snapshot,
                        StampInterval stamps, const TreeLimits& limits) {
   batch.sources.push_back(BuildResidentExtents(packed, limits.run_block_bytes));
-  MergingCursor versions(snapshot.TakeSources(limits), batch.range, limits.pass_read_bytes / 8,
-                         limits);
-  versions.context().needed_ranges = PlanReads(batch, Run(), limits).ValueOrDie().needed_ranges;
+  ReadPlan plan = PlanReads(batch, Run(), limits).ValueOrDie();
+  std::vector<ExtentList> sources = snapshot.TakeSources(limits);
+  size_t memory_bytes = limits.pass_read_bytes / 8;
+  auto sparse_reader = MakeSparseReader(plan, sources, memory_bytes);
+  MergingCursor versions(std::move(sources), batch.range, memory_bytes, limits);
+  versions.context().sparse_reader = std::move(sparse_reader);
+  versions.context().needed_ranges = std::move(plan.needed_ranges);
   versions.context().priority = IoPriority::kLog;
   QueryJoin join(std::move(batch), 0, stamps, limits);
   // A deferred query starts again at its key's newest version, so the first key has no limit.

@@ -1,6 +1,8 @@
 #include "tree/queries/query_buffer.h"
 
 #include <algorithm>
+#include <chrono>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -11,6 +13,11 @@
 #include "tree/storage/run_writer.h"
 
 namespace buftree::tree {
+namespace {
+
+constexpr std::chrono::duration<double> kRateTimeConstant = std::chrono::seconds(10);
+
+}  // namespace
 
 QueryBuffer::QueryBuffer(TreeContext& context, const RangeSet& blocked_ranges)
     : context_(context), blocked_ranges_(blocked_ranges), scope_(context.runtime) {
@@ -47,10 +54,13 @@ bool QueryBuffer::CanAddQueries() const {
 void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed,
                              Duration age) {
   const Time arrival_time = context_.runtime.GetTime() - age;
+  arrival_rate_ = EstimateArrivalRate();
+  rate_time_ = context_.runtime.GetTime();
   for (const Entry entry : EntryRange(packed)) {
     const std::optional<StoredQuery> query = StoredQuery::FromRequest(entry, {stream_id, round});
     if (!query) continue;
     ++unsealed_.count;
+    arrival_rate_ += 1 / kRateTimeConstant.count();
     unsealed_.min_round = std::min(unsealed_.min_round, round);
     unsealed_.arrival_time = std::min(unsealed_.arrival_time, arrival_time);
     query->AppendTo(unsealed_.packed);
@@ -241,6 +251,10 @@ uint64_t QueryBuffer::EstimateQueryCount() const {
   VisitUnsealedQueries([&](const UnsealedQueries& queries) { count += queries.count; });
   for (const QueryRun& item : runs_) count += item.run.Summarize(KeyRange{}).entry_count;
   return count;
+}
+
+double QueryBuffer::EstimateArrivalRate() const {
+  return arrival_rate_ * std::exp((rate_time_ - context_.runtime.GetTime()) / kRateTimeConstant);
 }
 
 std::vector<QueryProgress> QueryBuffer::ListProgress() const {

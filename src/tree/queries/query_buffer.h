@@ -68,6 +68,8 @@ class QueryBuffer {
   std::optional<uint64_t> GetOldestRound() const;
   std::vector<BlockedStamps> ListBlockedQueries() const { return blocked_queries_.ListStamps(); }
   uint64_t EstimateQueryCount() const;
+  // Returns a moving average of the queries per second that AddQueries has taken.
+  double EstimateArrivalRate() const;
 
   // Describes each sealed batch that has answerable queries.
   std::vector<QueryProgress> ListProgress() const;
@@ -126,6 +128,9 @@ class QueryBuffer {
   BlockedQueries blocked_queries_;
   size_t resident_bytes_ = 0;
   size_t resident_count_ = 0;
+  // The moving average at `rate_time_`.
+  double arrival_rate_ = 0;
+  Time rate_time_{0};
   StallTimer return_timer_{context_.runtime};
 
   UnsealedQueries unsealed_;

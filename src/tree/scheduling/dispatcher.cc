@@ -66,6 +66,7 @@ Dispatcher::Dispatcher(TreeContext& context, VersionStore& store, Merger& merger
       state_{.result_deadline = context.options.result_deadline,
              .update_bytes = static_cast<double>(context.limits.update_bytes),
              .extent_bytes = static_cast<double>(context.limits.extent_bytes),
+             .cheap_query_rate = context.limits.cheap_query_rate,
              .phase = static_cast<double>(context.runtime.GenerateRandom() >> 11) * 0x1p-53,
              .max_pass_count = context.limits.pass_count},
       scope_(context.runtime) {
@@ -178,6 +179,7 @@ void Dispatcher::UpdateState() {
   state_.is_idle = context_.is_idle && !context_.has_open_repairs;
   state_.is_space_low = context_.is_space_low;
   state_.is_query_memory_full = !queries_.CanAddQueries();
+  state_.query_rate = queries_.EstimateArrivalRate();
   state_.sweep_pass_count = meter.running_count();
   state_.merge_pass_count = merger_.pass_count();
   state_.merge_count = merger_.merge_count();

@@ -37,6 +37,8 @@ constexpr double kMinMergeLoad = 0.1;
 constexpr double kDebtLoad = 0.8;
 constexpr double kDebtFullness = 1.5;
 constexpr double kMaxDebt = 4.0 / 3;
+// Merges that keep up have a debt of 0.5 / kDebtLoad, which is below this.
+constexpr double kMaxYieldingDebt = 0.8;
 // An idle tree merges from this ratio, or from this many slices.
 constexpr double kIdleRatio = 1.0 / 16;
 constexpr size_t kIdleSliceCount = 3;
@@ -45,6 +47,9 @@ constexpr size_t kIdleSliceCount = 3;
 // times the duration of a pass.
 constexpr double kPacedDeadlineFraction = 0.9;
 constexpr int kMaxPauseFactor = 3;
+// A query of a sparse pass costs as much as these bytes of a dense one; see
+// journal/sparse-passes.md.
+constexpr double kSweptBytesPerProbe = 40'000;
 // It allows for this much more work than in the latest cycle, which may have had fewer merges.
 constexpr double kWorkMargin = 0.3;
 // Updates are limited so that a cycle takes this fraction of the deadline. A result also waits
@@ -139,13 +144,25 @@ std::optional<MergeJob> EvaluateNode(const TreeState& state, size_t index, doubl
   return std::nullopt;
 }
 
-// Swept leaf-parents wait for the sweep, whose merges need no reads, unless there is a debt.
+// A pause only lets more queries share the reads. It is not worth its delay if probing for each
+// query is cheap, or costs less than reading everything once per deadline.
+bool ShouldAnswerAtOnce(const TreeState& state) {
+  if (state.cheap_query_rate == 0) return false;
+  const double break_even_rate =
+      state.stored_bytes / kSweptBytesPerProbe / Seconds(state.result_deadline).count();
+  return state.query_rate <= std::max(state.cheap_query_rate, break_even_rate);
+}
+
+// Swept leaf-parents wait for the sweep, whose merges need no reads, unless there is a debt or its
+// passes must be short.
 std::vector<MergeJob> ListMerges(const TreeState& state, bool has_debt) {
   const double max_load = has_debt ? kDebtLoad : std::numeric_limits<double>::infinity();
   const double unswept_load = std::min(ComputeDueLoad(state, false), max_load);
+  const double swept_load =
+      ShouldAnswerAtOnce(state) ? std::min(ComputeDueLoad(state, true), max_load) : max_load;
   std::vector<MergeJob> merges;
   for (size_t index = 0; index < state.nodes.size(); ++index) {
-    const double due_load = state.nodes[index].is_swept ? max_load : unswept_load;
+    const double due_load = state.nodes[index].is_swept ? swept_load : unswept_load;
     if (const auto merge = EvaluateNode(state, index, due_load)) merges.push_back(*merge);
   }
   std::ranges::stable_sort(merges, std::greater(), &MergeJob::urgency);
@@ -228,6 +245,13 @@ bool MustLeavePassToReads(const TreeState& state, const Pace& pace) {
   return pace.IsBehind() && state.merge_count + 1 >= state.max_pass_count;
 }
 
+// One pass is reserved for the sweep. Beside sparse passes, whose reads would queue behind theirs,
+// merges that keep up take only a quarter.
+size_t GetMaxMergePassCount(const TreeState& state, double debt) {
+  const bool yields = ShouldAnswerAtOnce(state) && state.query_rate >= 1 && debt < kMaxYieldingDebt;
+  return yields ? (state.max_pass_count + 3) / 4 : state.max_pass_count - 1;
+}
+
 }  // namespace
 
 Schedule PlanJobs(const TreeState& state) {
@@ -241,11 +265,12 @@ Schedule PlanJobs(const TreeState& state) {
   schedule.burst_time = schedule.is_limited_by_merges
                             ? kMinBurstTime
                             : std::max(kMinBurstTime, state.result_deadline / kSweepBurstDivisor);
-  // One pass is reserved for the sweep.
-  if (state.merge_pass_count + 1 < state.max_pass_count && !MustLeavePassToReads(state, pace)) {
+  if (state.merge_pass_count < GetMaxMergePassCount(state, schedule.merge_debt) &&
+      !MustLeavePassToReads(state, pace)) {
     schedule.merges = ListMerges(state, schedule.merge_debt >= 1);
   }
-  if (!state.is_idle && !pace.IsBehind() && !state.is_query_memory_full) {
+  if (!state.is_idle && !pace.IsBehind() && !state.is_query_memory_full &&
+      !ShouldAnswerAtOnce(state)) {
     schedule.pass_time =
         state.sweep_pass_count != 0
             ? Time::max()
@@ -255,6 +280,7 @@ Schedule PlanJobs(const TreeState& state) {
 }
 
 bool ShouldMergeInPass(const TreeState& state, size_t node_index) {
+  if (ShouldAnswerAtOnce(state)) return false;
   const NodeState& node = state.nodes[node_index];
   // A buffer that would be full before the next pass needs a merge with reads of its own.
   const double due_load = node.fullness >= 0.8 ? ComputeFullBufferLoad(state, node)

@@ -78,7 +78,8 @@ ExtentSummary ExtentIndex::Summarize(const KeyRange& bounds) const {
 
 bool ExtentIndex::IsValid() const {
   if (range.IsEmpty() || granules.empty() || granules.back().end_offset != summary.bytes ||
-      granules.front().key_end != 0 || granules.front().end_offset == 0) {
+      granules.front().key_end != 0 || granules.front().end_offset == 0 ||
+      filters.size() % granules.size() != 0) {
     return false;
   }
   for (size_t index = 1; index < granules.size(); ++index) {
@@ -109,7 +110,7 @@ Extent::~Extent() {
 
 size_t Extent::GetIndexBytes() const {
   return sizeof(Extent) + kExtentOverheadBytes + range().lower.size() + range().upper.size() +
-         (index_.granules.size() * sizeof(Granule)) + index_.keys.size() +
+         (index_.granules.size() * sizeof(Granule)) + index_.keys.size() + index_.filters.size() +
          index_.GetGranuleChecksums().size_bytes();
 }
 
@@ -122,7 +123,8 @@ ExtentPtr Extent::Clip(const KeyRange& bounds) const {
       .summary = ScaleSummary(summary(), index_.GetBeginOffset(end) - begin_offset),
       .granules = {std::from_range, std::span(index_.granules).subspan(first, end - first)},
       .keys = index_.keys.substr(key_begin, index_.granules[end - 1].key_end - key_begin),
-      .write_number = index_.write_number};
+      .write_number = index_.write_number,
+      .filters = {std::from_range, index_.GetFilter(first, end - first)}};
   if (index_.granule_checksums != nullptr) {
     clipped.granule_checksums = {index_.granule_checksums, &index_.GetGranuleChecksums()[first]};
   }

@@ -57,6 +57,14 @@ struct ExtentIndex {
   // Only for an extent on disk without a write number: an array with each granule's checksum, or
   // with 0 until it is recorded. The parts of a clipped extent share it.
   std::shared_ptr<std::atomic<uint32_t>> granule_checksums;
+  // Empty, or one filter of equal size for each granule; see key_filter.h.
+  std::vector<uint8_t> filters;
+
+  // Returns the filters of `count` granules from `index` on.
+  std::span<const uint8_t> GetFilter(size_t index, size_t count = 1) const {
+    const size_t size = filters.size() / granules.size();
+    return std::span(filters).subspan(index * size, count * size);
+  }
 
   std::span<std::atomic<uint32_t>> GetGranuleChecksums() const {
     return {granule_checksums.get(), granule_checksums != nullptr ? granules.size() : 0};

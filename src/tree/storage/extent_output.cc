@@ -89,14 +89,14 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
   const TreeLimits& limits = context.limits;
   // Queries are few and short-lived, so every block of theirs is indexed.
   if (kind == RunKind::kQueries) return {limits.run_block_bytes, 0, limits.extent_bytes};
-  // A read that is much smaller than seek_bytes saves little. Updates need a finer index than the
-  // leaves, because every pass reads a granule too many of each slice.
+  // A read that is much smaller than seek_bytes saves little, unless many are in flight. Updates
+  // need a finer index than the leaves, because every pass reads a granule too many of each slice.
   const bool is_leaf = kind == RunKind::kLeaves;
   const size_t block_bytes = is_leaf ? limits.leaf_block_bytes : limits.run_block_bytes;
-  size_t granule_bytes = limits.seek_bytes / (is_leaf ? 2 : 16);
+  size_t granule_bytes = limits.HasSparsePasses() ? 0 : limits.seek_bytes / (is_leaf ? 2 : 16);
   // At this size, the granules of all stored bytes would fill the index budget.
-  granule_bytes =
-      std::max(granule_bytes, context.data_file->GetUsedBytes() * 32 / limits.index_bytes);
+  granule_bytes = std::max(granule_bytes, context.data_file->GetUsedBytes() * 32 /
+                                              (limits.index_bytes - (limits.filter_bytes / 2)));
   // Long keys need more. Beyond 7/8 of the budget, each further eighth doubles the granule size.
   const size_t eighths = 8 * context.data_file->index_bytes() / limits.index_bytes;
   size_t max_shared_entry_bytes = 0;
@@ -115,11 +115,15 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
     max_granule_bytes = std::min(max_granule_bytes,
                                  limits.pass_read_bytes / limits.leaf_parent_slice_count * 3 / 5);
   }
+  // Filters stop before they would make the granules coarser.
+  const bool has_filters = !is_leaf && limits.HasSparsePasses() &&
+                           context.data_file->index_bytes() < limits.index_bytes / 16 * 13;
   return {.block_bytes = block_bytes,
           .granule_bytes = std::min(granule_bytes, max_granule_bytes),
           .extent_bytes = limits.extent_bytes,
           .shortens_bounds = true,
-          .max_shared_entry_bytes = max_shared_entry_bytes};
+          .max_shared_entry_bytes = max_shared_entry_bytes,
+          .has_filters = has_filters};
 }
 
 }  // namespace buftree::tree

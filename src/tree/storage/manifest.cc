@@ -83,6 +83,7 @@ void StoreExtent(const Extent& extent, stored::Extent& output) {
                                        index.granules.size() * sizeof(Granule)));
   output.set_keys(index.keys);
   output.set_write_number(index.write_number);
+  output.mutable_filters()->assign(index.filters.begin(), index.filters.end());
   if (extent.file().checksum_migration() != ChecksumMigration::kComplete) return;
   for (const uint32_t checksum : index.GetGranuleChecksums())
     output.add_granule_checksums(checksum);
@@ -94,7 +95,8 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
                                 input.max_stamp()},
                     .granules = std::vector<Granule>(input.granules().size() / sizeof(Granule)),
                     .keys = input.keys(),
-                    .write_number = input.write_number()};
+                    .write_number = input.write_number(),
+                    .filters = {input.filters().begin(), input.filters().end()}};
   input.granules().copy(reinterpret_cast<char*>(index.granules.data()),
                         index.granules.size() * sizeof(Granule));
   index.summary.bytes = index.GetBeginOffset(index.granules.size());

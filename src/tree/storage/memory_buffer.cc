@@ -26,6 +26,10 @@ size_t GetBlockBytes(const TreeLimits& limits) {
                     2 * limits.run_block_bytes);
 }
 
+Run BuildRun(std::string_view packed, const TreeLimits& limits) {
+  return Run(BuildResidentExtents(packed, GetBlockBytes(limits), limits.HasSparsePasses()));
+}
+
 }  // namespace
 
 size_t GetResidentBytes(const Run& run, const TreeLimits& limits) {
@@ -63,16 +67,14 @@ void MemoryBuffer::StartSeal() {
     scope_.Spawn(SealBatch(batches_.emplace_back(run_id, std::exchange(unsealed_, {}), min_stamp)));
     return;
   }
-  AddRun(run_id, Run(BuildResidentExtents(unsealed_, GetBlockBytes(limits_))), min_stamp);
+  AddRun(run_id, BuildRun(unsealed_, limits_), min_stamp);
   const bool is_oversized = unsealed_.size() > limits_.staging_bytes;
   unsealed_.clear();
   if (is_oversized) unsealed_.shrink_to_fit();
 }
 
 Task<> MemoryBuffer::SealBatch(SealingBatch& batch) {
-  Run run = co_await Offload(context_.runtime, [&] {
-    return Run(BuildResidentExtents(batch.packed, GetBlockBytes(limits_)));
-  });
+  Run run = co_await Offload(context_.runtime, [&] { return BuildRun(batch.packed, limits_); });
   // What is on disk must be a prefix of what was added.
   BUFTREE_CHECK(batch.run_id > last_flushed_run_id_);
   for (const KeyRange& range : batch.dropped_ranges) run.Remove(range);

@@ -71,13 +71,21 @@ void RunCursor::Seek(std::string_view key) {
       return;
     }
     const ExtentIndex& index = GetExtent().index();
-    const size_t target = key < index.range.upper ? index.FindGranule(key) : index.granules.size();
+    const size_t target = key < index.range.upper ? FindSelectedGranule(index.FindGranule(key))
+                                                  : index.granules.size();
     if (target > granule_index_) {
       MoveToGranule(target);
     } else {
       LoadBlock(key);
     }
   }
+}
+
+size_t RunCursor::FindSelectedGranule(size_t granule_index) const {
+  if (context_->sparse_reader == nullptr) return granule_index;
+  const auto* selection = context_->sparse_reader->FindSelection(GetExtent(), granule_index);
+  return selection != nullptr ? std::max(selection->first, granule_index)
+                              : GetExtent().index().granules.size();
 }
 
 void RunCursor::LoadBlock(std::string_view key) {
@@ -119,14 +127,21 @@ Status RunCursor::DecodeNextBlock() {
   return Status::OK();
 }
 
-Status RunCursor::ReadGranule() {
+Result<std::string_view> RunCursor::ReadWindow() {
   const Extent& extent = GetExtent();
+  const IoTag tag(context_->priority, context_->purpose);
+  if (IsBorrowing()) buffer_ = {};
+  if (SparseReader* reader = context_->sparse_reader.get()) {
+    auto* selection = reader->FindSelection(extent, granule_index_);
+    if (selection != nullptr && selection->first <= granule_index_) {
+      window_offset_ = extent.index().GetBeginOffset(selection->first);
+      if (auto window = reader->ReadSelection(*selection, tag, buffer_); window.ok()) return window;
+    }
+  }
   size_t end = extent.IsResident() ? extent.index().granules.size() : PlanReadEnd();
   window_offset_ = block_offset_;
-  if (IsBorrowing()) buffer_ = {};
   const auto read_window = [&] {
-    return extent.Read(block_offset_, extent.index().GetBeginOffset(end),
-                       {context_->priority, context_->purpose}, buffer_);
+    return extent.Read(block_offset_, extent.index().GetBeginOffset(end), tag, buffer_);
   };
   Result<std::string_view> window = read_window();
   // An error may come from the read-ahead. Only one in this granule makes its keys damaged.
@@ -134,8 +149,12 @@ Status RunCursor::ReadGranule() {
     end = std::midpoint(granule_index_, end);
     window = read_window();
   }
-  ARROW_ASSIGN_OR_RAISE(window_, window);
-  if (!extent.IsResident()) {
+  return window;
+}
+
+Status RunCursor::ReadGranule() {
+  ARROW_ASSIGN_OR_RAISE(window_, ReadWindow());
+  if (!GetExtent().IsResident()) {
     ++context_->request_count;
     context_->read_bytes += window_.size();
   }

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string_view>
 
 #include "base/key_range.h"
 #include "block/block.h"
 #include "tree/storage/extent.h"
+#include "tree/storage/sparse_reader.h"
 
 namespace buftree::tree {
 
@@ -15,6 +17,9 @@ struct ReadContext {
   KeyRange range;
   // The keys that the reader expects to need, which steer read-ahead. Unset means all.
   std::optional<RangeSet> needed_ranges;
+  // If set, Seek also skips the granules that it has not selected. A reader that has sought a key
+  // must then need only what the probes from that key on do.
+  std::unique_ptr<SparseReader> sparse_reader;
   IoPriority priority = IoPriority::kForeground;
   IoPurpose purpose = IoPurpose::kQuerySpill;
   // A gap of up to this size between needed granules is read, to save a request.
@@ -79,7 +84,11 @@ class RunCursor {
   // Moves to the granule's next entry with a key of at least `key`, or else to the next granule.
   void LoadBlock(std::string_view key);
   Status DecodeNextBlock();
+  // Returns the first granule from `granule_index` on that Seek may not skip.
+  size_t FindSelectedGranule(size_t granule_index) const;
   Status ReadGranule();
+  // Reads from `block_offset_` or an earlier offset, which it assigns to `window_offset_`.
+  Result<std::string_view> ReadWindow();
   size_t PlanReadEnd();
   bool IsBorrowing() const;
   // Returns the memory that a borrowing cursor never gives to the others.

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "tree/key_prefix.h"
+#include "tree/storage/key_filter.h"
 
 namespace buftree::tree {
 namespace {
@@ -115,8 +116,11 @@ void RunWriter::MakeRoom(const Entry& entry) {
     const size_t previous_size = extent_.contents.size();
     FinishBlock();
     const size_t extent_size = extent_.contents.size();
+    // Entries can compress to far less than their hashes.
+    const bool has_many_hashes = std::span(key_hashes_).size_bytes() > layout_.extent_bytes;
     // The next block is assumed to be little larger than this one, which fills the last page.
-    if (extent_size + ((extent_size - previous_size) * 9 / 8) > layout_.extent_bytes) {
+    if (extent_size + ((extent_size - previous_size) * 9 / 8) > layout_.extent_bytes ||
+        has_many_hashes) {
       FinishExtent(continues_key);
       if (layout_.shortens_bounds && !continues_key) {
         separator = ChooseSeparator(GetLastKey(), entry, is_oversized);
@@ -147,6 +151,20 @@ void RunWriter::StartGranule(const Entry& entry, bool continues_key, bool is_ove
       {entry.stamp, 0, static_cast<uint32_t>(index.keys.size()), continues_key});
 }
 
+void RunWriter::RecordKeyHash(std::string_view key) {
+  key_hashes_.emplace_back(HashFilterKey(key), extent_.index.granules.size() - 1);
+}
+
+void RunWriter::BuildFilters() {
+  ExtentIndex& index = extent_.index;
+  const size_t size = 1 + (key_hashes_.size() * kFilterBitsPerKey / 8 / index.granules.size());
+  index.filters.resize(size * index.granules.size());
+  for (const auto& [hash, granule] : key_hashes_) {
+    AddToFilter(hash, std::span(index.filters).subspan(granule * size, size));
+  }
+  key_hashes_.clear();
+}
+
 void RunWriter::FinishBlock() {
   encoder_.EncodeBlock(entries_, extent_.contents);
   extent_.index.granules.back().end_offset = static_cast<uint32_t>(extent_.contents.size());
@@ -159,6 +177,7 @@ void RunWriter::FinishExtent(bool splits_key) {
   index.summary.bytes = extent_.contents.size();
   index.granules.shrink_to_fit();
   index.keys.shrink_to_fit();
+  if (layout_.has_filters) BuildFilters();
   extent_.splits_key = splits_key;
   extents_.push_back(std::exchange(extent_, {}));
 }
@@ -169,9 +188,10 @@ void RunWriter::Finish() {
   FinishExtent(false);
 }
 
-ExtentList BuildResidentExtents(std::string_view packed, size_t block_bytes) {
-  RunWriter writer(
-      {.block_bytes = block_bytes, .extent_bytes = kBlocksPerResidentExtent * block_bytes});
+ExtentList BuildResidentExtents(std::string_view packed, size_t block_bytes, bool has_filters) {
+  RunWriter writer({.block_bytes = block_bytes,
+                    .extent_bytes = kBlocksPerResidentExtent * block_bytes,
+                    .has_filters = has_filters});
   ExtentList extents;
   const auto take_extents = [&] {
     for (EncodedExtent& encoded : writer.TakeExtents()) {

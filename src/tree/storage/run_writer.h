@@ -22,6 +22,7 @@ struct RunLayout {
   bool shortens_bounds = false;
   // An entry with a long key gets its own granule only if it is larger than this, when packed.
   size_t max_shared_entry_bytes = 0;
+  bool has_filters = false;
 };
 
 // An extent that has no location yet.
@@ -70,6 +71,7 @@ class RunWriter {
     BUFTREE_CHECK(block_size_ == 0 || FollowsLastEntry(entry));
     const size_t size = GetPackedSize(entry);
     if (block_size_ == 0 || block_size_ + size > layout_.block_bytes) MakeRoom(entry);
+    if (layout_.has_filters) RecordKeyHash(entry.key);
     ExtentSummary& summary = extent_.index.summary;
     ++summary.entry_count;
     summary.obsolete_count += is_obsolete ? 1 : 0;
@@ -82,6 +84,8 @@ class RunWriter {
   bool IsOversized(std::string_view key, size_t packed_bytes) const;
   void MakeRoom(const Entry& entry);
   void StartGranule(const Entry& entry, bool continues_key, bool is_oversized);
+  void RecordKeyHash(std::string_view key);
+  void BuildFilters();
   void FinishBlock();
   void FinishExtent(bool splits_key);
 
@@ -91,10 +95,13 @@ class RunWriter {
   size_t block_size_ = 0;             // Their packed size.
   std::string block_;                 // Holds those that were copied.
   EncodedExtent extent_;
+  // The key's hash and the granule's index for each entry of `extent_`.
+  std::vector<std::pair<uint64_t, size_t>> key_hashes_;
   std::vector<EncodedExtent> extents_;
 };
 
 // Sorts packed entries and compresses them into resident extents.
-ExtentList BuildResidentExtents(std::string_view packed, size_t block_bytes);
+ExtentList BuildResidentExtents(std::string_view packed, size_t block_bytes,
+                                bool has_filters = false);
 
 }  // namespace buftree::tree
