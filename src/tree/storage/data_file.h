@@ -86,6 +86,8 @@ class DataFile {
 
   // The memory that the metadata of this file's extents occupies.
   std::atomic<size_t>& index_bytes() { return index_bytes_; }
+  // The part of that which is in filters.
+  std::atomic<size_t>& filter_bytes() { return filter_bytes_; }
 
  private:
   // Maps the start of each range to its end.
@@ -98,6 +100,7 @@ class DataFile {
 
   const std::shared_ptr<File> file_;
   std::atomic<size_t> index_bytes_ = 0;
+  std::atomic<size_t> filter_bytes_ = 0;
   std::atomic<uint64_t> write_number_ = 0;
   std::atomic<ChecksumMigration> checksum_migration_ = ChecksumMigration::kComplete;
   std::atomic<uint64_t> outdated_granule_offset_ = 0;

@@ -97,6 +97,7 @@ Extent::Extent(ExtentIndex index, std::shared_ptr<DataFile> file, uint64_t offse
     : index_(std::move(index)), offset_(offset), file_(std::move(file)) {
   file_->ChangeReferences(offset_, summary().bytes, 1);
   file_->index_bytes() += GetIndexBytes();
+  file_->filter_bytes() += index_.filters.size();
 }
 
 Extent::Extent(ExtentIndex index, std::shared_ptr<const std::string> contents, uint64_t offset)
@@ -106,6 +107,7 @@ Extent::~Extent() {
   if (IsResident()) return;
   file_->ChangeReferences(offset_, summary().bytes, -1);
   file_->index_bytes() -= GetIndexBytes();
+  file_->filter_bytes() -= index_.filters.size();
 }
 
 size_t Extent::GetIndexBytes() const {

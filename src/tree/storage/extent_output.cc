@@ -94,11 +94,15 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
   const bool is_leaf = kind == RunKind::kLeaves;
   const size_t block_bytes = is_leaf ? limits.leaf_block_bytes : limits.run_block_bytes;
   size_t granule_bytes = limits.HasSparsePasses() ? 0 : limits.seek_bytes / (is_leaf ? 2 : 16);
-  // At this size, the granules of all stored bytes would fill the index budget.
-  granule_bytes = std::max(granule_bytes, context.data_file->GetUsedBytes() * 32 /
-                                              (limits.index_bytes - (limits.filter_bytes / 2)));
+  // Filters go with their slices, so they must not make the leaves coarser, which stay.
+  const size_t index_bytes = context.data_file->index_bytes();
+  const size_t used_bytes =
+      index_bytes - std::min<size_t>(index_bytes, context.data_file->filter_bytes());
+  const size_t budget_bytes = limits.index_bytes - (limits.filter_bytes / 2);
+  // At this size, the granules of all stored bytes would fill their budget.
+  granule_bytes = std::max(granule_bytes, context.data_file->GetUsedBytes() * 32 / budget_bytes);
   // Long keys need more. Beyond 7/8 of the budget, each further eighth doubles the granule size.
-  const size_t eighths = 8 * context.data_file->index_bytes() / limits.index_bytes;
+  const size_t eighths = 8 * used_bytes / budget_bytes;
   size_t max_shared_entry_bytes = 0;
   if (eighths >= 7) {
     // A cursor then holds one such entry in place of a block, but the index stops growing with
@@ -109,15 +113,14 @@ RunLayout ChooseRunLayout(const TreeContext& context, RunKind kind) {
   size_t max_granule_bytes = 2 * limits.seek_bytes;
   // A granule of updates must fit the memory of its cursor, and be small beside its slice. That is
   // worth a quarter of the memory for updates.
-  if (!is_leaf &&
-      context.data_file->index_bytes() <=
-          limits.index_bytes + (limits.update_bytes / 4 * limits.index_bytes_per_update_byte)) {
+  if (!is_leaf && index_bytes <= limits.index_bytes + (limits.update_bytes / 4 *
+                                                       limits.index_bytes_per_update_byte)) {
     max_granule_bytes = std::min(max_granule_bytes,
                                  limits.pass_read_bytes / limits.leaf_parent_slice_count * 3 / 5);
   }
-  // Filters stop before they would make the granules coarser.
-  const bool has_filters = !is_leaf && limits.HasSparsePasses() &&
-                           context.data_file->index_bytes() < limits.index_bytes / 16 * 13;
+  // The rest of the share is for the granules of later extents.
+  const bool has_filters =
+      !is_leaf && limits.HasSparsePasses() && index_bytes < limits.index_bytes / 16 * 13;
   return {.block_bytes = block_bytes,
           .granule_bytes = std::min(granule_bytes, max_granule_bytes),
           .extent_bytes = limits.extent_bytes,
