@@ -37,7 +37,7 @@ SegmentPipeline::SegmentPipeline(ServerContext& context, UploadInfo upload,
       owner_(GetOwnerId(caller_)),
       segment_bytes_(std::clamp<size_t>(upload_.segment_bytes, 1, kMaxSegmentBytes)),
       encoder_(upload_.table.id, std::move(table), /*step_bytes=*/segment_bytes_ / 4),
-      store_finished_(context.runtime) {}
+      progress_(context.runtime) {}
 
 Task<> SegmentPipeline::AcquireEncoder() {
   if (HasEncoder()) co_return;
@@ -80,27 +80,45 @@ Task<Status> SegmentPipeline::AddRows(const arrow::RecordBatch& rows) {
 Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
   for (std::string* packed : {&buffered_.updates, &buffered_.queries}) {
     if (packed->size() < min_bytes) continue;
-    Segment segment = co_await context_.RunOnWorker(owner_, [&] {
-      touches_unreachable_ranges_ |= TouchesRanges(*packed, upload_.unreachable_ranges);
-      return BuildSegment(*packed, upload_.sample_count,
-                          InterleavedQueries{buffered_.queries, first_buffered_query_index_});
-    });
-    packed->clear();
-    if (segment.holds_queries) first_buffered_query_index_ = segment.end_op_index;
+    SegmentInput input{.index = cut_count_++,
+                       .packed = std::exchange(*packed, {}),
+                       .first_query_index = first_buffered_query_index_};
+    // One encoder stays free, so that a new upload does not wait behind this one's segments.
+    if (context_.encoders.GetAvailableAmount() > 1) {
+      input.encoder_permit = context_.encoders.TryReserve(owner_, 1);
+    }
+    const bool is_overlapped = input.encoder_permit.has_value();
+    if (is_overlapped) input.copied_queries = buffered_.queries;
+    if (packed == &buffered_.queries) first_buffered_query_index_ = encoder_.GetOperationCount();
     has_cut_segment_ = true;
-    Budget::Reservation memory = co_await context_.stores.Reserve(owner_, segment.contents->size());
-    ++running_store_count_;
-    context_.Spawn(StoreSegment(std::move(segment), std::move(memory)));
+    context_.Spawn(BuildAndStoreSegment(std::move(input)));
+    if (!is_overlapped) co_await progress_.WaitUntil([this] { return built_count_ == cut_count_; });
   }
 }
 
-Task<> SegmentPipeline::StoreSegment(Segment segment, Budget::Reservation memory) {
+Task<> SegmentPipeline::BuildAndStoreSegment(SegmentInput input) {
+  bool touches_unreachable_ranges = false;
+  Segment segment = co_await context_.RunOnWorker(owner_, [&] {
+    const std::string packed = std::move(input.packed);
+    const std::string copied_queries = std::move(input.copied_queries);
+    const std::string& queries = input.encoder_permit ? copied_queries : buffered_.queries;
+    touches_unreachable_ranges = TouchesRanges(packed, upload_.unreachable_ranges);
+    return BuildSegment(packed, upload_.sample_count,
+                        InterleavedQueries{queries, input.first_query_index});
+  });
+  touches_unreachable_ranges_ |= touches_unreachable_ranges;
+  // The gateway lists a batch's segments in the order in which their stores start.
+  co_await progress_.WaitUntil([&] { return built_count_ == input.index; });
+  Budget::Reservation memory = co_await context_.stores.Reserve(owner_, segment.contents->size());
+  input.encoder_permit.reset();
+  ++built_count_;
+  progress_.NotifyAll();
   const Status status =
       co_await context_.CallGateway(&Gateway::StoreSegment, upload_.id, std::move(segment));
   memory.Shrink(0);
   store_status_ &= status;
-  --running_store_count_;
-  store_finished_.NotifyAll();
+  ++stored_count_;
+  progress_.NotifyAll();
 }
 
 bool SegmentPipeline::ShouldYieldEncoder() const {
@@ -146,7 +164,7 @@ Task<Status> SegmentPipeline::WaitForStores() {
   buffered_.updates.clear();
   buffered_.queries.clear();
   co_await ReleaseEncoder();
-  co_await store_finished_.WaitUntil([this] { return running_store_count_ == 0; });
+  co_await progress_.WaitUntil([this] { return stored_count_ == cut_count_; });
   co_return store_status_;
 }
 

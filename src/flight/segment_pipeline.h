@@ -16,9 +16,10 @@
 
 namespace buftree {
 
-// Turns the rows of one upload into stored segments. Encoding overlaps with storing. One of
-// ServerContext::encoders covers the buffered rows, or ServerContext::paused_rows after a yield.
-// WaitForStores must return before the pipeline is destroyed.
+// Turns the rows of one upload into stored segments. Encoding overlaps with storing, and with the
+// building of segments while encoders are free. One of ServerContext::encoders covers the buffered
+// rows, or ServerContext::paused_rows after a yield. WaitForStores must return before the pipeline
+// is destroyed.
 class SegmentPipeline {
  public:
   SegmentPipeline(ServerContext& context, UploadInfo upload,
@@ -52,10 +53,20 @@ class SegmentPipeline {
   BatchSummary GetSummary() const;
 
  private:
+  struct SegmentInput {
+    size_t index = 0;
+    std::string packed;
+    uint64_t first_query_index = 0;
+    // With a permit of its own, the segment is built while later rows are encoded, and so needs a
+    // copy of the buffered queries.
+    std::optional<Budget::Reservation> encoder_permit;
+    std::string copied_queries;
+  };
+
   // Encodes rows from `begin_row` until a segment is full, and returns the next row.
   Result<int64_t> EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row);
   Task<> CutSegments(size_t min_bytes);
-  Task<> StoreSegment(Segment segment, Budget::Reservation memory);
+  Task<> BuildAndStoreSegment(SegmentInput input);
 
   ServerContext& context_;
   const UploadInfo upload_;
@@ -72,9 +83,12 @@ class SegmentPipeline {
   uint64_t first_buffered_query_index_ = 0;
   bool has_cut_segment_ = false;  // Since AcquireEncoder.
   bool touches_unreachable_ranges_ = false;
-  size_t running_store_count_ = 0;
+  // Segments that were cut, whose store has started, and whose store has ended.
+  size_t cut_count_ = 0;
+  size_t built_count_ = 0;
+  size_t stored_count_ = 0;
   Status store_status_;
-  Notifier store_finished_;
+  Notifier progress_;
 };
 
 }  // namespace buftree
