@@ -159,6 +159,27 @@ TEST_F(HotRangeTest, AppendsAreStripedInAShardThatSpansTwoTables) {
   EXPECT_THAT(GetStatus()["hot_ranges"], testing::Not(testing::IsEmpty()));
 }
 
+TEST_F(HotRangeTest, AppendsToAdjacentMerchantsAreStripedOnceAndEarly) {
+  // The default ratio of the cooling period to a round.
+  StartLoadedCluster(HotRangePolicy::kMixed, 0, 8 * kMiB);
+  const auto submit_batches = [this](int batch_count) {
+    for (int count = 0; count < batch_count; ++count) {
+      Batch batch = MakeInserts(0, 50);
+      for (Operation& operation : batch) {
+        operation.key = MakeHotKey(1000, next_time_ % 4) + "/" + WorkloadGenerator::MakeKey(next_time_);
+        ++next_time_;
+      }
+      SubmitUntilSaved(batch);
+    }
+  };
+  // As many records as FewBatchesForOneMerchantChangeNothing gives each merchant.
+  submit_batches(12);
+  EXPECT_THAT(WaitForRepair()["hot_ranges"], testing::SizeIs(1));
+  EXPECT_LT(MeasureImbalance([&] { submit_batches(60); }), 1.35);
+  EXPECT_THAT(GetStatus()["hot_ranges"], testing::SizeIs(1));
+  ReadWholeTable();
+}
+
 TEST_F(HotRangeTest, FewBatchesForOneMerchantChangeNothing) {
   // The default ratio of the cooling period to a round.
   StartLoadedCluster(HotRangePolicy::kMixed, 0, 8 * kMiB);

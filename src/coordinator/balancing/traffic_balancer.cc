@@ -39,9 +39,8 @@ constexpr double kCopyBytesPerExcessByte = 16;
 // is never urgent, and takes smaller steps.
 constexpr uint64_t kMaxCopyRounds = 256;
 constexpr uint64_t kUnstripingRounds = 16;
-// Scattering copies while the old owners still take the traffic, which only works up to this
-// multiple of a node's share.
-constexpr double kMaxScatteredLoad = 6;
+// A mild range with more is scattered instead, for which no result waits.
+constexpr uint64_t kMaxMildCopyRounds = 32;
 // This share of the traffic in one shard is a table that has outgrown its placement. Stripes would
 // hash most of that table, so its old owners take more.
 constexpr double kOutgrownShare = 0.6;
@@ -129,10 +128,6 @@ bool TrafficBalancer::CanChangeLayout() const {
          state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
 }
 
-double TrafficBalancer::GetLoad(const HotRange& hot_range) const {
-  return hot_range.load_share * static_cast<double>(state_.nodes.size());
-}
-
 bool TrafficBalancer::IsWorthSpreading(const HotRange& hot_range) const {
   const bool is_urgent =
       hot_range.node_load > kMaxMildLoad && hot_range.batch_count >= kLastingBatchCount;
@@ -151,13 +146,15 @@ bool TrafficBalancer::PrefersStriping(const HotRange& hot_range) const {
   }
   // After a scattering, the old replicas would still apply all of a burst.
   if (hot_range.striping || hot_range.is_moving || IsBurst(hot_range)) return true;
-  return GetLoad(hot_range) >
-         (hot_range.load_share < kOutgrownShare ? kMaxScatteredLoad : kMaxScatteredOutgrownLoad);
+  // Scattering copies while the old owners still take the traffic.
+  return hot_range.load_share < kOutgrownShare ? hot_range.node_load > kMaxMildLoad
+      : hot_range.load_share * static_cast<double>(state_.nodes.size()) > kMaxScatteredOutgrownLoad;
 }
 
 Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload) {
-  const auto max_bytes =
-      static_cast<double>(GetMaxCopyBytes(state_, kMaxCopyRounds * options_.round_bytes_per_node));
+  const bool is_mild = hot_range.node_load <= kMaxMildLoad && !IsBurst(hot_range);
+  const auto max_bytes = static_cast<double>(GetMaxCopyBytes(
+      state_, (is_mild ? kMaxMildCopyRounds : kMaxCopyRounds) * options_.round_bytes_per_node));
   const double byte_limit = std::min(kCopyBytesPerExcessByte * overload.excess, max_bytes);
   bool stripes = PrefersStriping(hot_range) && CanChangeLayout();
   if (stripes) {

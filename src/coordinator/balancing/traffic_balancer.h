@@ -37,8 +37,6 @@ class TrafficBalancer {
   Task<> UnstripeRanges();
   Task<> SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload);
   bool CanChangeLayout() const;
-  // Returns the range's traffic over the mean node's.
-  double GetLoad(const HotRange& hot_range) const;
   bool IsWorthSpreading(const HotRange& hot_range) const;
   // Returns whether one batch alone makes the range worth spreading.
   bool IsBurst(const HotRange& hot_range) const;

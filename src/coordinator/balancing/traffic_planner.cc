@@ -18,6 +18,8 @@ constexpr size_t kMinHotSamples = 16;
 constexpr double kOldestFraction = 0.25;
 // A range is moving if this fraction of its newer samples lies beyond all the older ones.
 constexpr double kMovingFraction = 0.08;
+// This many consecutive newer samples are the edge of one of several key prefixes.
+constexpr ptrdiff_t kMinEdgeSampleCount = 10;
 constexpr ptrdiff_t kMinPrefixStepBytes = 3;
 // The neighbours at each end of a hot range leave its node at most this fraction of its fair share.
 constexpr double kMaxNeighbourLoad = 0.25;
@@ -84,9 +86,14 @@ bool IsMoving(std::span<const KeySample> samples) {
   const auto [oldest, newest] = std::ranges::minmax(samples, {}, &KeySample::position);
   const double middle = (oldest.position + newest.position) / 2;
   const auto is_older = [middle](const KeySample& sample) { return sample.position <= middle; };
-  const auto reversed = samples | std::views::reverse;
-  const ptrdiff_t beyond_count = (std::ranges::find_if(samples, is_older) - samples.begin()) +
-                                 (std::ranges::find_if(reversed, is_older) - reversed.begin());
+  const auto have_same_age = [&](const KeySample& left, const KeySample& right) {
+    return is_older(left) == is_older(right);
+  };
+  ptrdiff_t beyond_count = 0;
+  for (const auto run : samples | std::views::chunk_by(have_same_age)) {
+    const bool is_edge = run.begin() == samples.begin() || run.end() == samples.end() || std::ssize(run) >= kMinEdgeSampleCount;
+    if (is_edge && !is_older(run.front())) beyond_count += std::ssize(run);
+  }
   return static_cast<double>(beyond_count) >
          kMovingFraction * static_cast<double>(samples.size()) / 2;
 }
