@@ -7,6 +7,7 @@ prints one JSON line. An imbalance is the largest node's bytes over the mean.
   trickle  The same, but the table begins with small batches, one at a time.
   sorted   The same, but the load is in key order.
   burst    `bench flood` inserts and deletes a burst in one range that is larger than its table.
+  hot      `bench flood --hot append` begins on a table whose hot range is not striped.
 """
 
 import argparse
@@ -120,23 +121,60 @@ def measure_growth(arguments: argparse.Namespace, scenario: str, directory: Path
     }
 
 
-def measure_burst(arguments: argparse.Namespace, directory: Path) -> Status:
-    flood_options = [
+def make_flood_command(arguments: argparse.Namespace, directory: Path) -> list[str]:
+    return [
+        str(arguments.binary),
+        "bench",
+        "flood",
+        f"--cluster={directory}",
         "--profile=none",
         "--json",
         f"--seed={arguments.seed}",
         f"--records-per-node={arguments.records_per_node}",
         f"--clients={max(arguments.nodes // 4, 1)}",
-        f"--rate={100 * arguments.nodes}",
         "--batch-size=2000",
         "--drain-seconds=3",
-        "--warmup-seconds=5",
         f"--seconds={arguments.seconds}",
         "--result-delay-bound=25s",
+        *(["--shared-merchants"] if arguments.shared_merchants else []),
+    ]
+
+
+def measure_hot_range(arguments: argparse.Namespace, directory: Path) -> Status:
+    command = [
+        *make_flood_command(arguments, directory),
+        f"--rate={arguments.hot_rate * arguments.nodes}",
+        "--warmup-seconds=0",
+        "--hot=append",
+    ]
+    copy_seconds = 0.0
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as flood:
+        while True:
+            start_time = time.monotonic()
+            try:
+                report = json.loads(flood.communicate(timeout=_POLL_SECONDS)[0])
+                break
+            except subprocess.TimeoutExpired:
+                hot_ranges = get_status(arguments.binary, directory)["hot_ranges"]
+            if any(hot_range["state"] == "migrating" for hot_range in hot_ranges):
+                copy_seconds += time.monotonic() - start_time
+    status = get_status(arguments.binary, directory)
+    return {
+        "imbalance": compute_imbalance(get_node_counters(status, "applied_bytes")),
+        "copy_seconds": round(copy_seconds),
+        **{name: round(value, 1) for name, value in report.items() if name.endswith("p99_seconds")},
+        "is_exact": report["mismatch_count"] == 0,
+    }
+
+
+def measure_burst(arguments: argparse.Namespace, directory: Path) -> Status:
+    command = [
+        *make_flood_command(arguments, directory),
+        f"--rate={100 * arguments.nodes}",
+        "--warmup-seconds=5",
         "--burst=range",
         f"--burst-records={arguments.records_per_node * arguments.nodes * 5 // 4}",
     ]
-    command = [arguments.binary, "bench", "flood", "--cluster", directory, *flood_options]
     before = get_status(arguments.binary, directory)
     report = json.loads(subprocess.check_output(command))
     after = get_status(arguments.binary, directory)
@@ -158,30 +196,35 @@ def count_decisions(directory: Path) -> dict[str, int]:
 
 
 def main() -> None:
-    scenarios = ["flood", "trickle", "sorted", "burst"]
+    scenarios = ["flood", "trickle", "sorted", "burst", "hot"]
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--scenarios", nargs="+", choices=scenarios, default=scenarios)
     parser.add_argument("--nodes", type=int, default=64)
     parser.add_argument("--records-per-node", type=int, default=20_000)
-    parser.add_argument("--seconds", type=int, default=30, help="of the flood around the burst")
+    parser.add_argument("--seconds", type=int, default=30, help="of `bench flood`")
+    parser.add_argument("--hot-rate", type=int, default=4000, help="operations/s per node in `hot`")
+    parser.add_argument("--shared-merchants", action="store_true", help="for `bench flood`")
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
     parser.add_argument("--binary", type=Path, default=Path("build/release/buftree"))
     parser.add_argument("--dir", type=Path, help="the parent of the temporary clusters")
     parser.epilog = "Other options go to `buftree cluster start`."
     arguments, other_options = parser.parse_known_args()
+    given_names = {option.partition("=")[0] for option in other_options}
     cluster_options = [
         f"--nodes={arguments.nodes}",
         f"--hosts={max(arguments.nodes // 4, 4)}",
         f"--gateways={max(arguments.nodes // 16, 2)}",
-        *_CLUSTER_OPTIONS,
+        *(option for option in _CLUSTER_OPTIONS if option.partition("=")[0] not in given_names),
         *other_options,
     ]
     for scenario in arguments.scenarios:
         with start_cluster(arguments.binary, arguments.dir, cluster_options) as directory:
             if scenario == "burst":
                 figures = measure_burst(arguments, directory)
+            elif scenario == "hot":
+                figures = measure_hot_range(arguments, directory)
             else:
                 figures = measure_growth(arguments, scenario, directory)
             figures |= count_decisions(directory)
