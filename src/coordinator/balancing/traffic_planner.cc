@@ -287,9 +287,9 @@ std::vector<wire::Command> PlanScattering(const HotRange& hot_range, ReplicaChoo
       ChooseStripeCount(hot_range.load_share, chooser.node_count()), samples.size());
   std::vector<wire::Command> commands;
   KeyRange piece = hot_range.range;
-  for (size_t number = 1; number <= piece_count; ++number) {
-    const size_t index = number * samples.size() / piece_count;
-    if (index < samples.size() && samples[index - 1].key == samples[index].key) continue;
+  for (size_t number = 1, index = 0; index < samples.size(); ++number) {
+    index = std::max(index + 1, number * samples.size() / piece_count);
+    while (index < samples.size() && samples[index - 1].key == samples[index].key) ++index;
     piece.upper = index < samples.size()
                       ? FindShortestSeparator(samples[index - 1].key, samples[index].key)
                       : hot_range.range.upper;
