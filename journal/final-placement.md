@@ -38,3 +38,26 @@ The commands are `simulate_scale --nodes 64 --nodes-per-gateway 8 --cores-per-ho
 | For key order, stripe the keys beyond the last sample from the start | Every small table with ascending ids would be hashed |
 | For key order, cut each batch into new shards that rotate over the nodes | Needs the table's exact last key in the control state. Shards of 8 MiB are 600 per node at 4.8 GB; with 8 per node, 5% of the nodes would work at once (calculated) |
 | **For key order, stripe the whole last shard, and do not level its frozen keys** | Chosen |
+
+## Results
+
+The same simulations, as first built, in the flood's first second. The machine was shared, which does not affect these counts.
+
+| Start | Fullest over the mean |
+|---|---|
+| Together | 1.10, 1.08, 1.10 |
+| One client is early | 1.13, 1.08, 1.10 |
+| Small batches | 1.11, 1.13, 1.08 |
+| Key order | 1.77, 1.67, 1.58 |
+
+So the design did not fix key order, although its test on 36 nodes passed. The first guess was partly right:
+
+| Cause | Change |
+|---|---|
+| Among small merchants, adjacent samples differ in the merchant id, so a chunk was a whole merchant | Chunks of the last shard are sized for 4 times its densest samples. A hot chunk is striped by itself, not with its whole striping |
+| The final placement gave the last shard 8 stripes, whose frozen keys were levelled | It stripes no edge of such a load, and frozen stripes count too |
+| Levelling cut the last shard during the 102 MiB before its striping | [Early striping](early-striping.md) |
+| The provisional shards used up the final placement's budget: 174 commands on 36 nodes | A table's own shards do not count |
+
+With the first two changes, the 3 s after the first give 1.17, 1.05, 1.05 and 1.12 (seeds 101 to 104). Striping hot chunks without finer chunks
+gave 1.16 to 1.31, on a table eight times as large. The cost of the finer chunks is that more range queries over small merchants visit every stripe; it is not measured.

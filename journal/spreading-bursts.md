@@ -43,3 +43,10 @@ So nothing is wrong with results or closing. No node may be given the burst.
 | Scatter, and hold the burst until the old replicas are removed | They first answer their queries, which takes up to the result deadline under a flood. Chosen only for a small table's placement, since striping would hash that whole table |
 | Stop the updates of a retiring replica once its successors are complete | The rounds are planned before that, and it would be a third state of a replica |
 | Smaller rounds while replicas retire | Updates are planned in order, so every other client would wait too |
+
+## Results
+
+With `simulate_scale --nodes 64 --nodes-per-gateway 8 --cores-per-host 2 --phases burst` and seeds 101 to 103, the fullest node has 1.13, 1.21 and 1.18
+times the mean with `--burst-target range`, and 1.09, 1.08 and 1.08 with `tiny`.
+
+The striped range is the burst's key prefix, which includes later appends. Only if that is too large to copy, it is the span of the burst's own samples.

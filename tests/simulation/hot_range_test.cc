@@ -166,7 +166,8 @@ TEST_F(HotRangeTest, AppendsToAdjacentMerchantsAreStripedOnceAndEarly) {
     for (int count = 0; count < batch_count; ++count) {
       Batch batch = MakeInserts(0, 50);
       for (Operation& operation : batch) {
-        operation.key = MakeHotKey(1000, next_time_ % 4) + "/" + WorkloadGenerator::MakeKey(next_time_);
+        operation.key =
+            MakeHotKey(1000, next_time_ % 4) + "/" + WorkloadGenerator::MakeKey(next_time_);
         ++next_time_;
       }
       SubmitUntilSaved(batch);

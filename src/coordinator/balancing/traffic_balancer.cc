@@ -147,8 +147,10 @@ bool TrafficBalancer::PrefersStriping(const HotRange& hot_range) const {
   // After a scattering, the old replicas would still apply all of a burst.
   if (hot_range.striping || hot_range.is_moving || IsBurst(hot_range)) return true;
   // Scattering copies while the old owners still take the traffic.
-  return hot_range.load_share < kOutgrownShare ? hot_range.node_load > kMaxMildLoad
-      : hot_range.load_share * static_cast<double>(state_.nodes.size()) > kMaxScatteredOutgrownLoad;
+  return hot_range.load_share < kOutgrownShare
+             ? hot_range.node_load > kMaxMildLoad
+             : hot_range.load_share * static_cast<double>(state_.nodes.size()) >
+                   kMaxScatteredOutgrownLoad;
 }
 
 Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload) {
@@ -162,9 +164,12 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
         co_await LimitRange(hot_range.stored_range, static_cast<uint64_t>(byte_limit));
     if (!limited) co_return;
     stripes = *limited == hot_range.stored_range;
-    const KeyRange sampled_range = {hot_range.samples.front().key, hot_range.samples.back().key};
+    const KeyRange sampled_range = hot_range.max_batch_span;
     if (!stripes && IsBurst(hot_range) && !hot_range.striping && hot_range.range != sampled_range) {
       hot_range.range = hot_range.stored_range = sampled_range;
+      std::erase_if(hot_range.samples,
+                    [&](const KeySample& sample) { return !sampled_range.Contains(sample.key); });
+      if (hot_range.samples.empty()) co_return;
       co_await SpreadRange(std::move(hot_range), overload);
       co_return;
     }

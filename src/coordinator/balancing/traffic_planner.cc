@@ -91,7 +91,8 @@ bool IsMoving(std::span<const KeySample> samples) {
   };
   ptrdiff_t beyond_count = 0;
   for (const auto run : samples | std::views::chunk_by(have_same_age)) {
-    const bool is_edge = run.begin() == samples.begin() || run.end() == samples.end() || std::ssize(run) >= kMinEdgeSampleCount;
+    const bool is_edge = run.begin() == samples.begin() || run.end() == samples.end() ||
+                         std::ssize(run) >= kMinEdgeSampleCount;
     if (is_edge && !is_older(run.front())) beyond_count += std::ssize(run);
   }
   return static_cast<double>(beyond_count) >
@@ -211,7 +212,12 @@ std::optional<HotRange> TrafficPlanner::DescribeHotRange(const RoutedSample& mem
     batch_weights[sample.batch_number] += sample.weight;
   }
   hot_range.batch_count = batch_weights.size();
-  hot_range.max_batch_weight = std::ranges::max(std::views::values(batch_weights));
+  const auto [batch_number, batch_weight] =
+      *std::ranges::max_element(batch_weights, {}, [](const auto& entry) { return entry.second; });
+  hot_range.max_batch_weight = batch_weight;
+  hot_range.max_batch_span = {
+      std::ranges::find(samples, batch_number, &KeySample::batch_number)->key,
+      std::ranges::find_last(samples, batch_number, &KeySample::batch_number).front().key};
   hot_range.is_moving = IsMoving(samples);
   hot_range.stored_range = hot_range.range;
   if (hot_range.striping) {

@@ -31,6 +31,8 @@ struct HotRange {
   // The number of batches with samples in it, and the most that one of them has given it.
   size_t batch_count = 0;
   double max_batch_weight = 0;
+  // From that batch's first sample in the range to its last.
+  KeyRange max_batch_span;
   // Whether the newer samples lie beyond the older ones, so that a cut would spread nothing.
   bool is_moving = false;
   // Whether it moves at one end of its table, as a load in key order does.
