@@ -26,3 +26,15 @@ were divided. The copy then ran behind a late sweep, one segment per round, and 
 | Those two alone | Failed: the appends of four adjacent merchants were scattered, because only the last one's edge counted as moving. Now every edge counts, and every severe range is striped |
 | Stripe a mild range only without a backlog | The range itself can cause the backlog, and would never be striped |
 | **Stripe a mild range only up to 128 MiB, and scatter a larger one** | Chosen, not measured. No result waits for a scattering |
+
+## The faster copy
+
+The source reads with the priority of a repair, the gateway reads a segment while it commits the previous one, and one segment per two stripes
+may wait for a round. The three were measured only together, as above but with a larger copy: `--cooling-bytes-per-node=4GiB --shared-merchants --seconds 60`.
+
+| Build | Copy, s | Result delay p99, s | Acknowledgement p99, s |
+|---|---|---|---|
+| Without | 23, 22, 7 | 50, 65, 29 | 1.1, 4.8, 7.5 |
+| With | 10, 9, 9 | 59, 32, 26 | 1.0, 7.3, 3.3 |
+
+The runs overlapped on a saturated machine, so the delays are noisy. One replica still reads the whole range, and results still wait for it.
