@@ -109,3 +109,11 @@ One file per design decision, with its options, measurements and failures. Each 
 - [A dependable CI run](ci.md)
 - [Runs of the history checker](history-checker-runs.md)
 - [What the code assumes of its libraries](library-audit.md)
+
+## Other subjects
+
+- [Striping a severe hot range once and early](early-striping.md)
+- [Pinned stamps and frozen snapshots](frozen-snapshots.md)
+- [Building the segments of one upload in parallel](parallel-segments.md)
+- [Sparse passes](sparse-passes.md)
+- [Changes that are not yet applied](patches/README.md)

@@ -272,3 +272,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A session test failed under ThreadSanitizer now and then](session-test-data-race.md)
 - [ThreadSanitizer reported a race on an Arrow buffer now and then](shared-buffer-race-report.md)
 - [Tests that assumed a fast machine](tests-that-assume-speed.md)
+
+## Other subjects
+
+- [CSV output changed spellings, and hid null rows](csv-output-changes-text.md)
+- [An erased node got complete replicas after its drain was cancelled](reactivated-node-was-erased.md)

@@ -198,7 +198,8 @@ def test_text_files_share_their_inferred_types(tmp_path: Path) -> None:
     (tmp_path / "2.tsv.gz").write_bytes(gzip.compress(b"card\tzip\tamount\n1\t00501\t9.25\n"))
     (tmp_path / "3.jsonl").write_text('{"amount": -1, "zip": "a,b"}\n')
     paths = sorted(tmp_path.iterdir())
-    run_buftree("sort", *paths, "--key", "amount", "--output", tmp_path / "out", "--format", "csv")
+    options = ["--key", "amount", "--format", "csv", "--normalize"]
+    run_buftree("sort", *paths, "--output", tmp_path / "out", *options)
     assert (tmp_path / "out/part-0000000-000000.csv").read_text().splitlines() == [
         '"Amount","Zip","Card"',
         '-1.00,"a,b",',
