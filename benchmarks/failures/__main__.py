@@ -25,6 +25,7 @@ from benchmarks.runs import RESULT_DEADLINE_FRACTION
 _RECORDS_PER_NODE = 1_500_000
 _BOUND_SECONDS = 40
 _LOAD_DISK_SPEED_FACTOR = 16
+_MAX_BUFFERED_RATIO = 0.1
 # A flood is terminated if its results take this many bounds beyond the measurement.
 _TIMEOUT_BOUND_COUNT = 8
 _REPORT_FIELDS = ("longest_ack_gap_seconds", "mismatch_count", "small_batches", "overload")
@@ -42,6 +43,13 @@ def get_flood_command(arguments: argparse.Namespace, cluster: Cluster) -> list[o
     ]
 
 
+def is_merged(cluster: Cluster) -> bool:
+    return all(
+        node["counters"]["buffered_bytes"] < _MAX_BUFFERED_RATIO * node["counters"]["leaf_bytes"]
+        for node in cluster.find_processes(role="node")
+    )
+
+
 def load_table(arguments: argparse.Namespace, cluster: Cluster, host_count: int) -> None:
     """Creates the cluster, and leaves it stopped with a merged table."""
     with cluster:
@@ -51,6 +59,8 @@ def load_table(arguments: argparse.Namespace, cluster: Cluster, host_count: int)
         )
         options = ("--warmup-seconds=0", "--seconds=1", "--rate=25000")
         cluster.run_command(*get_flood_command(arguments, cluster), *options)
+        while not is_merged(cluster):
+            time.sleep(1)
 
 
 def inject_fault(scenario: Scenario, cluster: Cluster, figures: Document) -> None:
