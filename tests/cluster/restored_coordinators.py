@@ -1,6 +1,7 @@
 """A cluster whose coordinator directories are copied, and later restored from that copy."""
 
 import contextlib
+import enum
 import json
 import shutil
 from collections.abc import Iterable, Iterator
@@ -15,15 +16,18 @@ def clear_directory(directory: Path) -> None:
     directory.mkdir()
 
 
-def _is_log_refused(error: str) -> bool:
-    return "too few nodes have started" in error or "halted because etcd" in error
+class Refusal(enum.Enum):
+    """The values are parts of the error messages."""
+
+    UNVERIFIED = "too few nodes have started"
+    HALTED = "halted because etcd has lost control log entries"
 
 
 class RestoreScenario:
-    def __init__(self, cluster: BoundedCluster) -> None:
+    def __init__(self, cluster: BoundedCluster, table: str) -> None:
+        """`cluster` is running, and `table` has one integer column, `id`."""
         self.cluster = cluster
-        cluster.run_command("cluster", "start", "--nodes=4", "--hosts=4", "--timeout=300s")
-        cluster.create_table("records")
+        self._table = table
         self._command_lines = cluster.read_command_lines()
         self.directories = sorted(cluster.directory.glob("coordinator?"))
 
@@ -61,22 +65,24 @@ class RestoreScenario:
             shutil.copytree(directory.with_suffix(".copy"), directory, dirs_exist_ok=True)
             shutil.rmtree(directory.with_suffix(".copy"))
 
-    def submit_batch(self, retry_seconds: int = 5) -> int | None:
-        """Returns the sequence number, or None if the control log is unverified or halted."""
+    def submit_batch(self, retry_seconds: int = 5) -> int | Refusal:
+        """Returns the sequence number, or why the control log is refused."""
         while True:
             # An empty batch needs no replica, so the table's placement does not matter.
-            arguments = ("submit", "records", "-", f"--retry-timeout={retry_seconds}s")
+            arguments = ("submit", self._table, "-", f"--retry-timeout={retry_seconds}s")
             process = self.cluster.try_command(*arguments, input_text="id\n")
             assert process
             if process.returncode == 0:
                 return json.loads(process.stdout)["sequence"]
-            if _is_log_refused(process.stderr):
-                return None
+            for refusal in Refusal:
+                if refusal.value in process.stderr:
+                    return refusal
             self.cluster.sleep_before_retry()
 
     def wait_for_commit(self) -> int:
-        while (sequence := self.submit_batch()) is None:
+        while (sequence := self.submit_batch()) is Refusal.UNVERIFIED:
             self.cluster.sleep_before_retry()
+        assert isinstance(sequence, int), "a current log was halted"
         return sequence
 
     def stop_with_all_nodes_up(self) -> None:
@@ -93,17 +99,22 @@ class RestoreScenario:
         self.wait_for_commit()
         self.cluster.kill_servers()
 
-    def assert_refusal_on_nodes(self, node_ids: set[int]) -> None:
+    def assert_refusal_on_nodes(self, node_ids: set[int], refusal: Refusal) -> None:
         self.launch_servers(node_ids)
-        assert self.submit_batch(retry_seconds=40) is None, "a sequence number was issued twice"
+        outcome = self.submit_batch(retry_seconds=40)
+        assert outcome is refusal, outcome
         output_directory = self.cluster.directory.with_name("export")
-        export = self.cluster.try_command("export", "records", "--output", output_directory)
+        options = ("--output", output_directory, "--retry-timeout=5s")
+        export = self.cluster.try_command("export", self._table, *options)
         assert export
         assert export.returncode != 0, "an old table was exported"
+        assert refusal.value in export.stderr, export
         self.cluster.kill_servers()
 
 
 @contextlib.contextmanager
 def open_restore_scenario(parent_directory: Path) -> Iterator[RestoreScenario]:
     with open_bounded_cluster(parent_directory, timeout_seconds=600) as cluster:
-        yield RestoreScenario(cluster)
+        cluster.run_command("cluster", "start", "--nodes=4", "--hosts=4", "--timeout=300s")
+        cluster.create_table("records")
+        yield RestoreScenario(cluster, "records")

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from restored_coordinators import clear_directory, open_restore_scenario
+from restored_coordinators import Refusal, clear_directory, open_restore_scenario
 
 
 @pytest.mark.parametrize("is_in_place", [False, True])
@@ -24,7 +24,7 @@ def test_copy_is_refused_although_no_running_node_has_seen_a_later_entry(
             (tmp_path / "node1").replace(scenario.get_node_directory(1))
         clear_directory(scenario.get_node_directory(3))
         scenario.restore_directories(is_in_place)
-        scenario.assert_refusal_on_nodes({1, 2, 3})
+        scenario.assert_refusal_on_nodes({1, 2, 3}, Refusal.UNVERIFIED)
 
 
 def test_copy_from_during_a_drain_halts_and_is_recovered(tmp_path: Path) -> None:
@@ -38,11 +38,8 @@ def test_copy_from_during_a_drain_halts_and_is_recovered(tmp_path: Path) -> None
         sequence = scenario.wait_for_commit()
         cluster.kill_servers()
         scenario.restore_directories()
-        scenario.assert_refusal_on_nodes({2})
-        scenario.launch_servers({1, 2})
-        cluster.wait_for_status(lambda status: status["is_halted"])
-        assert scenario.submit_batch() is None, "a sequence number was issued twice"
-        cluster.kill_servers()
+        scenario.assert_refusal_on_nodes({2}, Refusal.UNVERIFIED)
+        scenario.assert_refusal_on_nodes({1, 2}, Refusal.HALTED)
         recovery = json.loads(cluster.run_command("cluster", "recover", "--json"))
         assert scenario.wait_for_commit() >= recovery["next_sequence"] > sequence
 
@@ -58,7 +55,7 @@ def test_nothing_is_committed_on_nodes_that_a_copy_would_not_await(
         scenario.launch_servers({2, 3})
         for node_id in drained_ids:
             scenario.cluster.try_command("drain-node", node_id, "--cancel", "--retry-timeout=20s")
-        assert scenario.submit_batch(retry_seconds=40) is None
+        assert scenario.submit_batch(retry_seconds=40) is Refusal.UNVERIFIED
 
 
 @pytest.mark.parametrize("are_nodes_new", [False, True])
@@ -91,11 +88,9 @@ def test_copy_from_before_the_later_nodes_is_refused(tmp_path: Path, are_nodes_n
         scenario.commit_on_nodes({2, 3})
 
         scenario.restore_directories()
-        scenario.launch_servers({0, 1})
-        assert scenario.submit_batch() is None, "a sequence number was issued twice"
-        cluster.kill_servers()
+        scenario.assert_refusal_on_nodes({0, 1}, Refusal.HALTED)
         # The refusal outlasts a restart.
-        scenario.assert_refusal_on_nodes({0, 1})
+        scenario.assert_refusal_on_nodes({0, 1}, Refusal.HALTED)
 
 
 def test_members_rebuilt_from_a_copy_are_refused_after_a_restart(tmp_path: Path) -> None:
@@ -113,7 +108,24 @@ def test_members_rebuilt_from_a_copy_are_refused_after_a_restart(tmp_path: Path)
         while (scenario.directories[0] / "SURVIVOR").exists():
             cluster.sleep_before_retry()
         cluster.kill_servers()
-        scenario.assert_refusal_on_nodes({1, 2})
+        scenario.assert_refusal_on_nodes({2}, Refusal.UNVERIFIED)
+        scenario.assert_refusal_on_nodes({1, 2}, Refusal.HALTED)
+
+
+def test_copy_from_an_interrupted_start_is_refused_in_place(tmp_path: Path) -> None:
+    with open_restore_scenario(tmp_path) as scenario:
+        scenario.stop_with_all_nodes_up()
+        # The copy ends in a term that nodes 1 and 2 have fenced, and that has not served.
+        scenario.launch_servers({1, 2})
+        assert scenario.submit_batch() is Refusal.UNVERIFIED
+        scenario.cluster.kill_servers()
+        scenario.copy_directories()
+        shutil.copytree(scenario.get_node_directory(1), tmp_path / "node1")
+        scenario.commit_on_nodes({0, 1, 3})
+        clear_directory(scenario.get_node_directory(1))
+        (tmp_path / "node1").replace(scenario.get_node_directory(1))
+        scenario.restore_directories(is_in_place=True)
+        scenario.assert_refusal_on_nodes({1, 2}, Refusal.UNVERIFIED)
 
 
 def test_change_of_mode_keeps_the_tolerance_of_one_lost_host(tmp_path: Path) -> None:

@@ -65,7 +65,8 @@ def test_restored_etcd_reuses_no_sequence_number(tmp_path: Path) -> None:
             for process in cluster.get_processes()
         }
         cluster.stop()
-        directories = list(cluster.directory.glob("coordinator?"))
+        # With node 2, half of the hosts are as old as the log. One more would verify it.
+        directories = [*cluster.directory.glob("coordinator?"), cluster.directory / "node2"]
         for directory in directories:
             shutil.copytree(directory, directory.with_suffix(".copy"))
 
@@ -76,10 +77,14 @@ def test_restored_etcd_reuses_no_sequence_number(tmp_path: Path) -> None:
         for directory in directories:
             shutil.rmtree(directory)
             directory.with_suffix(".copy").rename(directory)
-        with _run_servers(cluster, command_lines, {"node0", "node1", "node2"}), connect() as client:
+        with _run_servers(cluster, command_lines, {"node0", "node1"}), connect() as client:
             assert not is_submitted()
             status = client.get_status()
             assert (status["is_log_unverified"], status["sequence"]) == (True, 0)
+            registered_pids = {node["pid"] for node in status["processes"][2:4]}
+            assert registered_pids <= set(cluster.find_pids())
+        with _run_servers(cluster, command_lines, {"node0"}):
+            cluster.wait_for_status(lambda status: status["is_halted"])
     finally:
         cluster.destroy()
         cluster.remove_data_directories()

@@ -15,9 +15,11 @@ import loaded_fixture
 import pyarrow as pa
 import pytest
 import release_fixture
+from bounded_cluster import open_bounded_cluster
 from local_cluster import BINARY, LocalCluster, wait_until
 from model import Model, assert_rows_equal, convert_to_rows, read_export
 from outdated_fixture import replace_blocks, replace_values
+from restored_coordinators import Refusal, RestoreScenario, clear_directory
 from tree_manifest import read_node_checkpoint, read_tree_checkpoint
 
 import buftree
@@ -197,6 +199,28 @@ def test_differing_replicas_are_not_served_until_one_is_removed(
         assert_rows_equal(result.result(), payments.apply_batch([{"op": "range"}]))
         _check_exports(client, models)
     cluster.wait_for_status(lambda status: status["underreplicated_shard_count"] == 0)
+
+
+def test_upgrade_serves_without_one_host_and_its_copy_is_refused(
+    port_lock: None, tmp_path: Path
+) -> None:
+    with open_bounded_cluster(tmp_path, timeout_seconds=300) as cluster:
+        release_fixture.extract_archive("cluster-0.2.0", LocalCluster(cluster.directory))
+        released_directory = shutil.copytree(cluster.directory, tmp_path / "released")
+        # This start only yields the command lines.
+        cluster.run_command("cluster", "start", "--timeout=300s")
+        scenario = RestoreScenario(cluster, "empty")
+        cluster.kill_servers()
+        for directory in [*scenario.directories, *cluster.directory.glob("node?")]:
+            shutil.rmtree(directory)
+            (released_directory / directory.name).rename(directory)
+
+        scenario.copy_directories()
+        scenario.commit_on_nodes({0, 1})
+        scenario.restore_directories()
+        clear_directory(scenario.get_node_directory(1))
+        scenario.assert_refusal_on_nodes({1, 2}, Refusal.UNVERIFIED)
+        scenario.assert_refusal_on_nodes({0, 2}, Refusal.HALTED)
 
 
 def test_export_of_differing_replicas_fails(port_lock: None, private_cluster: LocalCluster) -> None:

@@ -1,6 +1,7 @@
 // No node erases what may be the last copy of some keys or of a log segment.
 
 #include <chrono>
+#include <set>
 #include <string>
 
 #include "simulation/cluster_fixture.h"
@@ -46,6 +47,18 @@ class LastCopyTest : public ClusterFixture {
     RunFor(seconds(20));
     ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
     EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+  }
+
+  // `directory` is the last copy, and returns to node 1 after one more empty directory.
+  void ExpectReturnOfDirectory(const SimulatedFileSystem::Snapshot& directory) {
+    RestartOn(1, {});
+    RunFor(seconds(30));
+    RestartOn(1, directory);
+    ExpectExportFromNodeOne();
+
+    RestartOn(0, {});
+    SubmitMixedBatches(5);
+    ReadEveryCopy();
   }
 
   void StartExport() {
@@ -114,14 +127,26 @@ TEST_F(LastCopyTest, DirectoryReturnsAfterAnAdmissionThatPrecededTheDetectionOfT
   const auto directory = RestartOn(1, {});
   RunFor(seconds(30));
   ASSERT_EQ(GetStatus()["processes"][1]["state"], "up");
-  RestartOn(1, {});
-  RunFor(seconds(30));
-  RestartOn(1, directory);
-  ExpectExportFromNodeOne();
+  ExpectReturnOfDirectory(directory);
+}
 
-  RestartOn(0, {});
-  SubmitMixedBatches(5);
-  ReadEveryCopy();
+// The empty directory waits for the detection of node 1's exit. Node 0 is lost before, during and
+// after that wait.
+TEST_F(LastCopyTest, DirectoryReturnsAfterARestartThatPrecededBothDetections) {
+  std::set<std::string> states;
+  for (const int delay_milliseconds : {0, 100, 300, 1000, 2000, 3000, 4000}) {
+    SCOPED_TRACE(delay_milliseconds);
+    SetUp();
+    ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kDelete, 0, kKeyCount / 2)));
+    const auto directory = RestartOn(1, {});
+    RunFor(std::chrono::milliseconds(delay_milliseconds));
+    cluster_->KillProcess(GetNode(0));
+    RunFor(seconds(30));
+    states.insert(GetStatus()["processes"][1]["state"].get<std::string>());
+    ExpectReturnOfDirectory(directory);
+    CheckRecordedHistory();
+  }
+  EXPECT_THAT(states, Contains("up"));
 }
 
 TEST_F(LastCopyTest, DirectoryReturnsAfterTheOtherCopyIsLostDuringTheRefill) {
@@ -168,14 +193,20 @@ TEST_F(LastCopyTest, OutdatedDirectoryIsKeptUntilAnotherCopyAnswers) {
   ReadEveryCopy();
 }
 
-TEST_F(LastCopyTest, DamagedTreeIsKeptUntilItsReplacementIsComplete) {
+// The parameter is whether the node's exit is detected before its restart.
+class DamagedTreeTest : public LastCopyTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, DamagedTreeTest, testing::Bool());
+
+TEST_P(DamagedTreeTest, IsKeptUntilItsReplacementIsComplete) {
   const uint64_t data_bytes = GetFileSize("tree-data");
   SlowDownCopies();
   for (int count = 0; count < 2; ++count) {
     cluster_->KillProcess(GetNode(1));
     GetNode(1).disk.FlipBit("tree-manifest", 0);
-    WaitForState(1, "down");
+    if (GetParam()) WaitForState(1, "down");
     cluster_->StartProcess(GetNode(1));
+    WaitForState(1, "down");
+    EXPECT_EQ(GetFileSize("damaged-tree-data"), data_bytes);
     RunFor(seconds(3));
     ASSERT_GT(GetStatus()["backfilling_shard_count"], 0);
     EXPECT_EQ(GetFileSize("damaged-tree-data"), data_bytes);

@@ -10,7 +10,6 @@
 #include <tuple>
 #include <utility>
 
-#include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/transitions.h"
 #include "simulation/copy_checker.h"
@@ -314,31 +313,11 @@ class Scenario {
     }
   }
 
-  // A holder set without a spare host takes another one for a destroyed host only after the
-  // operator has drained that host's nodes.
-  Task<> DrainDestroyedHost() {
-    std::set<std::string> hosts;
-    std::vector<NodeId> destroyed_nodes;
-    for (const auto& [node, record] : control_state_.nodes) {
-      if (!WasAdmittedHolder(record)) continue;
-      hosts.insert(record.process().host());
-      if (cluster_.GetProcess(SimulatedCluster::Role::kNode, node).host ==
-          injector_.destroyed_host()) {
-        destroyed_nodes.push_back(node);
-      }
-    }
-    if (hosts.size() > control_state_.cluster.replication_factor()) co_return;
-    for (const NodeId node : destroyed_nodes) {
-      std::ignore = co_await cluster_.SetNodeMode(node, NodeMode::kDraining);
-    }
-  }
-
   // Waits for full replication and a truncated log, then has every replica answer for its keys.
   Task<> CheckRecovery() {
     SimulatedClient& client = clients_.front();
     client.set_commit_delay({});
     while (co_await client.SubmitBatches({generator_.GenerateBatch(100)}) == 0) {
-      co_await DrainDestroyedHost();
     }
     while (client.HasOutstandingResults()) co_await client.FetchResults();
     for (bool is_recovered = false; !is_recovered; co_await Pause(seconds(1))) {
