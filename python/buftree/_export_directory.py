@@ -113,6 +113,7 @@ def _create_plan(
         "schema": format_schema(schema, description["schema"]["key"]),
         "selection": pin.selection,
         "lineage": pin.lineage,
+        "range_bytes": list(pin.range_bytes),
         "pin": {"id": pin.id, "sequence": pin.sequence, "tickets": pin.tickets},
     }
     if not files.write_plan(directory, plan):

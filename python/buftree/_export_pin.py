@@ -24,6 +24,8 @@ class ExportPin:
     table_id: str | None
     # For check_lineage.
     lineage: str = ""
+    # An estimate for each ticket, by which the writers of a plan divide it.
+    range_bytes: tuple[int, ...] = ()
 
     @classmethod
     def begin(
@@ -48,6 +50,7 @@ class ExportPin:
             selection,
             metadata["table_id"],
             metadata["lineage"],
+            tuple(json.loads(endpoint.app_metadata)["stored_bytes"] for endpoint in info.endpoints),
         ), info.schema
 
     def is_of_table(self, description: JsonObject) -> bool:

@@ -22,6 +22,7 @@
 #include "client/session.h"
 #include "console/command.h"
 #include "output/export_directory.h"
+#include "output/export_shares.h"
 
 namespace buftree::bench {
 namespace {
@@ -388,8 +389,10 @@ class FloodRunner {
     if (group_.IsLeader()) {
       ARROW_ASSIGN_OR_RAISE(whole_export, TableExport::Begin(client_, options_.table));
       const std::vector<std::string>& tickets = whole_export->pin().tickets;
+      const auto share_indexes =
+          AssignConsecutiveShares(whole_export->range_bytes(), shares.size());
       for (size_t index = 0; index < tickets.size(); ++index) {
-        shares[index * shares.size() / tickets.size()].tickets.push_back(tickets[index]);
+        shares[share_indexes[index]].tickets.push_back(tickets[index]);
       }
       for (ExportShare& share : shares) share.sequence = whole_export->pin().sequence;
     }

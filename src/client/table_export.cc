@@ -103,6 +103,11 @@ Result<std::unique_ptr<TableExport>> TableExport::Begin(const Client& client,
       new TableExport(client, std::move(pin), /*owns_pin=*/true));
   ARROW_ASSIGN_OR_RAISE(table_export->table_id_, GetReplyField<std::string>(metadata, "table_id"));
   ARROW_ASSIGN_OR_RAISE(table_export->lineage_, GetReplyField<std::string>(metadata, "lineage"));
+  for (const flight::FlightEndpoint& endpoint : info->endpoints()) {
+    ARROW_ASSIGN_OR_RAISE(const auto fields, ParseReply(endpoint.app_metadata));
+    ARROW_ASSIGN_OR_RAISE(table_export->range_bytes_.emplace_back(),
+                          GetReplyField<uint64_t>(fields, "stored_bytes"));
+  }
   return table_export;
 }
 

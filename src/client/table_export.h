@@ -66,6 +66,9 @@ class TableExport {
   // For check_lineage in docs/protocol.md. Empty after Attach, and from a gateway up to 0.3.1.
   const std::string& lineage() const { return lineage_; }
 
+  // An estimate for each ticket. Empty after Attach.
+  const std::vector<uint64_t>& range_bytes() const { return range_bytes_; }
+
   // Leaves the pin in place on destruction.
   void KeepPin() { owns_pin_ = false; }
 
@@ -85,6 +88,7 @@ class TableExport {
   ExportPin pin_;
   std::string table_id_;
   std::string lineage_;
+  std::vector<uint64_t> range_bytes_;
   bool owns_pin_;
 };
 

@@ -75,33 +75,40 @@ Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const T
 }
 
 // Returns the serialized FlightInfo of the columns and keys that `request` selects.
-Result<std::string> DescribeExport(const ExportInfo& pin, const JsonRequest& request,
-                                   const arrow::flight::FlightDescriptor& descriptor) {
+Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInfo& pin,
+                                         const JsonRequest& request,
+                                         const arrow::flight::FlightDescriptor& descriptor) {
   TicketScope scope{.export_id = pin.id, .snapshot_id = pin.snapshot_id};
-  ARROW_ASSIGN_OR_RAISE(scope.column_names, ParseColumnNames(request));
-  ARROW_ASSIGN_OR_RAISE(const TableSchema table, TableSchema::Parse(pin.table.schema));
-  ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table, scope.column_names));
+  BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(request));
+  BUFTREE_CO_ASSIGN(const TableSchema table, TableSchema::Parse(pin.table.schema));
+  BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(table, scope.column_names));
   KeyRange keys = GetTableRange(pin.table.id);
   if (request.Has("range")) {
-    ARROW_ASSIGN_OR_RAISE(const std::string bounds, request.GetObject("range"));
-    ARROW_ASSIGN_OR_RAISE(keys, ParseExportRange(pin.table.id, table, Json::parse(bounds)));
+    BUFTREE_CO_ASSIGN(const std::string bounds, request.GetObject("range"));
+    BUFTREE_CO_ASSIGN(keys, ParseExportRange(pin.table.id, table, Json::parse(bounds)));
   }
-  std::vector<arrow::flight::FlightEndpoint> endpoints;
+  std::vector<KeyRange> ranges;
   for (const KeyRange& range : pin.ranges) {
-    const KeyRange part = range.Intersect(keys);
-    if (!part.IsEmpty()) endpoints.emplace_back().ticket.ticket = scope.FormatTicket(part);
+    if (KeyRange part = range.Intersect(keys); !part.IsEmpty()) ranges.push_back(std::move(part));
   }
-  if (endpoints.empty()) endpoints.emplace_back().ticket.ticket = scope.FormatTicket(keys);
-  ARROW_ASSIGN_OR_RAISE(const auto info, arrow::flight::FlightInfo::Make(
-                                             *selection.output().GetArrowSchema(), descriptor,
-                                             endpoints, /*total_records=*/-1,
-                                             /*total_bytes=*/-1,
-                                             /*ordered=*/true,
-                                             FormatJson({{"export", std::to_string(pin.id)},
-                                                         {"sequence", pin.sequence},
-                                                         {"lineage", pin.lineage},
-                                                         {"table_id", FormatTableId(pin.table)}})));
-  return info.SerializeToString();
+  BUFTREE_CO_ASSIGN(auto parts,
+                    co_await context.CallGateway(&Gateway::DivideExport, pin.id, ranges));
+  if (parts.empty()) parts.push_back({keys});
+  std::vector<arrow::flight::FlightEndpoint> endpoints;
+  for (const ExportEndpoint& part : parts) {
+    endpoints.emplace_back().ticket.ticket = scope.FormatTicket(part.range);
+    endpoints.back().app_metadata = FormatJson({{"stored_bytes", part.stored_bytes}});
+  }
+  BUFTREE_CO_ASSIGN(const auto info, arrow::flight::FlightInfo::Make(
+                                         *selection.output().GetArrowSchema(), descriptor,
+                                         endpoints, /*total_records=*/-1,
+                                         /*total_bytes=*/-1,
+                                         /*ordered=*/true,
+                                         FormatJson({{"export", std::to_string(pin.id)},
+                                                     {"sequence", pin.sequence},
+                                                     {"lineage", pin.lineage},
+                                                     {"table_id", FormatTableId(pin.table)}})));
+  co_return info.SerializeToString();
 }
 
 Task<Status> StreamRecords(ServerContext& context, GrpcCall& call, uint64_t owner, TableInfo table,
@@ -167,7 +174,7 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
                     co_await context.CallGateway(&Gateway::BeginExport, name, sequence,
                                                  std::chrono::seconds(idle_seconds), owner));
   // Only the pin tells which table of that name the selection refers to.
-  Result<std::string> info = DescribeExport(pin, request, descriptor);
+  Result<std::string> info = co_await DescribeExport(context, pin, request, descriptor);
   if (!info.ok()) std::ignore = co_await context.CallGateway(&Gateway::EndExport, pin.id);
   co_return info;
 }

@@ -11,6 +11,7 @@
 #include "base/parse_number.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
+#include "gateway/export_divider.h"
 
 namespace buftree {
 namespace {
@@ -24,8 +25,6 @@ constexpr size_t kChunkBytes = kMiB;
 // The merges of striped intervals share an eighth of the gateway's memory.
 constexpr size_t kMergeMemoryDivisor = 8;
 constexpr size_t kMergeBytesPerStripe = 512 * kKiB;
-// An endpoint has at least this part of the memory in each stripe, which outweighs its read-ahead.
-constexpr size_t kStripeRangeDivisor = 16;
 // A merge that is idle for this long gives way to another one, or for that long is forgotten.
 constexpr Duration kContendedMergeLifetime = seconds(2);
 constexpr Duration kMergeLifetime = seconds(30);
@@ -77,8 +76,7 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
   const auto layout = state_.GetLayout(state_.FindLayoutId(pin.end_stamp()));
   for (const Layout::Interval& interval : layout->SplitRange(GetTableRange(pin.table_id()))) {
     if (interval.striping != nullptr) {
-      const uint64_t min_bytes = link_.options().process.memory_bytes / kStripeRangeDivisor;
-      info.ranges.append_range(co_await DivideStripedInterval(rpc_, state_, interval, min_bytes));
+      info.ranges.push_back(interval.range);
       continue;
     }
     for (const size_t index : state_.directory->FindShards(interval.range)) {
@@ -86,6 +84,14 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
     }
   }
   co_return info;
+}
+
+Task<Result<std::vector<ExportEndpoint>>> Exporter::DivideExport(uint64_t export_id,
+                                                                 std::vector<KeyRange> ranges) {
+  BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(export_id));
+  co_return co_await buftree::DivideExport(rpc_, state_,
+                                           state_.GetLayout(state_.FindLayoutId(pin.end_stamp())),
+                                           std::move(ranges), link_.options().process.memory_bytes);
 }
 
 Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {

@@ -25,6 +25,8 @@ class Exporter {
   // Fills in every field but `table`.
   Task<Result<ExportInfo>> BeginExport(std::string table_name, std::optional<uint64_t> sequence,
                                        Duration idle_timeout, uint64_t owner);
+  Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
+                                                         std::vector<KeyRange> ranges);
   Task<Result<wire::ExportRecord>> FindExport(uint64_t export_id);
   Task<Result<std::string>> GetSnapshotId(uint64_t export_id);
   Task<Result<bool>> CheckLineage(std::string table_name, uint64_t sequence, std::string lineage,

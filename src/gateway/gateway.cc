@@ -162,6 +162,11 @@ class GatewayProcess final : public Gateway {
     co_return info;
   }
 
+  Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
+                                                         std::vector<KeyRange> ranges) override {
+    return exporter_.DivideExport(export_id, std::move(ranges));
+  }
+
   Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
     BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await exporter_.FindExport(export_id));
     co_return FindTable(pin.table_id());

@@ -114,6 +114,12 @@ struct ExportInfo {
   std::string lineage;
 };
 
+struct ExportEndpoint {
+  KeyRange range;
+  // An estimate of the compressed bytes of one copy, or 0 if no replica has answered.
+  uint64_t stored_bytes = 0;
+};
+
 struct ExportChunk {
   Bytes packed;  // kInsert entries in key order. May be empty.
   // The keys that are still to be read; empty at the end.
@@ -197,6 +203,9 @@ class Gateway {
   virtual Task<Result<ExportInfo>> BeginExport(std::string table_name,
                                                std::optional<uint64_t> sequence,
                                                Duration idle_timeout, uint64_t owner) = 0;
+  // Cuts the nonempty `ranges` of the pinned table into endpoints of bounded size, in key order.
+  virtual Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
+                                                                 std::vector<KeyRange> ranges) = 0;
   virtual Task<Result<TableInfo>> GetExportTable(uint64_t export_id) = 0;
   // Returns ExportInfo::snapshot_id.
   virtual Task<Result<std::string>> GetSnapshotId(uint64_t export_id) = 0;

@@ -11,9 +11,6 @@ namespace buftree {
 namespace {
 
 constexpr CallTimeouts kReadTimeouts = {std::chrono::seconds(2), std::chrono::seconds(5)};
-// A range has at least this part of the bytes before it, so their number grows logarithmically.
-constexpr uint64_t kRangeSizeDivisor = 32;
-constexpr Duration kDivisionTimeout = std::chrono::seconds(5);
 
 bool IsRoundBlocked(const Status& status) {
   return GetReason(status) == ErrorReason::kRoundBlocked;
@@ -60,33 +57,6 @@ Task<Result<ExportChunk>> ReadStoredRange(Rpc& rpc, const ControlState& state, S
   const auto& body = response->body;
   stored_range.lower = body.has_next_request() ? body.next_request().range().lower() : piece.upper;
   co_return ExportChunk{response->payloads.front(), stored_range};
-}
-
-Task<std::vector<KeyRange>> DivideStripedInterval(Rpc& rpc, const ControlState& state,
-                                                  Layout::Interval interval, uint64_t min_bytes) {
-  const Time deadline = rpc.runtime().GetTime() + kDivisionTimeout;
-  std::vector<KeyRange> ranges = {interval.range};
-  KeyRange stripe = GetStoredRange(*interval.striping, 0, interval.range);
-  for (uint64_t byte_count = 0; rpc.runtime().GetTime() < deadline;) {
-    const size_t index = state.directory->FindShard(stripe.lower);
-    const KeyRange piece = state.directory->GetRange(index).Intersect(stripe);
-    wire::SelectRanges request;
-    *request.add_candidates() = ToWire(piece);
-    request.set_byte_count(std::max(min_bytes, byte_count / kRangeSizeDivisor));
-    request.set_selects_any_size(true);
-    byte_count += request.byte_count();
-    const auto response =
-        co_await rpc.CallAny(state.GetAddresses(GetCompleteNodes(state.directory->GetShard(index))),
-                             request, kReadTimeouts);
-    if (!response.ok() || response->body.ranges().empty()) break;
-    stripe.lower = response->body.ranges(0).upper();
-    if (stripe.lower <= piece.lower || stripe.IsEmpty()) break;
-    std::string key;
-    AppendTableKey(stripe.lower, key);
-    ranges.back().upper = key;
-    ranges.push_back({std::move(key), interval.range.upper});
-  }
-  co_return ranges;
 }
 
 }  // namespace buftree

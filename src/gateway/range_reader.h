@@ -27,10 +27,4 @@ Task<Result<ExportChunk>> ReadStoredRange(Rpc& rpc, const ControlState& state, S
                                           KeyRange stored_range, size_t byte_limit,
                                           std::optional<NodeId> first_replica = std::nullopt);
 
-// Divides a striped interval into consecutive ranges of table keys, by the sizes in its first
-// stripe, where each range has about `min_bytes` or more. Returns fewer if a replica does not
-// answer.
-Task<std::vector<KeyRange>> DivideStripedInterval(Rpc& rpc, const ControlState& state,
-                                                  Layout::Interval interval, uint64_t min_bytes);
-
 }  // namespace buftree

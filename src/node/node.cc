@@ -23,6 +23,7 @@
 #include "node/fence_writer.h"
 #include "node/local_replica.h"
 #include "node/query_repeater.h"
+#include "node/range_measurer.h"
 #include "node/range_server.h"
 #include "node/replica_comparer.h"
 #include "node/result_outbox.h"
@@ -111,6 +112,7 @@ class NodeProcess final : public Node {
         throttle_(rpc_.runtime(), *local_, spool_, repeater_),
         applier_(rpc_, *local_, throttle_),
         range_server_(rpc_, *local_, [this] { return applier_.CheckProgress(); }),
+        range_measurer_(rpc_, *local_),
         backfiller_(rpc_, links_->client, *local_, applier_),
         verifier_(rpc_, *local_),
         comparer_(rpc_, *local_),
@@ -414,6 +416,7 @@ class NodeProcess final : public Node {
   StreamThrottle throttle_;
   RoundApplier applier_;
   RangeServer range_server_;
+  RangeMeasurer range_measurer_;
   Backfiller backfiller_;
   CopyVerifier verifier_;
   ReplicaComparer comparer_;

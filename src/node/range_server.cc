@@ -28,8 +28,6 @@ constexpr size_t kMinCursorCount = 8;
 constexpr size_t kRepairCursorCount = 4;
 // A chunk is at least `credit_bytes` divided by this.
 constexpr size_t kMaxChunkDivisor = 4;
-// Each search for a split key runs on the event loop.
-constexpr size_t kMaxCutRanges = 8;
 
 // `min_round` is part of the position: the copies of a layout change have stamp 0, so two snapshots
 // with the same `end_stamp` may differ.
@@ -58,8 +56,6 @@ RangeServer::RangeServer(Rpc& rpc, LocalReplica& local, std::function<Status()> 
       scope_(runtime_) {
   rpc.Serve<wire::ReadRange>(
       [this](Message<wire::ReadRange> request) { return ServeRead(std::move(request.body)); });
-  rpc.Serve<wire::SelectRanges>(
-      [this](Message<wire::SelectRanges> request) { return ServeSelect(std::move(request.body)); });
   rpc.Serve<wire::CountScans>([this](const Message<wire::CountScans>&) { return ServeCount(); });
   scope_.Spawn(RemoveIdleCursors());
 }
@@ -221,49 +217,6 @@ Task<Reply<wire::CountScans>> RangeServer::ServeCount() const {
   Message<wire::CountScans::Response> response;
   response.body.set_scan_count(
       std::ranges::count_if(cursors_, [](const auto& entry) { return !entry.second->status; }));
-  co_return response;
-}
-
-std::optional<KeyRange> RangeServer::CutRange(std::span<const KeyRange> ranges,
-                                              uint64_t byte_count) const {
-  std::optional<KeyRange> best_part;
-  for (const KeyRange& range : ranges | std::views::take(kMaxCutRanges)) {
-    std::optional<std::string> key = local_.tree().FindSplitKey(range, byte_count);
-    // A long key lies inside a prefix, such as one merchant, whose new records all follow the cut.
-    // The part before it would shrink while the other grows.
-    if (key && (!best_part || key->size() < best_part->upper.size())) {
-      best_part = KeyRange{range.lower, *std::move(key)};
-    }
-  }
-  return best_part;
-}
-
-Task<Reply<wire::SelectRanges>> RangeServer::ServeSelect(wire::SelectRanges request) {
-  std::vector<std::pair<uint64_t, KeyRange>> candidates;
-  for (const wire::KeyRange& range : request.candidates()) {
-    candidates.emplace_back(local_.tree().EstimateBytes(FromWire(range)), FromWire(range));
-  }
-  std::ranges::stable_sort(candidates, std::greater(), &std::pair<uint64_t, KeyRange>::first);
-
-  Message<wire::SelectRanges::Response> response;
-  uint64_t remaining_bytes = request.byte_count();
-  std::vector<KeyRange> large_ranges;
-  // Whole candidates come first, because every cut adds a shard.
-  for (auto& [byte_count, range] : candidates) {
-    if (byte_count == 0 && !request.selects_any_size()) break;
-    if (byte_count <= remaining_bytes + remaining_bytes / 4) {
-      *response.body.add_ranges() = ToWire(range);
-      remaining_bytes -= std::min(remaining_bytes, byte_count);
-    } else {
-      large_ranges.push_back(std::move(range));
-    }
-  }
-  if (large_ranges.empty() || remaining_bytes < request.byte_count() / 4) co_return response;
-  if (const std::optional<KeyRange> part = CutRange(large_ranges, remaining_bytes)) {
-    *response.body.add_ranges() = ToWire(*part);
-  } else if (request.selects_any_size()) {
-    *response.body.add_ranges() = ToWire(large_ranges.back());
-  }
   co_return response;
 }
 

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "base/task.h"
@@ -15,7 +14,7 @@
 
 namespace buftree {
 
-// Reads stored ranges for exports and backfills, and measures them for the balancer.
+// Reads stored ranges for exports and backfills.
 //
 // Each request names its own position, so a reader may change replicas at any time. The scan behind
 // a response is kept under the request that would continue it, and reads one chunk ahead.
@@ -49,9 +48,6 @@ class RangeServer {
 
   Task<Reply<wire::ReadRange>> ServeRead(wire::ReadRange request);
   Task<Reply<wire::CountScans>> ServeCount() const;
-  Task<Reply<wire::SelectRanges>> ServeSelect(wire::SelectRanges request);
-  // Returns the start of one of `ranges` that has about `byte_count` bytes.
-  std::optional<KeyRange> CutRange(std::span<const KeyRange> ranges, uint64_t byte_count) const;
   bool IsRepair(const wire::ReadRange& request) const;
   size_t ChooseChunkBytes(const wire::ReadRange& request) const;
   // The cursors of repairs have memory of their own.

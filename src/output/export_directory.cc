@@ -17,6 +17,7 @@
 #include "os/local_file.h"
 #include "os/parallel.h"
 #include "output/export_plan.h"
+#include "output/export_shares.h"
 #include "output/output_directory.h"
 #include "output/part_writer.h"
 #include "output/range_writer.h"
@@ -135,8 +136,9 @@ class ExportWriter {
 
  private:
   Status WriteRanges(bool is_blocking) {
+    const std::vector<size_t> shares = AssignShares(plan_.range_bytes, share_.count);
     return RunInParallel(range_parts_.size(), options_.thread_count, [&](size_t index) {
-      if (index % share_.count != share_.index || range_parts_[index]) return Status::OK();
+      if (shares[index] != share_.index || range_parts_[index]) return Status::OK();
       Status status = WriteRange(index, is_blocking);
       if (!status.ok()) has_failed_ = true;
       // The error that matters is that of the range which failed first.
@@ -275,7 +277,8 @@ Status StartExport(const Client& client, const std::string& table, const ExportO
                         .schema = schema,
                         .pin = table_export->pin(),
                         .selection = options.selection,
-                        .lineage = table_export->lineage()};
+                        .lineage = table_export->lineage(),
+                        .range_bytes = table_export->range_bytes()};
   ARROW_ASSIGN_OR_RAISE(const bool is_created, CreatePlan(directory, plan));
   if (!is_created && !options.resumes) {
     return Status::Invalid("another export is writing to '", directory.string(), "'");

@@ -24,11 +24,13 @@ void from_json(const Json& object, ExportPlan& plan) {
   plan.id = object.value("id", plan.pin.id);
   plan.table_id = object.value("table_id", "");
   plan.lineage = object.value("lineage", "");
+  plan.range_bytes = object.value("range_bytes", std::vector<uint64_t>());
+  plan.range_bytes.resize(plan.pin.tickets.size());
   plan.selection = nlohmann::json(object.value("selection", Json::object()));
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(ExportPlan, version, id, table, table_id, schema,
-                                                  pin, selection, lineage)
+                                                  pin, selection, lineage, range_bytes)
 
 namespace {
 

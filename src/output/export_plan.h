@@ -30,6 +30,8 @@ struct ExportPlan {
   ExportSelection selection;
   // See TableExport::lineage.
   std::string lineage;
+  // See TableExport::range_bytes. All 0 in a plan from before 0.5.0.
+  std::vector<uint64_t> range_bytes;
 };
 
 // Returns false, and changes nothing, if `directory` has a plan.

@@ -28,7 +28,7 @@ class OverflowingGateway(flight.FlightServerBase):
     def get_flight_info(self, context, descriptor):
         info = self._gateway.get_flight_info(descriptor)
         self._schema = info.schema
-        endpoints = [flight.FlightEndpoint(info.endpoints[0].ticket, [])]
+        endpoints = info.endpoints[:1]
         return flight.FlightInfo(info.schema, descriptor, endpoints, app_metadata=info.app_metadata)
 
     def do_get(self, context, ticket):

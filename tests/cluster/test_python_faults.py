@@ -77,7 +77,7 @@ class ScriptedGateway(flight.FlightServerBase):
         writer.write(pa.py_buffer(json.dumps(reply).encode()))
 
     def get_flight_info(self, context: object, descriptor: Any) -> flight.FlightInfo:
-        endpoints = [flight.FlightEndpoint(b'{"from": "a"}', [])]
+        endpoints = [flight.FlightEndpoint(b'{"from": "a"}', [], app_metadata='{"stored_bytes":1}')]
         metadata = b'{"export": "1", "sequence": 5, "table_id": "1", "lineage": "1"}'
         return flight.FlightInfo(_SCHEMA, descriptor, endpoints, app_metadata=metadata)
 

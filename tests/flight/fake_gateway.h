@@ -146,6 +146,14 @@ class FakeGateway final : public Gateway {
                          "1-1"};
   }
 
+  Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t /*export_id*/,
+                                                         std::vector<KeyRange> ranges) override {
+    std::vector<ExportEndpoint> endpoints;
+    endpoints.reserve(ranges.size());
+    for (const KeyRange& range : ranges) endpoints.push_back({range});
+    co_return endpoints;
+  }
+
   Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
     if (export_id != kExportId) co_return Status::Invalid("unknown export");
     co_return tables.begin()->second;

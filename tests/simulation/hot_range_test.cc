@@ -277,8 +277,12 @@ TEST_F(HotRangeTest, StripedIntervalIsSeveralExportEndpoints) {
       },
       kTimeout));
   ASSERT_TRUE(info.ok());
+  const auto endpoints = cluster_->RunTask(cluster_->CallGateway<std::vector<ExportEndpoint>>(
+      cluster_->PickProcess(Role::kGateway),
+      [&](Gateway& gateway) { return gateway.DivideExport(info->id, info->ranges); }, kTimeout));
+  ASSERT_TRUE(endpoints.ok());
   const auto is_hot = [](const KeyRange& range) { return range.lower.contains("/merchant/"); };
-  EXPECT_GE(std::ranges::count_if(info->ranges, is_hot), 2);
+  EXPECT_GE(std::ranges::count_if(*endpoints, is_hot, &ExportEndpoint::range), 2);
   ReadWholeTable();
 }
 

@@ -288,8 +288,17 @@ Task<Status> SimulatedClient::ExportTable(std::optional<uint64_t> sequence) {
   if (sequence ? info.sequence != *sequence : info.sequence < earlier_sequence) {
     history_.violations.push_back(std::format("an export is as of sequence {}", info.sequence));
   }
+  Result<std::vector<ExportEndpoint>> endpoints;
+  while (!endpoints.ok()) {
+    endpoints = co_await cluster_.CallGateway<std::vector<ExportEndpoint>>(
+        cluster_.PickProcess(Role::kGateway),
+        [info](Gateway& gateway) { return gateway.DivideExport(info.id, info.ranges); },
+        kCallTimeout);
+    if (endpoints.status().IsInvalid()) co_return endpoints.status();
+  }
   Records records;
-  for (KeyRange range : info.ranges) {
+  for (const ExportEndpoint& endpoint : *endpoints) {
+    KeyRange range = endpoint.range;
     while (!range.IsEmpty()) {
       const auto chunk = co_await cluster_.CallGateway<ExportChunk>(
           cluster_.PickProcess(Role::kGateway),
