@@ -6,7 +6,7 @@
 
 #include "etcd/etcd_cluster.h"
 #include "etcd/member_directory.h"
-#include "etcd/sync_blocker.h"
+#include "etcd/system_call_blocker.h"
 
 namespace buftree {
 namespace {
@@ -125,16 +125,25 @@ TEST_F(DirectoryFaultTest, DamagedMemberStopsAndKeepsItsFilesWithoutAQuorum) {
 }
 
 // Unlike a paused member, it still answers that it has a leader.
-TEST_F(DirectoryFaultTest, MemberIsNoVoterWhileItsDiskHangs) {
-  cluster_.Kill(0);
-  SyncBlocker blocker([&] { cluster_.Start(0); });
-  const MemberSupervisor& supervisor = cluster_.GetSupervisor(0);
+void ExpectNoVoterWhileBlocked(EtcdCluster& cluster, uint32_t system_call) {
+  cluster.Kill(0);
+  SystemCallBlocker blocker(system_call, [&] { cluster.Start(0); });
+  const MemberSupervisor& supervisor = cluster.GetSupervisor(0);
   WaitUntil([&] { return supervisor.IsVoter(); });
   blocker.SetBlocking(true);
   WaitUntil([&] { return !supervisor.IsVoter() && !supervisor.IsLeader(); });
   blocker.SetBlocking(false);
   WaitUntil([&] { return supervisor.IsVoter(); });
-  cluster_.Kill(0);
+  cluster.Kill(0);
+}
+
+TEST_F(DirectoryFaultTest, MemberIsNoVoterWhileItsDiskHangs) {
+  ExpectNoVoterWhileBlocked(cluster_, SYS_fdatasync);
+}
+
+// The supervisor reads the database's inode number before each poll of etcd.
+TEST_F(DirectoryFaultTest, MemberIsNoVoterWhileItsSupervisorIsBlocked) {
+  ExpectNoVoterWhileBlocked(cluster_, SYS_newfstatat);
 }
 
 TEST_F(DirectoryFaultTest, ClientLeavesAMemberWhoseHeadFailsItsChecksum) {

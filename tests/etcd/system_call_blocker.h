@@ -12,7 +12,9 @@
 #include <atomic>
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
+#include <latch>
 #include <thread>
 
 #include "base/check.h"
@@ -20,26 +22,29 @@
 
 namespace buftree {
 
-// Simulates a hung disk: while it blocks, no fdatasync returns in the threads and processes that
-// `start_children` has started.
-class SyncBlocker {
+// Simulates a hung disk: while it blocks, no call of `system_call` returns in the threads and
+// processes that `start_children` has started.
+class SystemCallBlocker {
  public:
-  explicit SyncBlocker(const std::function<void()>& start_children) {
+  SystemCallBlocker(uint32_t system_call, const std::function<void()>& start_children) {
+    std::latch filter_installed(1);
     // Only the descendants of this thread inherit its filter.
-    std::thread([&] {
-      listener_ = InstallFilter();
+    const std::jthread parent([&] {
+      listener_ = InstallFilter(system_call);
+      filter_installed.count_down();
       start_children();
-    }).join();
-    thread_ = std::jthread(std::bind_front(&SyncBlocker::ResumeCalls, this));
+    });
+    filter_installed.wait();
+    thread_ = std::jthread(std::bind_front(&SystemCallBlocker::ResumeCalls, this));
   }
 
   void SetBlocking(bool is_blocking) { is_blocking_ = is_blocking; }
 
  private:
-  static Descriptor InstallFilter() {
+  static Descriptor InstallFilter(uint32_t system_call) {
     std::array<sock_filter, 4> instructions = {
         {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fdatasync, 0, 1),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1),
          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
     const sock_fprog program{instructions.size(), instructions.data()};
