@@ -29,6 +29,12 @@ served, a later loss of its coordinators would create a new one. So no node or g
 The request's code came from `recover`, which ignores SIGPIPE and turns off logging for the rest of the
 process. A command with a temporary cluster continues afterwards, so both settings are now restored.
 
+## Followers of an empty store
+
+A gateway, or a node with an empty directory, took the cluster id of coordinators that had started without their mounts. The real
+coordinators then refused it until it restarted. A state that awaits the creation holds nothing, so a follower now discards it when a request for
+entries fails. It sends no position from that state, which would halt the real log.
+
 ## No detection of copies
 
 The supervisor inferred a restore from inode numbers, change times and birth times, which it recorded with four

@@ -17,13 +17,17 @@ Task<> ControlClient::FollowLog(std::vector<std::string> aggregators) {
       co_await replica_.FollowLog(targets.peers, targets.timeouts, kFollowPollInterval);
   if (status.IsNotImplemented() || status.IsCancelled()) rpc_.runtime().Crash(status);
   follow_route_.RecordResult(targets, status.ok());
+  // Coordinators that have started on empty directories may return with those of a cluster.
+  if (!status.ok() && replica_.state().cluster.awaits_creation()) replica_.DiscardState();
   if (!status.ok()) co_await Sleep(rpc_.runtime(), follow_route_.ChooseRetryDelay());
 }
 
 Task<Result<wire::Outcome>> ControlClient::Propose(wire::Propose request) {
   const ControlState& state = replica_.state();
-  // A position from the proposer's disk is kept if the local state does not vouch for it.
-  if (state.ContainsPosition(request.command().seen_position())) {
+  // A position from the proposer's disk is kept if the local state does not vouch for it. A state
+  // that awaits the creation may be discarded during the call, and must not halt another log.
+  if (!state.cluster.awaits_creation() &&
+      state.ContainsPosition(request.command().seen_position())) {
     *request.mutable_command()->mutable_seen_position() = state.GetPosition();
   }
   auto response = co_await Call(std::move(request));

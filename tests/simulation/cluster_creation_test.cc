@@ -1,6 +1,7 @@
 // An empty control store serves only after the operator has declared it new.
 
 #include <chrono>
+#include <utility>
 
 #include "simulation/cluster_fixture.h"
 
@@ -36,6 +37,27 @@ TEST_F(ClusterCreationTest, EmptyStoreAndEmptyNodesAreHaltedUntilInit) {
   WaitForStatus([](const Json& status) { return status["is_ready"] == true; });
   cluster_->RunTask(client_->CreateTable());
   SubmitMixedBatches(2);
+}
+
+TEST_F(ClusterCreationTest, ProcessesThatFollowedAnEmptyStoreJoinOnceTheRealOneReturns) {
+  StartCluster();
+  SubmitMixedBatches(2);
+  CutAllPower();
+  const auto contents = std::exchange(cluster_->store().contents(), {});
+  GetNode(0).disk.Wipe();
+  StartAllProcesses();
+  RunFor(seconds(10));
+  EXPECT_THAT(ListTables().message(), HasSubstr("buftree cluster init"));
+
+  for (const auto& process : cluster_->processes()) {
+    if (process->role == Role::kCoordinator) cluster_->KillProcess(*process);
+  }
+  cluster_->store().contents() = contents;
+  StartAllProcesses();
+  RunFor(seconds(10));
+  ASSERT_EQ(ListTables(), Status::OK());
+  EXPECT_EQ(CountNodes(WaitForRepair(), "up"), cluster_->shape().node_count);
+  ReadTable();
 }
 
 TEST_F(ClusterCreationTest, InitIsInvalidOnAnExistingCluster) {
