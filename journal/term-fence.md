@@ -85,6 +85,28 @@ forbids A to admit C. We wait in 1. An override that ends the wait in 1 also end
 Now let A start with an empty directory at the end of both. They are still alike, and 1 is the replacement of a disk, which
 must need no operator. So the cluster serves in both. Execution 2 then has lost both original hosts, every later host, and etcd.
 
+### A copy from between an upload and its commit
+
+1. A batch is uploaded, etcd is copied, and every process stops.
+2. The same, but the batch is committed and acknowledged before the stop. Then the copy is restored.
+
+The commit writes only to etcd, so the disks are equal. Execution 1 is a plain power loss, after which the cluster must serve.
+
+| Option | Result |
+|---|---|
+| Halt if a node has an uncommitted segment | Every power loss under load would need a recovery |
+| Commit such segments at the start | The nodes know neither the order of the batches nor which ones were refused |
+| Sync the commit's position on R hosts before the acknowledgement | The only way to make the disks differ. It adds a third sync in series to every batch, and saves no batch: the recovery then drops it, with a report |
+| Rely on the control backup, which follows within a second | Kept. The loss needs a restore of all of etcd, a copy from within one commit, and a stop of every process within that second |
+
+## Full disks
+
+A query segment that stayed in memory left no position, so its batch had one on R − 1 hosts. The node now syncs the fence file first.
+
+A directory from before 0.4.0 has no fence file, and on a full disk got none. Taking a page from the control backup's files was rejected,
+because only R + 1 nodes have them. The record goes into the file's name instead, which needs no data block. A file system that refuses even that
+still makes the node count as missing.
+
 ## Cost
 
 | Takeover | Before | With the fence |

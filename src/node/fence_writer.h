@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 
 #include "base/task.h"
 #include "control/state.pb.h"
@@ -24,6 +25,8 @@ class FenceWriter {
   wire::LogPosition GetPosition(uint64_t cluster_id, uint64_t term = UINT64_MAX) const;
   // The last entry whose position this process has synced, or 0.
   uint64_t fenced_index() const { return fenced_index_; }
+  // Makes every log that lacks the node's current position halt. Needs no free disk space.
+  Task<Status> SyncCurrentPosition();
 
  private:
   struct Position {
@@ -55,7 +58,10 @@ class FenceWriter {
   LocalReplica& local_;
   // Null while there is no file.
   std::shared_ptr<File> file_;
+  // Ends with the record in hexadecimal if the disk had no space for the page.
+  std::string file_name_;
   Record stored_;
+  uint64_t requested_index_ = 0;
   uint64_t fenced_index_ = 0;
   TaskScope scope_;
 };

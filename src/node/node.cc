@@ -102,7 +102,8 @@ class NodeProcess final : public Node {
         write_meter_(read_meter_),
         nonce_(rpc_.runtime().GenerateRandom()),
         local_(std::move(local)),
-        holder_(rpc_, *local_, std::move(log)),
+        fence_(rpc_.runtime(), file_system, *local_),
+        holder_(rpc_, *local_, fence_, std::move(log)),
         slice_server_(rpc_, links_->control,
                       [this](SegmentId id) { return holder_.ReadSegment(id); },
                       {options_.id, local_->memory().holder_pool_bytes,
@@ -122,7 +123,6 @@ class NodeProcess final : public Node {
         disk_monitor_(
             rpc_.runtime(), file_system, [this] { return CountDamage(); }, local_->changed()),
         outbox_(rpc_, *local_, spool_, throttle_, repeater_),
-        fence_(rpc_.runtime(), file_system, *local_),
         backup_holder_(rpc_, links_->client, *local_, fence_, file_system, std::move(backup_files),
                        DescribeProcess(options_, rpc_.transport())),
         uplink_(rpc_, links_->control, links_->client, *local_,
@@ -409,6 +409,7 @@ class NodeProcess final : public Node {
   uint64_t measured_durable_round_ = 0;
 
   const std::unique_ptr<LocalReplica> local_;
+  FenceWriter fence_;
   SegmentHolder holder_;
   SliceServer slice_server_;
   ResultSpool spool_;
@@ -424,7 +425,6 @@ class NodeProcess final : public Node {
   SetAsideCopies set_aside_copies_;
   DiskMonitor disk_monitor_;
   ResultOutbox outbox_;
-  FenceWriter fence_;
   BackupHolder backup_holder_;
   Uplink uplink_;
   TaskScope scope_;

@@ -23,9 +23,11 @@ constexpr int kMaxReportedSegmentCount = 64;
 
 }  // namespace
 
-SegmentHolder::SegmentHolder(Rpc& rpc, LocalReplica& local, std::unique_ptr<SegmentLog> log)
+SegmentHolder::SegmentHolder(Rpc& rpc, LocalReplica& local, FenceWriter& fence,
+                             std::unique_ptr<SegmentLog> log)
     : rpc_(rpc),
       local_(local),
+      fence_(fence),
       state_(local.state()),
       log_(std::move(log)),
       cache_(local.memory().segment_cache_bytes, [this](SegmentId id) { return IsPending(id); }),
@@ -65,7 +67,8 @@ Task<Status> SegmentHolder::StoreSegment(const wire::StoreSegment& request, Byte
   if (status.ok() && request.is_first_holder()) cache_.AddNewSegment(id, contents);
   const bool lacks_space = !is_admitted || IsDiskFull(status);
   if (lacks_space && request.may_stay_in_memory() && cache_.PinSegment(id, contents)) {
-    co_return Status::OK();
+    // The fence file stores the position that the segment's record in the log would have.
+    co_return co_await fence_.SyncCurrentPosition();
   }
   co_return status;
 }

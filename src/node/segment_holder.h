@@ -9,6 +9,7 @@
 #include "control/calls.pb.h"
 #include "log/segment_log.h"
 #include "net/rpc.h"
+#include "node/fence_writer.h"
 #include "node/local_replica.h"
 #include "node/reserve_guard.h"
 #include "node/segment_cache.h"
@@ -20,7 +21,7 @@ namespace buftree {
 // is pinned in the cache, because the disk had no space, is readable but counts as missing.
 class SegmentHolder {
  public:
-  SegmentHolder(Rpc& rpc, LocalReplica& local, std::unique_ptr<SegmentLog> log);
+  SegmentHolder(Rpc& rpc, LocalReplica& local, FenceWriter& fence, std::unique_ptr<SegmentLog> log);
 
   // Reads a segment for a round.
   Task<Result<Bytes>> ReadSegment(SegmentId id);
@@ -60,6 +61,7 @@ class SegmentHolder {
 
   Rpc& rpc_;
   LocalReplica& local_;
+  FenceWriter& fence_;
   const ControlState& state_;
   const std::unique_ptr<SegmentLog> log_;
   SegmentCache cache_;

@@ -14,6 +14,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 using testing::HasSubstr;
 
+constexpr char kFenceFileName[] = "control-fence-v1";
+
 // Has one node on each host, by default four.
 class RestoredLogTest : public ClusterFixture {
  protected:
@@ -174,13 +176,81 @@ TEST_F(RestoredLogTest, EmptyDirectoryOfANodeWithoutReplicasCountsAsMissing) {
 }
 
 TEST_F(RestoredLogTest, FenceFileAloneHaltsALogThatLacksItsTerm) {
-  constexpr char kFileName[] = "control-fence-v1";
   RestoreOldLog();
   SimulatedFileSystem::Snapshot files = GetNode(1).disk.TakeSnapshot();
-  files.insert_or_assign(kFileName, GetNode(0).disk.TakeSnapshot().at(kFileName));
+  files.insert_or_assign(kFenceFileName, GetNode(0).disk.TakeSnapshot().at(kFenceFileName));
   GetNode(1).disk.RestoreSnapshot(files);
   RestartWithoutNodes({0, 2});
   EXPECT_EQ(GetStatus()["is_halted"], true);
+}
+
+TEST_F(RestoredLogTest, QuerySegmentInMemoryLeavesAPositionInTheFenceFile) {
+  StartClusterWithBatch(2);
+  GetNode(0).disk.SetCapacity(0);
+  const Batch lookups = MakeBatch(Operation::Type::kLookup, 0, kKeyCount);
+  // These use up the space that the segment log has allocated.
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_TRUE(Submit(lookups));
+    FetchResults();
+  }
+  const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+  SimulatedFileSystem::Snapshot files = GetNode(0).disk.TakeSnapshot();
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(Submit(lookups));
+  FetchResults();
+  CutAllPower();
+  // A power loss right after the acknowledgement would precede the next control backup.
+  files.insert_or_assign(kFenceFileName, GetNode(0).disk.TakeSnapshot().at(kFenceFileName));
+  GetNode(0).disk.RestoreSnapshot(files);
+  cluster_->store().contents() = old_contents;
+  RestartWithoutNodes({1});
+  EXPECT_EQ(GetStatus()["is_halted"], true);
+}
+
+// Directories from before 0.4.0 have no fence file.
+TEST_F(RestoredLogTest, FullDiskWithoutAFenceFileFencesATerm) {
+  CutAllPower();
+  SimulatedControlStore::Contents other_contents = cluster_->store().contents();
+  SimulatedFileSystem& disk = GetNode(0).disk;
+  SimulatedFileSystem::Snapshot files = disk.TakeSnapshot();
+  // A control backup would halt the old log too.
+  std::erase_if(files, [](const auto& file) { return file.first.starts_with("control-"); });
+  disk.RestoreSnapshot(files);
+  disk.SetCapacity(0);
+  RestartWithoutNodes({2}, seconds(1));
+  ASSERT_EQ(OpenSession(), Status::OK());
+
+  CutAllPower();
+  for (const auto& file : disk.TakeSnapshot()) {
+    if (file.first.starts_with(kFenceFileName)) files.insert(file);
+  }
+  disk.RestoreSnapshot(files);
+  std::swap(cluster_->store().contents(), other_contents);
+  RestartWithoutNodes({1, 2, 3});
+  EXPECT_EQ(GetStatus()["is_halted"], true);
+
+  CutAllPower();
+  cluster_->store().contents() = other_contents;
+  disk.SetCapacity(kGiB);
+  RestartWithoutNodes({});
+  ExpectService();
+  EXPECT_THAT(*disk.ListFiles(), testing::Contains(testing::StartsWith(kFenceFileName)).Times(1));
+  EXPECT_THAT(*disk.ListFiles(), testing::Contains(kFenceFileName));
+}
+
+TEST_F(RestoredLogTest, CopyFromBetweenUploadAndCommitIsHaltedByTheNextBackup) {
+  SimulatedControlStore::Contents old_contents;
+  const auto copy_store = [](SimulatedCluster& cluster,
+                             SimulatedControlStore::Contents& copy) -> Task<> {
+    co_await Sleep(cluster.runtime(), seconds(2));
+    copy = cluster.store().contents();
+  };
+  cluster_->Spawn(copy_store(*cluster_, old_contents));
+  client_->set_commit_delay(seconds(4));
+  ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+  RunFor(milliseconds(1200));
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  ExpectHaltOnceAllNodesStart();
 }
 
 TEST_F(RestoredLogTest, PausedActiveCoordinatorCommitsNothingToAnOldLog) {
@@ -282,6 +352,23 @@ TEST_F(RestoredLogTest, DrainedHostDoesNotCountAsMissing) {
   RunFor(seconds(1));
   RestartWithoutNodes({0, 2});
   ExpectService();
+}
+
+TEST_F(RestoredLogTest, RemovedNodeDoesNotCountAsMissing) {
+  // Node 0 has no replicas, and is the spare host of the holder set until it is removed.
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = 3;
+  shape.coordinator.repair_delay = std::chrono::hours(1);
+  StartCluster(shape);
+  ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
+  KillNodes(0);
+  RunFor(seconds(10));
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(0, NodeMode::kRemoved)), Status::OK());
+  RunFor(seconds(1));
+  CutAllPower();
+  GetNode(1).disk.Wipe();
+  RestartWithoutNodes({0});
+  EXPECT_EQ(OpenSession(), Status::OK());
 }
 
 TEST_F(RestoredLogTest, ReplacedHostDoesNotCountAsMissing) {
