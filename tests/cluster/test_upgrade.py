@@ -54,6 +54,7 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
         "cluster-0.3.1",
         "cluster-0.3.2",
         "cluster-0.4.0",
+        "cluster-0.5.0",
     ],
 )
 def test_released_directory_opens_whole(
@@ -98,7 +99,7 @@ def test_released_directory_opens_whole(
         _check_exports(client, models)
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.3.1", "0.3.2", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.3.1", "0.3.2", "0.4.0", "0.5.0"])
 def test_directory_written_under_load_opens_whole(
     port_lock: None, private_cluster: LocalCluster, version: str
 ) -> None:
