@@ -11,7 +11,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -77,18 +77,48 @@ def reserve_address() -> Iterator[str]:
         yield f"127.0.0.1:{holder.getsockname()[1]}"
 
 
-def is_running(pid: int) -> bool:
-    """A zombie has an empty command line."""
-    return bool(_read_command_line(pid))
+class ProcessHandle:
+    """The process that has `pid` now. After its exit, another process or a thread may get `pid`."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        stat = _read_stat(pid)
+        self._start_time = stat and stat.start_time
+
+    def __repr__(self) -> str:
+        return f"pid {self.pid}"
+
+    def is_running(self) -> bool:
+        """A zombie has an empty command line."""
+        return bool(_read_command_line(self.pid)) and not self.has_closed_files()
+
+    def has_closed_files(self) -> bool:
+        """A process loses its command line before its last thread frees its ports and locks."""
+        stat = _read_stat(self.pid)
+        if stat is None or stat.start_time != self._start_time:
+            return True
+        return stat.state == "Z" and stat.thread_count == 1
 
 
-def _has_closed_files(pid: int) -> bool:
-    """A killed process loses its command line before its last thread frees its ports and locks."""
+def wait_for_exits(processes: list[ProcessHandle]) -> None:
+    def find_remaining() -> list[ProcessHandle]:
+        return [process for process in processes if not process.has_closed_files()]
+
+    wait_until(lambda: not find_remaining(), find_remaining)
+
+
+class _Stat(NamedTuple):
+    state: str
+    thread_count: int
+    start_time: int
+
+
+def _read_stat(pid: int) -> _Stat | None:
     try:
-        status = Path(f"/proc/{pid}/status").read_text()
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
     except OSError:
-        return True
-    return "State:\tZ" in status and "Threads:\t1\n" in status
+        return None
+    return _Stat(fields[0].decode(), thread_count=int(fields[17]), start_time=int(fields[19]))
 
 
 def _read_command_line(pid: int) -> bytes:
@@ -101,7 +131,7 @@ def _read_command_line(pid: int) -> bytes:
 class LocalCluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._expected_pids: set[int] = set()
+        self._expected_processes: list[ProcessHandle] = []
 
     def start(self, node_count: int, *options: object) -> None:
         run_buftree("cluster", "start", "--dir", self.directory, "--nodes", node_count, *options)
@@ -113,13 +143,13 @@ class LocalCluster:
 
     def restart(self, *options: object) -> str:
         """Returns the output of a rolling restart."""
-        self._expected_pids.clear()
+        self._expected_processes.clear()
         output = run_buftree("cluster", "restart", "--dir", self.directory, *options).stdout
         self._record_pids()
         return output
 
     def stop(self) -> None:
-        self._expected_pids.clear()
+        self._expected_processes.clear()
         run_buftree("cluster", "stop", "--dir", self.directory)
 
     def destroy(self) -> None:
@@ -191,14 +221,17 @@ class LocalCluster:
         return [pid for pid in pids if prefix in _read_command_line(pid)]
 
     def expect_exits(self, pids: list[int]) -> None:
-        self._expected_pids.difference_update(pids)
+        self._expected_processes = [
+            process for process in self._expected_processes if process.pid not in pids
+        ]
 
     def kill_processes(self, pids: list[int]) -> None:
         self.expect_exits(pids)
+        processes = list(map(ProcessHandle, pids))
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: all(map(_has_closed_files, pids)), lambda: pids)
+        wait_for_exits(processes)
 
     @contextlib.contextmanager
     def pause_process(self, pid: int) -> Iterator[None]:
@@ -235,7 +268,7 @@ class LocalCluster:
         for name, text in self._read_logs().items():
             if match := _SANITIZER_REPORT.search(text):
                 raise AssertionError(f"{name}: {text[match.start() :][:8000]}")
-        exited_pids = [pid for pid in self._expected_pids if not is_running(pid)]
+        exited_pids = [item.pid for item in self._expected_processes if not item.is_running()]
         assert not exited_pids, f"the processes {exited_pids} have exited"
 
     def format_log_tails(self) -> str:
@@ -245,7 +278,7 @@ class LocalCluster:
         )
 
     def _record_pids(self) -> None:
-        self._expected_pids = {process["pid"] for process in self.get_processes()}
+        self._expected_processes = [ProcessHandle(item["pid"]) for item in self.get_processes()]
 
     def _read_logs(self) -> dict[str, str]:
         paths = sorted(self.directory.glob("logs/*"))

@@ -18,7 +18,7 @@ import pytest
 from local_cluster import (
     BINARY,
     LocalCluster,
-    is_running,
+    ProcessHandle,
     parse_json_lines,
     run_buftree,
     with_and_without_routing,
@@ -361,7 +361,7 @@ def test_status_lists_every_process(cluster: LocalCluster) -> None:
     assert len({(process["role"], process["id"]) for process in processes}) == len(processes)
     assert {process["pid"] for process in processes} <= set(cluster.find_pids())
     for process in processes:
-        assert is_running(process["pid"])
+        assert ProcessHandle(process["pid"]).is_running()
         assert process["host"]
         assert Path(process["data_directory"]).is_dir()
     assert "node" in cluster.run("status").stdout

@@ -13,7 +13,15 @@ from typing import Any
 import pytest
 from checked_load import run_checked_load
 from control_loss import check_recovered_table, lose_etcd_under_load
-from local_cluster import BINARY, REPOSITORY, LocalCluster, is_running, run_buftree, wait_until
+from local_cluster import (
+    BINARY,
+    REPOSITORY,
+    LocalCluster,
+    ProcessHandle,
+    run_buftree,
+    wait_for_exits,
+    wait_until,
+)
 from monitor_client import fetch_metrics
 
 import buftree
@@ -153,7 +161,9 @@ def test_recovery_after_the_loss_of_every_etcd_directory(deployment: Deployment)
     machines = deployment.create_cluster()
     wait_until(lambda: len(deployment.get_processes()) == 11, deployment.get_processes)
     assert "intact" in deployment.run("recover", "--machine", machines[0], expected_exit_code=2)
-    processes = deployment.get_processes()
+    processes = [
+        ProcessHandle(int(str(process["pid"]))) for process in deployment.get_processes().values()
+    ]
 
     def lose_etcd() -> None:
         for machine in machines:
@@ -169,8 +179,7 @@ def test_recovery_after_the_loss_of_every_etcd_directory(deployment: Deployment)
     recovery = json.loads(deployment.run("recover", "--machine", machines[0], "--json"))
 
     # As a service manager would, start the nodes and gateways again once they have exited.
-    pids = [int(str(process["pid"])) for process in processes.values()]
-    wait_until(lambda: not any(map(is_running, pids)), lambda: list(filter(is_running, pids)))
+    wait_for_exits(processes)
     for machine in machines:
         deployment.run("start", "--machine", machine)
     deployment.run_client("status", "--wait")

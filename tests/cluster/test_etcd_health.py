@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_cluster import LocalCluster, is_running, reserve_address, wait_until
+from local_cluster import LocalCluster, ProcessHandle, reserve_address, wait_until
 
 
 def test_paused_member_is_no_voter(private_cluster: LocalCluster) -> None:
@@ -17,12 +17,13 @@ def test_paused_member_is_no_voter(private_cluster: LocalCluster) -> None:
         """Returns False if the supervisor replaced the member first, after a stall of 20 s."""
         private_cluster.run("status", "--wait")
         (pid,) = private_cluster.find_pids("coordinator1/etcd")
+        member = ProcessHandle(pid)
         os.kill(pid, signal.SIGSTOP)
         wait_until(
-            lambda: problem in private_cluster.run("status").stdout or not is_running(pid),
+            lambda: problem in private_cluster.run("status").stdout or not member.is_running(),
             private_cluster.get_status,
         )
-        return is_running(pid)
+        return member.is_running()
 
     wait_until(pause_member_and_check_status, private_cluster.get_status)
 
