@@ -2,6 +2,7 @@
 
     python hourly_fraud_job.py 2024-01-31T09 payments.parquet alerts.parquet
 
+Payments are kept for 90 days.
 The cluster is named by BUFTREE_CLUSTER. After any failure, repeat the same command.
 """
 
@@ -22,6 +23,7 @@ SCHEMA = pa.schema(
 )
 KEY = ["merchant_id", "ts", "txn_id"]
 HISTORY = timedelta(days=1)
+RETENTION = timedelta(days=90)
 ALERT_FACTOR = 10
 
 
@@ -46,6 +48,8 @@ def run_job(client: buftree.Client, hour: datetime, input_path: Path, output_pat
     # In a named session, a repeated batch is acknowledged again but not applied again.
     session = client.open_session(f"fraud-job-{hour:%Y-%m-%dT%H}")
     session.submit(TABLE, payments)
+    # One row removes the old payments of all merchants.
+    session.submit(TABLE, pa.table({"op": ["expire"], "end_ts": [hour - RETENTION]}))
     # All queries are one batch, which the cluster answers in one sweep.
     history = client.execute(TABLE, create_history_queries(payments, hour))
     alerts = find_alerts(payments, history)

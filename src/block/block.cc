@@ -77,14 +77,14 @@ void ResizeTightly(std::string& buffer, size_t size) {
   ResizeUninitialized(buffer, size);
 }
 
-bool HasLimit(EntryKind kind) {
-  return kind == EntryKind::kRange || kind == EntryKind::kLimitedResult;
+bool HasValueHeader(EntryKind kind) {
+  return HasKeyRange(kind) || kind == EntryKind::kLimitedResult;
 }
 
 bool IsValidHeader(const EntryHeader& header) {
-  return header.kind <= EntryKind::kLimitedResult && header.key_size <= kMaxEncodedKeyBytes &&
+  return header.kind <= kMaxEntryKind && header.key_size <= kMaxEncodedKeyBytes &&
          header.value_size <= kMaxValueBytes &&
-         (!HasLimit(header.kind) || header.value_size >= sizeof(uint64_t));
+         (!HasValueHeader(header.kind) || header.value_size >= sizeof(uint64_t));
 }
 
 BlockHeader ReadBlockHeader(std::string_view block) {
@@ -262,7 +262,7 @@ Status BlockDecoder::AssignSizes(const FieldDecoder& key_decoder, const uint32_t
     headers[index].value_size = value_size;
     key_offsets[index + 1] = key_offset;
     value_offsets[index + 1] = value_offset;
-    if (HasLimit(headers[index].kind)) [[unlikely]] {
+    if (HasValueHeader(headers[index].kind)) [[unlikely]] {
       lacks_limit |= value_size < sizeof(uint64_t);
     }
   };

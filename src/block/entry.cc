@@ -16,6 +16,7 @@ bool HasValidSizes(const EntryHeader& header) {
       return header.value_size == 0;
     case EntryKind::kRange:
     case EntryKind::kLimitedResult:
+    case EntryKind::kDeleteRange:
       return header.value_size >= sizeof(uint64_t);
   }
   return false;

@@ -33,7 +33,16 @@ enum class EntryKind : uint8_t {
   kRange,          // The key is the lower bound; see EncodeRangeValue.
   kResult,         // A record with the stamp of the query that returned it.
   kLimitedResult,  // As kResult, with the range's 8-byte limit appended to the value.
+  kDeleteRange,    // The key is the lower bound; see RangeTombstone.
 };
+constexpr EntryKind kMaxEntryKind = EntryKind::kDeleteRange;
+
+constexpr bool IsQuery(EntryKind kind) {
+  return kind == EntryKind::kLookup || kind == EntryKind::kRange;
+}
+constexpr bool HasKeyRange(EntryKind kind) {
+  return kind == EntryKind::kRange || kind == EntryKind::kDeleteRange;
+}
 
 // A view of one operation, stored version or result row. Every key starts with its table's
 // 4-byte big-endian id, and keys compare bytewise.

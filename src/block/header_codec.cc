@@ -77,8 +77,7 @@ Result<FieldCounts> DecodeHeaders(ByteReader& input, std::span<EntryHeader> head
   ARROW_RETURN_NOT_OK(DecodePlanes(input, {}, 0, matrix));
   for (size_t row = 0; row < headers.size(); row += kTileHeight) {
     const HeaderTile tile(matrix, row);
-    const auto is_invalid =
-        tile.LoadPlane(kKindColumn) > static_cast<uint8_t>(EntryKind::kLimitedResult);
+    const auto is_invalid = tile.LoadPlane(kKindColumn) > static_cast<uint8_t>(kMaxEntryKind);
     if (tile.CountTrue(std::bit_cast<ByteVector>(is_invalid)) != 0)
       return MakeCorruption("block has an entry of an invalid kind");
     const ByteVector has_value =

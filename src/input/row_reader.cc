@@ -17,6 +17,7 @@
 #include "input/json_reader.h"
 #include "input/text_spelling.h"
 #include "record/conversion.h"
+#include "record/operation_rows.h"
 #include "record/pandas_index.h"
 #include "record/schema.h"
 
@@ -304,7 +305,7 @@ class RowReader final : public arrow::RecordBatchReader {
         }
         if (const auto row = is_op_column ? FindExplicitNull(block, column) : std::nullopt) {
           return MakeValueError(*column.values, *row, first_row_index + *row, kOpColumn,
-                                "is not insert, delete, lookup or range");
+                                kUnknownOpProblem);
         }
         ColumnConverter converter(field, is_op_column, *survey_, rewriters[index]);
         ARROW_ASSIGN_OR_RAISE(values, converter.Convert(column, first_row_index));

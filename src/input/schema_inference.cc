@@ -17,6 +17,7 @@
 #include "input/operation_reader.h"
 #include "record/conversion.h"
 #include "record/key_codec.h"
+#include "record/operation_rows.h"
 #include "record/pandas_index.h"
 
 namespace buftree {
@@ -48,12 +49,14 @@ Result<std::vector<int64_t>> FindInsertRows(const arrow::RecordBatch& rows,
   std::vector<int64_t> insert_rows;
   for (int64_t row = 0; row < rows.num_rows(); ++row) {
     const std::string_view op = ops == nullptr ? "insert" : ops->GetView(row);
-    if (op == "insert") {
+    const std::optional<OpKind> kind = ParseOpName(op);
+    if (kind == OpKind::kInsert) {
       insert_rows.push_back(row);
-    } else if (op != "delete" && op != "lookup" && op != "range") {
+    } else if (!kind) {
       return MakeValueError(*ops, row, first_row_index + row, kOpColumn,
-                            "is not insert, delete, lookup or range; the name 'op' is reserved, so "
-                            "pass --rename op=NAME if the column holds data");
+                            std::string(kUnknownOpProblem) +
+                                "; the name 'op' is reserved, so "
+                                "pass --rename op=NAME if the column holds data");
     }
   }
   return insert_rows;

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "control/unfilled_ranges.h"
+
 namespace buftree {
 namespace {
 
@@ -66,8 +68,16 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
     return local_.applied().end_stamp() >= request.end_stamp() &&
            local_.applied().round() >= request.min_round();
   };
+  // A history has a range tombstone only for the keys that the tree stores. The reader may get
+  // further ones from the copies of a layout change, so those must be here first.
+  const auto lacks_deleted_copies = [&] {
+    return request.includes_history() &&
+           FindUnfilledRanges(local_.state(), local_.applied().round())
+               .Overlaps(range.lower, range.upper) &&
+           local_.tree().HasRangeTombstones(range, request.end_stamp());
+  };
   const auto is_covered = [&] {
-    return local_.incarnation() != 0 && has_applied_rounds() &&
+    return local_.incarnation() != 0 && has_applied_rounds() && !lacks_deleted_copies() &&
            RangeSet(range).Subtract(local_.GetCompleteRanges()).IsEmpty();
   };
   const auto is_readable = [&] {

@@ -30,14 +30,14 @@ class HistoryHasher {
   // Takes the consecutive chunks of a history scan.
   void AddVersions(std::string_view packed) {
     for (Entry entry : EntryRange(packed)) {
-      if (!resolver_.ResolveVersion(entry).IsVisibleFrom(horizon_)) continue;
-      if (entry.stamp < horizon_) {
-        if (!tree::VersionResolver::IsRecord(entry)) continue;
-        entry.stamp = 0;
-      }
+      // Replicas may differ in the tombstones of a key that is already deleted.
+      const tree::Visibility visibility = resolver_.ResolveVersion(entry);
+      if (!visibility.IsVisibleFrom(horizon_) || !tree::VersionResolver::IsRecord(entry)) continue;
+      if (entry.stamp < horizon_) entry.stamp = 0;
       buffer_.clear();
       AppendEntry(entry, buffer_);
-      digest_ = XXH3_64bits_withSeed(buffer_.data(), buffer_.size(), digest_);
+      digest_ = XXH3_64bits_withSeed(buffer_.data(), buffer_.size(),
+                                     digest_ ^ visibility.max_reader_stamp);
     }
   }
 

@@ -322,7 +322,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
         if (!local_.tree().CanAddUpdates()) {
           co_await WaitForTree(&BufferTree::CanAddUpdates, "merges");
         }
-        if (!IsCancelled()) local_.tree().AddUpdates(ViewBytes(part.packed));
+        if (!IsCancelled()) AddUpdates(progress, part);
       } else if (progress.has_all_updates) {
         co_await AddQueries(progress, std::move(part));
       } else {
@@ -366,6 +366,27 @@ Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& pr
     request.set_is_compressed(true);
   }
   return fetcher.FetchParts(std::move(request), item_count, std::move(addresses), timeouts);
+}
+
+void RoundApplier::AddUpdates(const Progress& progress, const SlicePart& part) {
+  const std::string_view packed = ViewBytes(part.packed);
+  std::string tombstones;
+  size_t begin = 0;
+  size_t end = 0;
+  for (const Entry entry : EntryRange(packed)) {
+    const size_t offset = std::exchange(end, end + GetPackedSize(entry));
+    if (entry.kind != EntryKind::kDeleteRange) continue;
+    AppendEntry(entry, tombstones);
+    local_.tree().AddUpdates(packed.substr(begin, offset - begin));
+    begin = end;
+  }
+  local_.tree().AddUpdates(packed.substr(begin));
+  if (tombstones.empty()) return;
+  // Without the batch, the round was truncated while this node was down, and it will be reset.
+  const auto* batch = state_.FindBatch(GetItem(progress.round, part.item_index).sequence());
+  if (batch == nullptr) return;
+  local_.tree().AddRangeTombstones(ResolveRangeTombstones(
+      tombstones, *state_.GetLayout(batch->layout_id()), progress.ranges.GetAssignedRanges(false)));
 }
 
 Task<> RoundApplier::WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck) {

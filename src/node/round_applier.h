@@ -79,6 +79,7 @@ class RoundApplier {
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;
   Task<> WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck);
   const RangeSet& GetAnswerableRanges(Progress& progress, const wire::RoundItem& item) const;
+  void AddUpdates(const Progress& progress, const SlicePart& part);
   Task<> AddQueries(Progress& progress, SlicePart part);
 
   Rpc& rpc_;

@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include "base/check.h"
+#include "block/range_tombstone.h"
 #include "record/key_codec.h"
 #include "record/operation_rows.h"
 #include "record/value_codec.h"
@@ -118,22 +119,21 @@ class EntryWriter {
         values_(ViewColumns(rows.values)) {}
 
   void WriteEntries(PackedOperations& output) {
-    for (size_t kind = 0; kind < groups_.size(); ++kind) {
-      SelectRows(static_cast<EntryKind>(kind));
+    for (const OpKind kind : kPointKinds) {
+      GetGroup(kind).rows = SelectRows([kind](OpKind other) { return other == kind; });
     }
     entry_sizes_.resize(rows_.kinds.size());
-    for (const EntryKind kind : kPointKinds) ComputeSizes(kind);
+    for (const OpKind kind : kPointKinds) ComputeSizes(kind);
     const std::string ranges = EncodeRanges();
     AllocateEntries(output);
-    for (const EntryKind kind : kPointKinds) WritePointEntries(kind);
+    for (const OpKind kind : kPointKinds) WritePointEntries(kind);
     for (const Entry entry : EntryRange(ranges)) {
       WriteEntry(entry, positions_[entry.stamp - first_stamp_]);
     }
   }
 
  private:
-  static constexpr std::array kPointKinds = {EntryKind::kInsert, EntryKind::kDelete,
-                                             EntryKind::kLookup};
+  static constexpr std::array kPointKinds = {OpKind::kInsert, OpKind::kDelete, OpKind::kLookup};
 
   // The rows of one kind.
   struct Group {
@@ -142,25 +142,25 @@ class EntryWriter {
     std::vector<size_t> value_sizes;
   };
 
-  Group& GetGroup(EntryKind kind) { return groups_[static_cast<size_t>(kind)]; }
+  Group& GetGroup(OpKind kind) { return groups_[static_cast<size_t>(kind)]; }
 
-  void SelectRows(EntryKind kind) {
-    std::vector<uint32_t>& selected = GetGroup(kind).rows;
-    selected.resize(rows_.kinds.size());
+  std::vector<uint32_t> SelectRows(auto is_selected) const {
+    std::vector<uint32_t> selected(rows_.kinds.size());
     size_t count = 0;
     for (uint32_t row = 0; row < selected.size(); ++row) {
       selected[count] = row;
-      count += rows_.kinds[row] == kind ? 1 : 0;
+      count += is_selected(rows_.kinds[row]) ? 1 : 0;
     }
     selected.resize(count);
+    return selected;
   }
 
-  void ComputeSizes(EntryKind kind) {
+  void ComputeSizes(OpKind kind) {
     Group& group = GetGroup(kind);
     group.key_sizes.assign(group.rows.size(), table_prefix_.size());
     group.value_sizes.assign(group.rows.size(), 0);
     for (const ColumnView& key : keys_) AddKeyColumnSizes(key, group.rows, group.key_sizes);
-    if (kind == EntryKind::kInsert) AddValueSizes(values_, group.rows, group.value_sizes);
+    if (kind == OpKind::kInsert) AddValueSizes(values_, group.rows, group.value_sizes);
     for (size_t index = 0; index < group.rows.size(); ++index) {
       entry_sizes_[group.rows[index]] =
           sizeof(EntryHeader) + group.key_sizes[index] + group.value_sizes[index];
@@ -182,16 +182,37 @@ class EntryWriter {
     return bounds;
   }
 
+  RangeTombstone EncodeExpiry(uint32_t row) const {
+    ColumnBound bound{.skipped_widths = {static_cast<uint16_t>(table_prefix_.size())}};
+    auto column = ends_.begin();
+    for (; column->IsNull(row); ++column) bound.skipped_widths.push_back(column->GetWidth());
+    AppendKeyColumn(*column, row, bound.upper);
+    return {{table_prefix_, GetPrefixEnd(table_prefix_)}, first_stamp_ + row, std::move(bound)};
+  }
+
+  // Appends nothing for a range that selects no key.
+  void AppendRangeEntry(uint32_t row, std::string& packed) const {
+    if (rows_.kinds[row] == OpKind::kExpire) {
+      EncodeExpiry(row).AppendTo(packed);
+      return;
+    }
+    KeyRange bounds = EncodeBounds(row);
+    const uint64_t limit = (*rows_.limits)[row].value_or(kNoLimit);
+    if (bounds.IsEmpty() || limit == 0) return;
+    if (rows_.kinds[row] == OpKind::kDeleteRange) {
+      RangeTombstone{std::move(bounds), first_stamp_ + row}.AppendTo(packed);
+    } else {
+      const std::string value = EncodeRangeValue({bounds.upper, limit});
+      AppendEntry({bounds.lower, value, first_stamp_ + row, EntryKind::kRange}, packed);
+    }
+  }
+
   std::string EncodeRanges() {
     std::string packed;
-    for (const uint32_t row : GetGroup(EntryKind::kRange).rows) {
-      const KeyRange bounds = EncodeBounds(row);
-      const uint64_t limit = (*rows_.limits)[row].value_or(kNoLimit);
-      if (bounds.IsEmpty() || limit == 0) continue;
-      const std::string value = EncodeRangeValue({bounds.upper, limit});
-      const Entry entry{bounds.lower, value, first_stamp_ + row, EntryKind::kRange};
-      AppendEntry(entry, packed);
-      entry_sizes_[row] = GetPackedSize(entry);
+    for (const uint32_t row : SelectRows([](OpKind kind) { return !IsPointOperation(kind); })) {
+      const size_t offset = packed.size();
+      AppendRangeEntry(row, packed);
+      entry_sizes_[row] = packed.size() - offset;
     }
     return packed;
   }
@@ -199,7 +220,7 @@ class EntryWriter {
   void AllocateEntries(PackedOperations& output) {
     // All ones for a query, so that the loops have no unpredictable branch.
     const auto get_query_mask = [&](size_t row) {
-      return size_t{0} - (rows_.kinds[row] >= EntryKind::kLookup ? 1 : 0);
+      return size_t{0} - (IsQuery(rows_.kinds[row]) ? 1 : 0);
     };
     size_t total_bytes = 0;
     size_t query_bytes = 0;
@@ -218,20 +239,22 @@ class EntryWriter {
     }
   }
 
-  void WritePointEntries(EntryKind kind) {
+  void WritePointEntries(OpKind kind) {
     const Group& group = GetGroup(kind);
+    const EntryKind entry_kind = std::array{EntryKind::kInsert, EntryKind::kDelete,
+                                            EntryKind::kLookup}[static_cast<size_t>(kind)];
     std::vector<char*> outputs(group.rows.size());
     for (size_t index = 0; index < outputs.size(); ++index) {
       const uint32_t row = group.rows[index];
       const EntryHeader header{first_stamp_ + row, static_cast<uint32_t>(group.value_sizes[index]),
-                               static_cast<uint16_t>(group.key_sizes[index]), kind, 0};
+                               static_cast<uint16_t>(group.key_sizes[index]), entry_kind, 0};
       char* output = positions_[row];
       std::memcpy(output, &header, sizeof header);
       std::memcpy(output + sizeof header, table_prefix_.data(), sizeof(uint32_t));
       outputs[index] = output + sizeof header + sizeof(uint32_t);
     }
     for (const ColumnView& key : keys_) WriteKeyColumn(key, group.rows, outputs);
-    if (kind == EntryKind::kInsert) WriteValues(values_, group.rows, outputs);
+    if (kind == OpKind::kInsert) WriteValues(values_, group.rows, outputs);
   }
 
   const OperationRows& rows_;
@@ -240,7 +263,7 @@ class EntryWriter {
   const std::vector<ColumnView> keys_;
   const std::vector<ColumnView> ends_;
   const std::vector<ColumnView> values_;
-  std::array<Group, 4> groups_;
+  std::array<Group, kPointKinds.size()> groups_;
   // Per row.
   std::vector<size_t> entry_sizes_;
   std::vector<char*> positions_;
@@ -319,6 +342,13 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
   ARROW_ASSIGN_OR_RAISE(
       const OperationRows operations,
       ReadOperationRows(*table_, *rows.Slice(begin_row, row_count), operation_count_));
+  range_deletion_count_ +=
+      std::ranges::count_if(operations.kinds, [](OpKind kind) { return IsRangeDeletion(kind); });
+  if (range_deletion_count_ > kMaxRangeDeletionCount) {
+    return Status::Invalid(
+        "the batch has more than ", kMaxRangeDeletionCount,
+        " rows with op 'delete_range' or 'expire'; submit it as several batches");
+  }
   const size_t update_offset = output.updates.size();
   const size_t query_offset = output.queries.size();
   EntryWriter(operations, table_prefix_, operation_count_).WriteEntries(output);
@@ -328,7 +358,9 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
   XXH3_64bits_update(query_hash_.get(), output.queries.data() + query_offset,
                      output.queries.size() - query_offset);
   operation_count_ += row_count;
-  has_queries_ = has_queries_ || std::ranges::max(operations.kinds) >= EntryKind::kLookup;
+  has_queries_ = has_queries_ || std::ranges::count_if(operations.kinds, [](OpKind kind) {
+                                   return IsQuery(kind);
+                                 }) > 0;
   return begin_row + row_count;
 }
 

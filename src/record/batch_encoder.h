@@ -33,6 +33,9 @@ class BatchEncoder {
   static constexpr size_t kMaxStepBytes =
       sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxEncodedValueBytes;
 
+  // Per batch. The nodes keep range tombstones in memory.
+  static constexpr uint64_t kMaxRangeDeletionCount = 10000;
+
   // A step of more than one row also appends at most `step_bytes`.
   BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table,
                size_t step_bytes = kMaxStepBytes);
@@ -69,6 +72,7 @@ class BatchEncoder {
   // An upper bound on the size of an entry, apart from its variable-length input.
   size_t fixed_row_bytes_;
   uint64_t operation_count_ = 0;
+  uint64_t range_deletion_count_ = 0;
   bool has_queries_ = false;
   HashState update_hash_ = CreateHashState();
   HashState query_hash_ = CreateHashState();

@@ -7,8 +7,10 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include <arrow/api.h>
+#include <arrow/util/string.h>
 
 #include "record/column_view.h"
 #include "record/conversion.h"
@@ -17,25 +19,9 @@
 namespace buftree {
 namespace {
 
-// Indexed by EntryKind.
-constexpr std::array<std::string_view, 4> kOpNames = {"insert", "delete", "lookup", "range"};
-
-std::optional<EntryKind> ParseOpName(std::string_view name) {
-  // Every name has 5 or 6 letters, so they are compared as integers, without a branch per name.
-  const auto pack_lower_case = [](std::string_view text) {
-    uint64_t word = text.size();
-    for (size_t index = 0; index < 5; ++index) word = word << 8 | static_cast<uint8_t>(text[index]);
-    return (word << 8 | static_cast<uint8_t>(text.back())) | 0x2020'2020'2020;
-  };
-  if (name.size() < 5 || name.size() > 6) return std::nullopt;
-  const uint64_t word = pack_lower_case(name);
-  size_t match = 0;
-  for (size_t index = 0; index < kOpNames.size(); ++index) {
-    match += word == pack_lower_case(kOpNames[index]) ? index + 1 : 0;
-  }
-  if (match == 0) return std::nullopt;
-  return static_cast<EntryKind>(match - 1);
-}
+// Indexed by OpKind.
+constexpr std::array<std::string_view, 6> kOpNames = {"insert", "delete",       "lookup",
+                                                      "range",  "delete_range", "expire"};
 
 class RowReader {
  public:
@@ -46,13 +32,17 @@ class RowReader {
     ARROW_RETURN_NOT_OK(ReadKinds());
     ARROW_RETURN_NOT_OK(ReadColumns());
     for (size_t index = 0; index < rows_.keys.size(); ++index) {
-      ARROW_RETURN_NOT_OK(CheckKeyIsPresent(index));
-      ARROW_RETURN_NOT_OK(CheckOnlyInRanges(*rows_.ends[index], GetEndName(index)));
+      ARROW_RETURN_NOT_OK(CheckEndIsAllowed(index));
     }
-    ARROW_RETURN_NOT_OK(CheckOnlyInRanges(*rows_.limits, kLimitColumn));
-    ARROW_RETURN_NOT_OK(CheckQueriesHaveNoValues());
+    for (size_t index = 0; index < rows_.keys.size(); ++index) {
+      ARROW_RETURN_NOT_OK(CheckKeyIsPresent(index));
+    }
+    ARROW_RETURN_NOT_OK(CheckLimitIsAllowed());
+    ARROW_RETURN_NOT_OK(CheckValuesAreAllowed());
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
-      if (rows_.kinds[row] == EntryKind::kRange) ARROW_RETURN_NOT_OK(CheckBounds(row));
+      if (IsPointOperation(rows_.kinds[row])) continue;
+      ARROW_RETURN_NOT_OK(rows_.kinds[row] == OpKind::kExpire ? CheckExpiry(row)
+                                                              : CheckBounds(row));
     }
     ARROW_RETURN_NOT_OK(CheckSizes());
     ARROW_RETURN_NOT_OK(CheckInsertedTimestamps(rows_.keys, table_.GetKeyIndices()));
@@ -82,14 +72,14 @@ class RowReader {
   }
 
   Status ReadKinds() {
-    rows_.kinds.assign(batch_.num_rows(), EntryKind::kInsert);
+    rows_.kinds.assign(batch_.num_rows(), OpKind::kInsert);
     const std::shared_ptr<arrow::Array> ops = batch_.GetColumnByName(kOpColumn);
     if (ops == nullptr || ReadKindsFromDictionary(*ops)) return Status::OK();
     ARROW_ASSIGN_OR_RAISE(const auto names, ReadColumn(kOpColumn, arrow::utf8()));
     const ColumnView view(*names);
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
-      const std::optional<EntryKind> kind = ParseOpName(view.GetVariable(row));
-      if (!kind) return MakeError(*names, row, kOpColumn, "is not insert, delete, lookup or range");
+      const std::optional<OpKind> kind = ParseOpName(view.GetVariable(row));
+      if (!kind) return MakeError(*names, row, kOpColumn, kUnknownOpProblem);
       rows_.kinds[row] = *kind;
     }
     return Status::OK();
@@ -101,9 +91,9 @@ class RowReader {
     const auto& encoded = static_cast<const arrow::DictionaryArray&>(ops);
     const arrow::Array& names = *encoded.dictionary();
     if (names.type_id() != arrow::Type::STRING || names.length() > 127) return false;
-    std::vector<EntryKind> kinds;
+    std::vector<OpKind> kinds;
     for (const auto name : static_cast<const arrow::StringArray&>(names)) {
-      const std::optional<EntryKind> kind = name.and_then(ParseOpName);
+      const std::optional<OpKind> kind = name.and_then(ParseOpName);
       if (!kind) return false;
       kinds.push_back(*kind);
     }
@@ -131,12 +121,12 @@ class RowReader {
     return Status::OK();
   }
 
-  // Returns the first row other than a range whose value in `column` is null, or is not null.
+  // Returns the first operation on one key whose value in `column` is null, or is not null.
   std::optional<size_t> FindPointOperation(const arrow::Array& column, bool is_null) const {
     if (column.null_count() == (is_null ? 0 : column.length())) return std::nullopt;
     const ColumnView view(column);
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
-      if (view.IsNull(row) == is_null && rows_.kinds[row] != EntryKind::kRange) return row;
+      if (view.IsNull(row) == is_null && IsPointOperation(rows_.kinds[row])) return row;
     }
     return std::nullopt;
   }
@@ -154,31 +144,45 @@ class RowReader {
                                  is_absent ? "; the batch has no such column" : ""));
   }
 
-  Status CheckOnlyInRanges(const arrow::Array& column, std::string_view name) const {
-    const std::optional<size_t> row = FindPointOperation(column, /*is_null=*/false);
+  Status CheckEndIsAllowed(size_t index) const {
+    const std::optional<size_t> row = FindPointOperation(*rows_.ends[index], /*is_null=*/false);
     if (!row) return Status::OK();
-    return MakeError(column, *row, name,
-                     std::format("is allowed with op 'range' only, not '{}'", GetOpName(*row)));
+    return MakeError(
+        *rows_.ends[index], *row, GetEndName(index),
+        std::format("is allowed with op 'range', 'delete_range' or 'expire' only, not '{}'",
+                    GetOpName(*row)));
   }
 
-  // A value in a query looks like a filter. A delete may carry the record that it removes, as
-  // change feeds do. See journal/ignored-input.md.
-  Status CheckQueriesHaveNoValues() const {
-    std::vector<size_t> query_rows;
+  Status CheckLimitIsAllowed() const {
+    const arrow::Array& limits = *rows_.limits;
+    if (limits.null_count() == limits.length()) return Status::OK();
+    for (int64_t row = 0; row < limits.length(); ++row) {
+      if (limits.IsNull(row) || rows_.kinds[row] == OpKind::kRange) continue;
+      return MakeError(limits, row, kLimitColumn,
+                       std::format("is allowed with op 'range' only, not '{}'", GetOpName(row)));
+    }
+    return Status::OK();
+  }
+
+  // A value in a query or a range deletion looks like a filter. A delete may carry the record that
+  // it removes, as change feeds do. See journal/ignored-input.md.
+  Status CheckValuesAreAllowed() const {
+    std::vector<size_t> selecting_rows;
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
-      if (rows_.kinds[row] >= EntryKind::kLookup) query_rows.push_back(row);
+      if (rows_.kinds[row] >= OpKind::kLookup) selecting_rows.push_back(row);
     }
     for (size_t index = 0; index < rows_.values.size(); ++index) {
       const arrow::Array& column = *rows_.values[index];
-      if (query_rows.empty() || column.null_count() == column.length()) continue;
+      if (selecting_rows.empty() || column.null_count() == column.length()) continue;
       const ColumnView view(column);
       const auto row = std::ranges::find_if_not(
-          query_rows, [&](size_t query_row) { return view.IsNull(query_row); });
-      if (row == query_rows.end()) continue;
-      return MakeError(column, *row, GetName(table_.GetValueIndices()[index]),
-                       std::format("is not allowed with op '{}', which selects by key columns "
-                                   "only; leave value columns null and filter the result",
-                                   GetOpName(*row)));
+          selecting_rows, [&](size_t other_row) { return view.IsNull(other_row); });
+      if (row == selecting_rows.end()) continue;
+      return MakeError(
+          column, *row, GetName(table_.GetValueIndices()[index]),
+          std::format("is not allowed with op '{}', which selects by key columns "
+                      "only; leave value columns null{}",
+                      GetOpName(*row), IsQuery(rows_.kinds[*row]) ? " and filter the result" : ""));
     }
     return Status::OK();
   }
@@ -190,7 +194,7 @@ class RowReader {
       const arrow::Array& column = *columns[index];
       for (int64_t row = FindOverflowingTimestamp(column); row < column.length();
            row = FindOverflowingTimestamp(column, row + 1)) {
-        if (rows_.kinds[row] != EntryKind::kInsert) continue;
+        if (rows_.kinds[row] != OpKind::kInsert) continue;
         return MakeError(column, row, GetName(field_indices[index]),
                          "is over 292 million years from 1970; check that it counts seconds");
       }
@@ -198,7 +202,36 @@ class RowReader {
     return Status::OK();
   }
 
+  Status MakeOpError(size_t row, std::string_view problem) const {
+    return Status::Invalid("row ", first_row_index_ + row, ", column '", kOpColumn, "': '",
+                           GetOpName(row), "' ", problem);
+  }
+
+  Status CheckExpiry(size_t row) const {
+    constexpr std::string_view kProblem =
+        "is not allowed with op 'expire', which takes exactly one end_<key column>";
+    bool has_end = false;
+    for (size_t index = 0; index < rows_.keys.size(); ++index) {
+      if (rows_.keys[index]->IsValid(row)) {
+        return MakeError(*rows_.keys[index], row, GetKeyName(index), kProblem);
+      }
+      if (rows_.ends[index]->IsValid(row) && std::exchange(has_end, true)) {
+        return MakeError(*rows_.ends[index], row, GetEndName(index), kProblem);
+      }
+    }
+    return has_end ? Status::OK() : MakeOpError(row, "needs a value in one end_<key column>");
+  }
+
   Status CheckBounds(size_t row) const {
+    const auto has_value = [row](const auto& column) { return column->IsValid(row); };
+    if (rows_.kinds[row] == OpKind::kDeleteRange && std::ranges::none_of(rows_.keys, has_value) &&
+        std::ranges::none_of(rows_.ends, has_value)) {
+      return MakeOpError(
+          row,
+          std::format(
+              "needs a bound in column '{}' or '{}'; it would otherwise delete the whole table",
+              GetKeyName(0), GetEndName(0)));
+    }
     bool has_end = false;
     for (size_t index = 1; index < rows_.keys.size(); ++index) {
       if (rows_.keys[index]->IsValid(row) && rows_.keys[index - 1]->IsNull(row)) {
@@ -269,6 +302,26 @@ class RowReader {
 };
 
 }  // namespace
+
+std::optional<OpKind> ParseOpName(std::string_view name) {
+  // Names of 5 or 6 letters are compared as integers, without a branch per name.
+  const auto pack_lower_case = [](std::string_view text) {
+    uint64_t word = text.size();
+    for (size_t index = 0; index < 5; ++index) word = word << 8 | static_cast<uint8_t>(text[index]);
+    return (word << 8 | static_cast<uint8_t>(text.back())) | 0x2020'2020'2020;
+  };
+  if (name.size() > 6 && arrow::internal::AsciiEqualsCaseInsensitive(name, "delete_range")) {
+    return OpKind::kDeleteRange;
+  }
+  if (name.size() < 5 || name.size() > 6) return std::nullopt;
+  const uint64_t word = pack_lower_case(name);
+  size_t match = 0;
+  for (size_t index = 0; index < kOpNames.size(); ++index) {
+    match += word == pack_lower_case(kOpNames[index]) ? index + 1 : 0;
+  }
+  if (match == 0) return std::nullopt;
+  return static_cast<OpKind>(match - 1);
+}
 
 Status ValidateBatchSchema(const TableSchema& table, const arrow::Schema& batch_schema) {
   const arrow::Schema& schema = *table.GetArrowSchema();

@@ -2,12 +2,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include <arrow/type_fwd.h>
 
 #include "base/status.h"
-#include "block/entry.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -15,9 +16,25 @@ namespace buftree {
 // Checks the column names and Arrow types of a batch for `table`.
 Status ValidateBatchSchema(const TableSchema& table, const arrow::Schema& batch_schema);
 
+// The values of the column `op`.
+enum class OpKind : uint8_t { kInsert, kDelete, kLookup, kRange, kDeleteRange, kExpire };
+
+// Follows an invalid value in an error message.
+constexpr std::string_view kUnknownOpProblem =
+    "is not insert, delete, lookup, range, delete_range or expire";
+
+// Ignores the case of letters.
+std::optional<OpKind> ParseOpName(std::string_view name);
+
+constexpr bool IsQuery(OpKind operation) {
+  return operation == OpKind::kLookup || operation == OpKind::kRange;
+}
+constexpr bool IsPointOperation(OpKind operation) { return operation <= OpKind::kLookup; }
+constexpr bool IsRangeDeletion(OpKind operation) { return operation >= OpKind::kDeleteRange; }
+
 // Consecutive rows of a batch, converted to table types. Columns absent from the batch are null.
 struct OperationRows {
-  std::vector<EntryKind> kinds;
+  std::vector<OpKind> kinds;
   arrow::ArrayVector keys;    // In key order.
   arrow::ArrayVector ends;    // In key order.
   arrow::ArrayVector values;  // In the order of TableSchema::GetValueIndices.

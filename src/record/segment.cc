@@ -9,6 +9,7 @@
 #include "base/work_counters.h"
 #include "block/block.h"
 #include "block/entry_sort.h"
+#include "block/range_tombstone.h"
 
 namespace buftree {
 namespace {
@@ -84,7 +85,7 @@ Segment BuildSegment(std::string_view packed, size_t sample_count,
   const auto read_entry = [&](uint32_t offset) { return ReadEntry(packed.data() + offset); };
 
   Segment segment;
-  segment.holds_queries = read_entry(0).kind >= EntryKind::kLookup;
+  segment.holds_queries = IsQuery(read_entry(0).kind);
   segment.packed_bytes = packed.size();
   if (queries && !segment.holds_queries) {
     segment.packed_bytes -= CombineHotKeys(packed, *queries, offsets);
@@ -131,9 +132,8 @@ Status DecodeSegment(std::string_view contents, Stamp first_stamp, std::string& 
 bool TouchesRanges(std::string_view packed, const RangeSet& ranges) {
   if (ranges.IsEmpty()) return false;
   for (const Entry entry : EntryRange(packed)) {
-    const bool touches = entry.kind == EntryKind::kRange
-                             ? ranges.Overlaps(entry.key, DecodeRangeValue(entry.value).upper)
-                             : ranges.Contains(entry.key);
+    const bool touches = HasKeyRange(entry.kind) ? ranges.Overlaps(entry.key, GetUpperKey(entry))
+                                                 : ranges.Contains(entry.key);
     if (touches) return true;
   }
   return false;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/work_counters.h"
+#include "block/range_tombstone.h"
 
 namespace buftree {
 namespace {
@@ -20,7 +21,7 @@ struct IndexSpan {
 SortedEntries::SortedEntries(std::string packed) : packed_(std::move(packed)) {
   uint32_t offset = 0;
   for (const Entry entry : EntryRange(packed_)) {
-    if (entry.kind == EntryKind::kRange) range_indexes_.push_back(offsets_.size());
+    if (HasKeyRange(entry.kind)) range_indexes_.push_back(offsets_.size());
     offsets_.push_back(offset);
     offset += GetPackedSize(entry);
   }
@@ -58,10 +59,9 @@ std::optional<Entry> SortedEntries::AppendSlice(const RangeSet& ranges,
     if (next_index == GetEntryCount()) break;
     CountWork(Work::kSearchedRanges);
     const size_t begin = FindIndex(next_index, [&](const Entry& e) { return e.key < range.lower; });
-    // Range queries that start in the gap before `range` may reach into it.
+    // Ranges that start in the gap before `range` may reach into it.
     for (; range_index != range_indexes_.end() && *range_index < begin; ++range_index) {
-      if (*range_index >= next_index &&
-          DecodeRangeValue(GetEntry(*range_index).value).upper > range.lower) {
+      if (*range_index >= next_index && GetUpperKey(GetEntry(*range_index)) > range.lower) {
         add_span(*range_index, *range_index + 1);
       }
     }

@@ -20,7 +20,7 @@ class SortedEntries {
 
   // Appends the entries after `resume_entry` that touch `ranges` to `output`: at least one if there
   // is any, and otherwise up to `byte_limit` bytes. Returns the last one if more may follow it. A
-  // range query is appended once, and is not clipped.
+  // range query or range tombstone is appended once, and is not clipped.
   std::optional<Entry> AppendSlice(const RangeSet& ranges, const std::optional<Entry>& resume_entry,
                                    size_t byte_limit, std::string& output) const;
 

@@ -27,10 +27,9 @@ class StripeSorter {
   // Adds a range query from a stripe of `first` to a stripe of `last`.
   void AddRange(const wire::Striping& first, uint32_t first_stripe, const wire::Striping& last,
                 uint32_t last_stripe, Entry query) {
-    const RangeValue range = DecodeRangeValue(query.value);
     std::string upper;
-    AppendStoredKey(last, last_stripe, range.upper, upper);
-    const std::string value = EncodeRangeValue({upper, range.limit});
+    AppendStoredKey(last, last_stripe, GetUpperKey(query), upper);
+    const std::string value = ReplaceUpperKey(query, upper);
     query.value = value;
     AddEntry(first, first_stripe, query);
   }
@@ -54,7 +53,7 @@ class StripeSorter {
 // that ends after the query's lower bound.
 bool AddRangeQuery(const Entry& query, std::span<const wire::Striping> stripings,
                    StripeSorter& sorter) {
-  const std::string_view upper = DecodeRangeValue(query.value).upper;
+  const std::string_view upper = GetUpperKey(query);
   stripings = {stripings.begin(), std::ranges::partition_point(stripings, [&](const auto& other) {
                  return other.range().lower() < upper;
                })};
@@ -89,7 +88,7 @@ std::string ConvertToStoredKeys(std::string packed, const Layout& layout) {
       stripings = stripings.subspan(1);
     }
     bool is_kept = stripings.empty() || entry.key < stripings[0].range().lower();
-    if (entry.kind == EntryKind::kRange) {
+    if (HasKeyRange(entry.kind)) {
       is_kept = AddRangeQuery(entry, stripings, sorter);
     } else if (!is_kept) {
       sorter.AddEntry(stripings[0], ChooseStripe(stripings[0], entry.key), entry);
@@ -129,6 +128,22 @@ std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layo
   }
   std::ranges::sort(pieces, {}, &KeyRange::lower);
   return pieces;
+}
+
+std::vector<RangeTombstone> ResolveRangeTombstones(std::string_view updates, const Layout& layout,
+                                                   const RangeSet& assigned_ranges) {
+  std::vector<RangeTombstone> parts;
+  for (const Entry entry : EntryRange(updates)) {
+    if (entry.kind != EntryKind::kDeleteRange) continue;
+    RangeTombstone whole = RangeTombstone::FromEntry(entry);
+    if (whole.bound && IsStripedKey(entry.key)) {
+      whole.bound->skipped_widths.front() = kStripePrefixBytes;
+    }
+    for (KeyRange& piece : ResolveRangeQuery(whole.range, layout, assigned_ranges)) {
+      parts.push_back({std::move(piece), whole.stamp, whole.bound});
+    }
+  }
+  return parts;
 }
 
 void AppendWithTableKeys(std::string_view packed, std::string& output) {

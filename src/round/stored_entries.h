@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "block/range_tombstone.h"
 #include "control/layout.h"
 
 // Converts packed entries between table keys and stored keys; see control/layout.h.
@@ -13,9 +14,9 @@ namespace buftree {
 
 // Returns `packed`, which is in entry order, with stored keys and again in entry order.
 //
-// A range query keeps its bounds, behind a prefix. It becomes one entry per stripe if it touches
-// only a few. Otherwise a single entry spans all the stripes, so that it travels once to each
-// destination, which resolves it.
+// A range query or range tombstone keeps its bounds, behind a prefix. It becomes one entry per
+// stripe if it touches only a few. Otherwise a single entry spans all the stripes, so that it
+// travels once to each destination, which resolves it.
 std::string ConvertToStoredKeys(std::string packed, const Layout& layout);
 
 // Returns the keys among `assigned_ranges` that the range query `stored_range` must read, as
@@ -23,6 +24,10 @@ std::string ConvertToStoredKeys(std::string packed, const Layout& layout);
 // query's limit applies to each piece. Adjacent stripes are therefore never joined.
 std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
                                         const RangeSet& assigned_ranges);
+
+// Returns the parts among `assigned_ranges` of the range tombstones in `updates`.
+std::vector<RangeTombstone> ResolveRangeTombstones(std::string_view updates, const Layout& layout,
+                                                   const RangeSet& assigned_ranges);
 
 // Appends the entries of `packed` to `output`, with table keys.
 void AppendWithTableKeys(std::string_view packed, std::string& output);

@@ -76,6 +76,17 @@ class BufferTreeImpl final : public BufferTree {
     dispatcher_.ConsumeCredit(packed);
   }
 
+  void AddRangeTombstones(TombstoneList tombstones) override {
+    store_.AddRangeTombstones(std::move(tombstones));
+    checkpointer_.RecordUpdates();
+  }
+
+  bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const override {
+    return std::ranges::any_of(
+        store_.tombstones().Select(range),
+        [&](const RangeTombstone& tombstone) { return tombstone.stamp < end_stamp; });
+  }
+
   bool CanAddCopies() const override {
     return checkpointer_.HasMemoryForUpdates() &&
            (!dispatcher_.HasMergeDebt() || dispatcher_.HasCredit());

@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "block/entry.h"
+#include "block/range_tombstone.h"
 #include "io/file_system.h"
 #include "tree/horizon.h"
 #include "tree/queries/query_suspension_policy.h"
@@ -176,7 +177,15 @@ class BufferTree {
   // REQUIRES: CanAddUpdates(); `packed` is at most 1/32 of memory_bytes, or one entry.
   virtual void AddUpdates(std::string_view packed) = 0;
 
-  // The same for a backfill, which late results do not hold back: no sweep reads its range yet.
+  // Each acts as a kDelete update of all its keys, also of those whose older versions are added
+  // later. A history scan returns it as such, but only for the keys that have an older version.
+  // They stay in memory until the horizon and a leaf merge have passed them.
+  virtual void AddRangeTombstones(std::vector<RangeTombstone> tombstones) = 0;
+  // Returns whether `range` has one below `end_stamp`.
+  virtual bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const = 0;
+
+  // As AddUpdates for a backfill, which late results do not hold back: no sweep reads its range
+  // yet.
   virtual bool CanAddCopies() const = 0;
   virtual void AddCopies(std::string_view packed) = 0;
 

@@ -21,6 +21,8 @@ struct NodeState {
   // The bytes of the slices that shrink the leaves, mergeable or not.
   double tombstone_bytes = 0;
   bool has_mergeable_tombstones = false;
+  // See EstimateRangeDeletedBytes. It is no part of a weight, since it never delays updates.
+  double range_deleted_bytes = 0;
   size_t slice_count = 0;
   // The slices over the number that a pass can read in requests of a useful size.
   double fullness = 0;

@@ -48,6 +48,8 @@ class VersionResolver {
       case EntryKind::kRange:
       case EntryKind::kResult:
       case EntryKind::kLimitedResult:
+      // A MergingCursor presents it as a kDelete for each key.
+      case EntryKind::kDeleteRange:
         break;
     }
 #pragma GCC diagnostic pop

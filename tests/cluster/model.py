@@ -82,12 +82,24 @@ class Model:
             case "lookup":
                 return [self._records[key]] if key in self._records else []
             case "range":
-                return self._read_range(key, operation)
+                keys = self._sorted_keys[self._find_range(key, operation)]
+                return [self._records[key] for key in keys[: operation.get("limit")]]
+            case "delete_range":
+                self._delete_keys(self._sorted_keys[self._find_range(key, operation)])
+            case "expire":
+                for index, name in enumerate(self.key):
+                    if (end := operation.get(f"end_{name}")) is not None:
+                        self._delete_keys([key for key in self._sorted_keys if key[index] < end])
             case op:
                 raise ValueError(f"op {op!r} is not defined")
         return []
 
-    def _read_range(self, key: Row, operation: Operation) -> list[Row]:
+    def _delete_keys(self, keys: Sequence[Row]) -> None:
+        for key in keys:
+            del self._records[key]
+        self._sorted_keys = [key for key in self._sorted_keys if key in self._records]
+
+    def _find_range(self, key: Row, operation: Operation) -> slice:
         lower_bound = _get_prefix(key)
         end_values = [operation.get(f"end_{name}") for name in self.key]
         end_indices = [index for index, value in enumerate(end_values) if value is not None]
@@ -99,8 +111,7 @@ class Model:
             end = bisect.bisect_right(
                 self._sorted_keys, lower_bound, key=lambda key: key[: len(lower_bound)]
             )
-        keys = self._sorted_keys[start:end][: operation.get("limit")]
-        return [self._records[key] for key in keys]
+        return slice(start, end)
 
 
 def assert_rows_equal(actual: pa.Table, expected: list[Row]) -> None:

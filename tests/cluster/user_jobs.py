@@ -60,8 +60,15 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
     script = shutil.copy(REPOSITORY / "examples/hourly_fraud_job.py", directory)
     generator = random.Random(1)
     stored = []
-    # The last job sees hours 1 and 2, but not hour 0. One job is repeated.
-    for hour_index, is_repeated in [(0, False), (1, True), (2, False), (25, False)]:
+    # The job of hour 25 sees hours 1 and 2, but not hour 0. One job is repeated. The last one
+    # expires hours 0 and 1.
+    for hour_index, is_repeated in [
+        (0, False),
+        (1, True),
+        (2, False),
+        (25, False),
+        (90 * 24 + 2, False),
+    ]:
         hour = datetime(2024, 1, 31, tzinfo=UTC) + timedelta(hours=hour_index)
         payments = [
             {
@@ -79,7 +86,7 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
             limit = 10 * sum(cents) / len(cents)
             own_payments = [row for row in payments if row["merchant_id"] == merchant_id]
             expected |= {row["txn_id"] for row in own_payments if row["cents"] > limit}
-        assert expected or not stored
+        assert expected or hour_index in (0, 90 * 24 + 2)
 
         pq.write_table(pa.Table.from_pylist(payments), directory / "hour.parquet")
         for _ in range(1 + is_repeated):
@@ -90,4 +97,5 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
             assert sorted(alerts["txn_id"].to_pylist()) == sorted(expected)
         stored += payments
     with buftree.connect(cluster) as client, client.open_export("card_payments") as export:
-        assert export.open_reader().read_all().num_rows == len(stored)
+        kept_ids = export.open_reader().read_all()["txn_id"].to_pylist()
+    assert sorted(kept_ids) == list(range(2 * 2000, len(stored)))

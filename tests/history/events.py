@@ -18,6 +18,7 @@ import numpy.typing as npt
 Integers = npt.NDArray[np.int64]
 
 KEY_COUNT = 1 << 21
+BUCKET_SIZE = 1024  # the keys that share their first column
 OP_INDEX_BITS = 20
 ABSENT = 0  # the version of a key without a record
 NO_LIMIT = -1
@@ -28,6 +29,8 @@ class Op(enum.IntEnum):
     DELETE = 1
     LOOKUP = 2
     RANGE = 3
+    DELETE_RANGE = 4
+    EXPIRE = 5  # of the keys whose offset in their bucket is below the end key
 
 
 class Outcome(enum.Enum):
@@ -55,8 +58,12 @@ class Batch:
     violates_session: bool = False
 
     @property
+    def query_indexes(self) -> Integers:
+        return np.flatnonzero((self.ops == Op.LOOKUP) | (self.ops == Op.RANGE))
+
+    @property
     def has_queries(self) -> bool:
-        return bool((self.ops >= Op.LOOKUP).any())
+        return len(self.query_indexes) > 0
 
     @property
     def versions(self) -> Integers:

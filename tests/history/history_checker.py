@@ -152,6 +152,8 @@ class _Checker:
         self._saved_batches[sequence] = state.batch
         self.report.counts["batches saved"] += 1
         self.report.counts["operations saved"] += len(state.batch.ops)
+        for op in (Op.DELETE_RANGE, Op.EXPIRE):
+            self.report.counts[f"{op.name.lower()} saved"] += int((state.batch.ops == op).sum())
 
     def _check_next_counter(self, event: SessionOpened) -> None:
         possibly_saved_counters = set()
@@ -210,10 +212,9 @@ class _Checker:
                 self._report("result", f"{name} has {result.records.corrupt_count} corrupt rows")
             if (np.diff(result.op_indexes) < 0).any():
                 self._report("result", f"{name} is not ordered by op_index")
-            if batch := self._saved_batches.get(result.sequence):
-                query_indexes = np.flatnonzero(batch.ops >= Op.LOOKUP)
-                if not np.isin(result.op_indexes, query_indexes).all():
-                    self._report("result", f"{name} has an op_index that is not a query")
+            batch = self._saved_batches.get(result.sequence)
+            if batch and not np.isin(result.op_indexes, batch.query_indexes).all():
+                self._report("result", f"{name} has an op_index that is not a query")
         finished_sequences = {item.sequence for item in self._results} | self._cancelled_sequences
         for sequence, batch in self._saved_batches.items():
             if batch.has_queries and sequence not in finished_sequences:

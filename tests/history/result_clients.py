@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 from client_context import RETRY_DELAY_SECONDS, ClientContext
-from events import KEY_COUNT, Batch, Cancellation, Export
+from events import BUCKET_SIZE, KEY_COUNT, Batch, Cancellation, Export
 from flight_clients import (
     FLIGHT_ERRORS,
     connect_flight,
@@ -20,7 +20,7 @@ from flight_clients import (
 )
 from pyarrow import flight
 from python_clients import submit_in_session
-from table_format import BUCKET_SIZE, KEY_COLUMNS, SCHEMA, TABLE, decode_records, decode_result
+from table_format import KEY_COLUMNS, SCHEMA, TABLE, decode_records, decode_result
 
 import buftree
 

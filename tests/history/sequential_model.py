@@ -5,7 +5,18 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from events import ABSENT, KEY_COUNT, NO_LIMIT, Batch, Export, Integers, Op, Records, Result
+from events import (
+    ABSENT,
+    BUCKET_SIZE,
+    KEY_COUNT,
+    NO_LIMIT,
+    Batch,
+    Export,
+    Integers,
+    Op,
+    Records,
+    Result,
+)
 
 # Most ranges reach their limit within this many keys.
 _SHORT_SCAN_KEY_COUNT = 4096
@@ -75,8 +86,15 @@ class SequentialModel:
             self.versions[batch.keys[start:index]] = versions[start:index]
             self.write_sequences[batch.keys[start:index]] = sequence
             start = index + 1
-            if index < len(batch.ops):
+            if index == len(batch.ops):
+                return
+            if batch.ops[index] < Op.DELETE_RANGE:
                 yield from (_select_read(batch, index, result) for result in results)
+                continue
+            period = BUCKET_SIZE if batch.ops[index] == Op.EXPIRE else KEY_COUNT
+            offsets = slice(batch.keys[index], batch.end_keys[index])
+            self.versions.reshape(-1, period)[:, offsets] = ABSENT
+            self.write_sequences.reshape(-1, period)[:, offsets] = sequence
 
 
 def _select_read(batch: Batch, op_index: int, result: Result) -> Read:

@@ -3,10 +3,9 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from events import KEY_COUNT, NO_LIMIT, Batch, Integers, Op, Records, Result
+from events import BUCKET_SIZE, KEY_COUNT, NO_LIMIT, Batch, Integers, Op, Records, Result
 
 TABLE = "history"
-BUCKET_SIZE = 1024
 KEY_COLUMNS = ["bucket", "item"]
 SCHEMA = pa.schema(
     {"bucket": pa.uint32(), "item": pa.uint32(), "version": pa.int64(), "payload": pa.binary()}
@@ -33,20 +32,21 @@ def encode_batch(batch: Batch) -> pa.Table:
     """Gives each range its shortest form, so that every form of bound is used."""
     bucket, item = np.divmod(batch.keys, BUCKET_SIZE)
     end_bucket, end_item = np.divmod(batch.end_keys, BUCKET_SIZE)
-    is_range = batch.ops == Op.RANGE
+    is_range = (batch.ops == Op.RANGE) | (batch.ops == Op.DELETE_RANGE)
+    is_expire = batch.ops == Op.EXPIRE
     is_whole_table = is_range & (batch.keys == 0) & (batch.end_keys == KEY_COUNT)
     is_whole_bucket = is_range & (item == 0) & (batch.end_keys == batch.keys + BUCKET_SIZE)
     is_prefix = is_whole_table | is_whole_bucket
-    has_no_end = ~is_range | is_prefix
+    has_no_end = ~(is_range | is_expire) | is_prefix
     has_no_value = batch.ops != Op.INSERT
-    has_no_bucket = is_whole_table.copy()
+    has_no_bucket = is_whole_table | is_expire
     has_no_bucket[-1] |= batch.has_invalid_row
     versions = batch.versions
     return pa.table(
         {
             "op": _OP_NAMES.take(batch.ops),
             "bucket": pa.array(bucket, pa.uint32(), mask=has_no_bucket),
-            "item": pa.array(item, pa.uint32(), mask=is_prefix),
+            "item": pa.array(item, pa.uint32(), mask=is_prefix | is_expire),
             "end_bucket": pa.array(
                 end_bucket, pa.uint32(), mask=has_no_end | (end_bucket == bucket)
             ),

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import numpy as np
 import pytest
 from events import (
+    BUCKET_SIZE,
     NO_LIMIT,
     Anomaly,
     Batch,
@@ -393,6 +394,22 @@ def test_correct_history_with_delayed_unknown_batches(history: HistoryBuilder, s
     report = check_history(history.events)
     assert report.violations == []
     assert report.counts["batches unknown and observed"] > 0
+
+
+@pytest.mark.parametrize("stale_key", [None, 2, BUCKET_SIZE])
+def test_range_deletions_remove_earlier_records(
+    history: HistoryBuilder, stale_key: int | None
+) -> None:
+    operations = [
+        *make_inserts(1, 2, 3, BUCKET_SIZE, BUCKET_SIZE + 1),
+        make_operation(Op.DELETE_RANGE, 2, 3),
+        make_operation(Op.EXPIRE, 0, 1),
+        *make_inserts(0),
+    ]
+    writes = list_writes(history.add_batch(operations, 1))
+    kept_keys = {0, 1, 3, BUCKET_SIZE + 1, stale_key}
+    history.add_export(1, sorted(row for row in writes if row[0] in kept_keys and row[1]))
+    assert history.list_violated_promises() == (set() if stale_key is None else {"export"})
 
 
 def test_range_with_a_limit_over_sparse_keys(history: HistoryBuilder) -> None:

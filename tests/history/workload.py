@@ -7,8 +7,7 @@ import threading
 from collections.abc import Iterator
 
 import numpy as np
-from events import KEY_COUNT, NO_LIMIT, Batch, Integers, Op
-from table_format import BUCKET_SIZE
+from events import BUCKET_SIZE, KEY_COUNT, NO_LIMIT, Batch, Integers, Op
 
 BULK_OPERATION_COUNT = 20_000
 
@@ -49,7 +48,7 @@ class Workload:
                 self._random.integers(0, KEY_COUNT, count),
             ]
             keys = np.choose(self._random.integers(0, len(choices), count), choices)
-            return self._generate_batch(keys, _MIXED_OP_WEIGHTS)
+            return self._add_range_deletion(self._generate_batch(keys, _MIXED_OP_WEIGHTS))
 
     def generate_small_batch(self) -> Batch:
         """Uses the keys of other batches in flight. Half of these batches have no updates."""
@@ -110,7 +109,9 @@ class Workload:
                     probe_keys = np.concatenate([keys[:20], self._random.choice(hot_keys, 40)])
                     batches = [
                         self._generate_batch(keys, _HOT_OP_WEIGHTS),
-                        self._generate_batch(probe_keys, _MIXED_OP_WEIGHTS),
+                        self._add_range_deletion(
+                            self._generate_batch(probe_keys, _MIXED_OP_WEIGHTS)
+                        ),
                     ]
                 yield from batches
 
@@ -150,6 +151,25 @@ class Workload:
         for index in np.flatnonzero(ops == Op.RANGE):
             keys[index], end_keys[index], limits[index] = self._generate_range(int(keys[index]))
         return Batch(next(self._batch_ids), ops, keys, end_keys, limits)
+
+    def _add_range_deletion(self, batch: Batch) -> Batch:
+        """Replaces one update of some batches. The batch must not get an unknown outcome."""
+        update_indexes = np.flatnonzero(batch.ops <= Op.DELETE)
+        choice = self._random.random()
+        if len(update_indexes) == 0 or choice >= 0.3:
+            return batch
+        index = self._random.choice(update_indexes)
+        key = int(batch.keys[index])
+        if choice < 0.02:
+            op, key, end_key = Op.EXPIRE, 0, int(self._random.integers(0, BUCKET_SIZE // 8))
+        elif choice < 0.06:
+            key -= key % BUCKET_SIZE
+            op, end_key = Op.DELETE_RANGE, key + BUCKET_SIZE
+        else:
+            width = self._random.integers(-2, 4 * BUCKET_SIZE if choice < 0.08 else 50)
+            op, end_key = Op.DELETE_RANGE, int(np.clip(key + width, 0, KEY_COUNT))
+        batch.ops[index], batch.keys[index], batch.end_keys[index] = op, key, end_key
+        return batch
 
     def _generate_range(self, key: int) -> tuple[int, int, int]:
         limit = int(self._random.integers(0, 40))

@@ -20,6 +20,14 @@ BatchResult ApplyBatch(const std::vector<Operation>& operations, Table& table) {
       case Operation::Type::kDelete:
         table.erase(operation.key);
         break;
+      case Operation::Type::kDeleteRange:
+        table.erase(table.lower_bound(operation.key), table.lower_bound(operation.end_key));
+        break;
+      case Operation::Type::kExpire:
+        std::erase_if(table, [&](const auto& record) {
+          return record.first.substr(operation.column_offset) < operation.end_key;
+        });
+        break;
       case Operation::Type::kLookup:
         if (table.contains(operation.key)) result[index].emplace_back(*table.find(operation.key));
         break;

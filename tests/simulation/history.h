@@ -13,13 +13,17 @@ namespace buftree {
 // prefix.
 
 struct Operation {
-  enum class Type : uint8_t { kInsert, kDelete, kLookup, kRange };
+  enum class Type : uint8_t { kInsert, kDelete, kLookup, kRange, kDeleteRange, kExpire };
+
+  bool IsQuery() const { return type == Type::kLookup || type == Type::kRange; }
 
   Type type = Type::kInsert;
   std::string key;
   std::string value;
   std::string end_key;
   std::optional<uint64_t> limit;
+  // kExpire removes the keys whose bytes from this offset on are below `end_key`.
+  size_t column_offset = 0;
 };
 
 using Records = std::vector<std::pair<std::string, std::string>>;

@@ -89,7 +89,7 @@ class Scenario {
       : has_drains_(has_drains),
         cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
-        generator_(random_, random_.GenerateBetween(50, 8000)),
+        generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1),
         injector_(cluster_),
         side_table_count_(PickOne<size_t>(random_, {0, 0, 1, 3, 8, 30})) {
     // One client gives way to the side tables, which keeps the load the same.
@@ -122,6 +122,10 @@ class Scenario {
                           injector_.fault_counts()};
     for (const auto& [sequence, batch] : history_.batches) {
       report.counts["operations"] += batch.operations.size();
+      report.counts["range deletions"] +=
+          std::ranges::count(batch.operations, Operation::Type::kDeleteRange, &Operation::type);
+      report.counts["expiries"] +=
+          std::ranges::count(batch.operations, Operation::Type::kExpire, &Operation::type);
     }
     for (const auto& [name, count] : history_.drop_counts) report.counts["dropped tables"] += count;
     report.counts["batches"] = history_.batches.size();
@@ -370,11 +374,29 @@ uint64_t WorkloadGenerator::GenerateKeyIndex() {
   return (operation_number_ / 8 + random_.GenerateBelow(40)) % key_count_;
 }
 
+Operation WorkloadGenerator::GenerateRangeDeletion() {
+  const uint64_t key_index = GenerateKeyIndex();
+  if (random_.GenerateBool(0.2)) {
+    // The last two digits of a key are its last column.
+    return {.type = Operation::Type::kExpire,
+            .end_key = std::format("{:02}", random_.GenerateBelow(40)),
+            .column_offset = MakeKey(0).size() - 2};
+  }
+  const uint64_t max_width = random_.GenerateBool(0.1) ? key_count_ : 50;
+  return {.type = Operation::Type::kDeleteRange,
+          .key = MakeKey(key_index),
+          .end_key = MakeKey(key_index + random_.GenerateBetween(1, max_width))};
+}
+
 SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count) {
   const double query_probability = random_.GenerateBool(0.3) ? 0 : 0.4;
   const double delete_probability = random_.GenerateBool(0.1) ? 0.9 : 0.25;
   SimulatedClient::Batch batch(operation_count);
   for (Operation& operation : batch) {
+    if (deletes_ranges_ && random_.GenerateBool(0.003)) {
+      operation = GenerateRangeDeletion();
+      continue;
+    }
     const uint64_t key_index = GenerateKeyIndex();
     operation.key = MakeKey(key_index);
     ++operation_number_;

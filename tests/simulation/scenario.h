@@ -13,8 +13,8 @@ namespace buftree {
 // Generates batches over few enough keys that operations collide, with a drifting hot spot.
 class WorkloadGenerator {
  public:
-  WorkloadGenerator(SeededRandom& random, uint64_t key_count)
-      : random_(random), key_count_(key_count) {}
+  WorkloadGenerator(SeededRandom& random, uint64_t key_count, bool deletes_ranges = false)
+      : random_(random), key_count_(key_count), deletes_ranges_(deletes_ranges) {}
 
   SimulatedClient::Batch GenerateBatch(uint64_t operation_count);
 
@@ -23,9 +23,11 @@ class WorkloadGenerator {
 
  private:
   uint64_t GenerateKeyIndex();
+  Operation GenerateRangeDeletion();
 
   SeededRandom& random_;
   const uint64_t key_count_;
+  const bool deletes_ranges_;
   uint64_t operation_number_ = 0;
 };
 
@@ -38,6 +40,7 @@ struct ScenarioReport {
 
 // Runs a cluster of a random shape under load and random faults, lets it recover, and checks the
 // history. The outcome depends on the arguments alone. `has_drains` adds drains and slow uploads.
+// Odd seeds also delete ranges and expire keys.
 ScenarioReport RunScenario(uint64_t seed, bool has_drains = false);
 
 }  // namespace buftree

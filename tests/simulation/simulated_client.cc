@@ -11,6 +11,9 @@
 
 #include <xxhash.h>
 
+#include "block/range_tombstone.h"
+#include "control/layout.h"
+
 namespace buftree {
 namespace {
 
@@ -22,6 +25,16 @@ constexpr Duration kCallTimeout = seconds(12);
 
 void AppendOperation(const Operation& operation, uint64_t op_index, const std::string& prefix,
                      std::string& packed) {
+  if (operation.type == Operation::Type::kDeleteRange) {
+    RangeTombstone{{prefix + operation.key, prefix + operation.end_key}, op_index}.AppendTo(packed);
+    return;
+  }
+  if (operation.type == Operation::Type::kExpire) {
+    ColumnBound bound{{kTablePrefixBytes}, operation.end_key};
+    if (operation.column_offset != 0) bound.skipped_widths.push_back(operation.column_offset);
+    RangeTombstone{GetTableRange(GetTableId(prefix)), op_index, bound}.AppendTo(packed);
+    return;
+  }
   static constexpr std::array kKinds = {EntryKind::kInsert, EntryKind::kDelete, EntryKind::kLookup,
                                         EntryKind::kRange};
   const std::string value =
@@ -38,14 +51,14 @@ Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
   const std::string prefix = GetTableRange(upload.table.id).lower;
   std::string queries;
   for (size_t index = 0; index < batch.size(); ++index) {
-    if (batch[index].type >= Operation::Type::kLookup) {
+    if (batch[index].IsQuery()) {
       AppendOperation(batch[index], index, prefix, queries);
     }
   }
   for (const bool are_queries : {false, true}) {
     std::string packed;
     for (size_t index = 0; index < batch.size(); ++index) {
-      if ((batch[index].type >= Operation::Type::kLookup) == are_queries) {
+      if (batch[index].IsQuery() == are_queries) {
         const size_t offset = packed.size();
         AppendOperation(batch[index], index, prefix, packed);
         summary.digest += XXH3_64bits(packed.data() + offset, packed.size() - offset);
@@ -200,8 +213,7 @@ void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequenc
   }
   last_sequence_ = sequence;
   ++next_counter_;
-  if (std::ranges::any_of(batch,
-                          [](const auto& op) { return op.type >= Operation::Type::kLookup; })) {
+  if (std::ranges::any_of(batch, &Operation::IsQuery)) {
     outstanding_sequences_.insert(sequence);
   }
 }

@@ -209,6 +209,8 @@ TEST_F(FrozenSnapshotTest, ScrubberFindsDamageInASnapshot) {
   ExpectReadersMatchModel();
 }
 
+constexpr uint64_t kFirstRangeDeletionSeed = 8;
+
 class FrozenSnapshotPropertyTest : public FrozenSnapshotTest,
                                    public testing::WithParamInterface<uint64_t> {
  public:
@@ -219,6 +221,11 @@ TEST_P(FrozenSnapshotPropertyTest, ServesEveryPinAcrossBackfillsAndCrashes) {
   int frozen_read_step_count = 0;
   for (int step = 0; step < 40 && !HasFailure(); ++step) {
     WriteUpdates(harness.DrawBelow(kKeyCount));
+    if (GetParam() >= kFirstRangeDeletionSeed) {
+      harness.DeleteRange(DrawRange());
+      harness.DeleteRange(DrawRange(), harness.DrawBelow(256));
+      WriteUpdates(harness.DrawBelow(kKeyCount / 10));
+    }
     if (harness.DrawBelow(3) == 0) AddPin();
     WriteUpdates(harness.DrawBelow(kKeyCount / 10));
     // These are still waiting when a snapshot is frozen.
@@ -245,7 +252,8 @@ TEST_P(FrozenSnapshotPropertyTest, ServesEveryPinAcrossBackfillsAndCrashes) {
   EXPECT_EQ(harness.crash_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FrozenSnapshotPropertyTest, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, FrozenSnapshotPropertyTest,
+                         testing::Range<uint64_t>(0, kFirstRangeDeletionSeed + 4));
 
 }  // namespace
 }  // namespace buftree

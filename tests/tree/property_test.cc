@@ -12,12 +12,16 @@ namespace buftree {
 namespace {
 
 constexpr uint64_t kKeyCount = 20000;
+// The workloads of this and all later seeds have range tombstones.
+constexpr uint64_t kFirstRangeDeletionSeed = 8;
 
 // Seeded operations with hot keys, hot ranges and values of mixed size.
 class RandomWorkload {
  public:
   RandomWorkload(TreeHarness& harness, uint64_t seed)
-      : harness_(harness), key_padding_(seed % 4 == 3 ? 40 : 0) {}
+      : harness_(harness),
+        key_padding_(seed % 4 == 3 ? 40 : 0),
+        deletes_ranges_(seed >= kFirstRangeDeletionSeed) {}
 
   std::string DrawKey() { return MakeKey(DrawNumber(), key_padding_); }
   std::string GetKey(uint64_t number) const { return MakeKey(number, key_padding_); }
@@ -29,7 +33,12 @@ class RandomWorkload {
 
   void WriteUpdate() {
     const uint64_t choice = harness_.DrawBelow(1000);
-    if (choice < 200) {
+    if (deletes_ranges_ && choice < 2) {
+      const bool is_wide = harness_.DrawBelow(10) == 0;
+      harness_.DeleteRange(DrawRange(is_wide ? kKeyCount / 4 : 100));
+      if (harness_.DrawBelow(10) == 0)
+        harness_.DeleteRange({GetKey(0), GetKey(kKeyCount)}, harness_.DrawBelow(64));
+    } else if (choice < 200) {
       harness_.Write(DrawKey(), std::nullopt);
     } else {
       const size_t size = choice == 999 ? harness_.DrawBelow(20000) : harness_.DrawBelow(200);
@@ -65,6 +74,7 @@ class RandomWorkload {
 
   TreeHarness& harness_;
   const size_t key_padding_;
+  const bool deletes_ranges_;
 };
 
 // Returns the greatest height that the tree had.
@@ -95,8 +105,8 @@ uint64_t RunMixedRounds(TreeHarness& harness, RandomWorkload& workload, int roun
 class TreePropertyTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(TreePropertyTest, MatchesModelWhileGrowingAndShrinking) {
-  TreeHarness harness(GetParam(),
-                      MakeOptions(GetParam() % 2 == 0 ? 256 * kKiB : 96 * kKiB, 1 + GetParam()));
+  TreeHarness harness(
+      GetParam(), MakeOptions(GetParam() % 2 == 0 ? 256 * kKiB : 96 * kKiB, 1 + (GetParam() % 8)));
   RandomWorkload workload(harness, GetParam());
   EXPECT_GE(RunMixedRounds(harness, workload, 150), 4);
   EXPECT_GT(harness.row_count, 10000);
@@ -116,7 +126,7 @@ TEST_P(TreePropertyTest, MatchesModelWhileGrowingAndShrinking) {
 }
 
 TEST_P(TreePropertyTest, MatchesModelWithACacheAndParallelFlushes) {
-  const TreeOptions options = MakeOptions(kMiB, 1 + GetParam());
+  const TreeOptions options = MakeOptions(kMiB, 1 + (GetParam() % 8));
   tree::TreeLimits limits(options);
   limits.min_working_bytes = 768 * kKiB >> (GetParam() % 2);
   limits.flush_count = 3;
@@ -143,8 +153,7 @@ struct LoggedRound {
 void ApplyRound(TreeHarness& harness, const std::vector<LoggedRound>& log, size_t index) {
   const LoggedRound& round = log[index];
   harness.DropRange(round.dropped_range);
-  for (const auto& update : round.updates)
-    harness.model.Write(update.key, update.stamp, update.value);
+  for (const auto& update : round.updates) harness.ApplyToModel(update);
   harness.unsent_updates = round.updates;
   harness.SendUpdates();
   if (harness.IsAlive()) harness.tree().SetCheckpointState(std::to_string(index));
@@ -162,7 +171,7 @@ void RebuildModel(TreeHarness& harness, const std::vector<LoggedRound>& log, siz
       harness.model.Drop(round.dropped_range.lower, round.dropped_range.upper);
     }
     for (const auto& update : round.updates) {
-      harness.model.Write(update.key, update.stamp, update.value);
+      harness.ApplyToModel(update);
     }
   }
 }
@@ -190,7 +199,7 @@ void CrashAndRecover(TreeHarness& harness) {
 }
 
 TEST_P(TreePropertyTest, RecoversDurableStateAfterCrashes) {
-  TreeHarness harness(GetParam(), MakeOptions(256 * kKiB, 1 + GetParam()));
+  TreeHarness harness(GetParam(), MakeOptions(256 * kKiB, 1 + (GetParam() % 8)));
   RandomWorkload workload(harness, GetParam());
   std::vector<LoggedRound> log(1);
   size_t durable_index = 0;
@@ -243,7 +252,7 @@ void LimitSpaceBriefly(TreeHarness& harness) {
 }
 
 TEST_P(TreePropertyTest, ServesEveryStampAfterMergesPastTheHorizon) {
-  TreeHarness harness(GetParam(), MakeOptions(512 * kKiB, 1 + GetParam()));
+  TreeHarness harness(GetParam(), MakeOptions(512 * kKiB, 1 + (GetParam() % 8)));
   RandomWorkload workload(harness, GetParam());
   std::vector<LoggedRound> log(1);
   Stamp horizon = 1;
@@ -289,7 +298,7 @@ TEST_P(TreePropertyTest, ServesEveryStampAfterMergesPastTheHorizon) {
 }
 
 TEST_P(TreePropertyTest, ServesEachRangeFromItsOwnHorizon) {
-  TreeHarness harness(GetParam(), MakeOptions(512 * kKiB, 1 + GetParam()));
+  TreeHarness harness(GetParam(), MakeOptions(512 * kKiB, 1 + (GetParam() % 8)));
   RandomWorkload workload(harness, GetParam());
   std::vector<LoggedRound> log(1);
   std::vector<RangeHorizon> steps;
@@ -375,7 +384,8 @@ TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryCrossDeletedKeys) {
   harness.AwaitResults();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest,
+                         testing::Range<uint64_t>(0, kFirstRangeDeletionSeed + 6));
 
 TEST(TreeDeterminismTest, EqualSeedsGiveEqualTraces) {
   const auto compute_trace = [] {

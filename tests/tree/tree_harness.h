@@ -43,6 +43,8 @@ class TreeHarness {
     std::string key;
     std::optional<std::string> value;
     Stamp stamp = 0;
+    // If set, the other members are unused.
+    std::optional<RangeTombstone> tombstone;
   };
 
   TreeHarness(uint64_t seed, const TreeOptions& options,
@@ -95,6 +97,28 @@ class TreeHarness {
     unsent_updates.push_back({std::move(key), std::move(value), next_stamp++});
   }
 
+  // As Write. With `end_byte`, deletes only the keys whose last byte is lower.
+  // REQUIRES: the keys in `range` are as long as `range.lower`.
+  void DeleteRange(const KeyRange& range, std::optional<uint8_t> end_byte = std::nullopt) {
+    RangeTombstone tombstone{range, next_stamp++};
+    if (end_byte) {
+      tombstone.bound = {{static_cast<uint16_t>(range.lower.size() - 1)},
+                         {static_cast<char>(*end_byte)}};
+    }
+    ApplyToModel(unsent_updates.emplace_back(Update{.tombstone = std::move(tombstone)}));
+  }
+
+  void ApplyToModel(const Update& update) {
+    if (!update.tombstone) {
+      model.Write(update.key, update.stamp, update.value);
+      return;
+    }
+    const auto& [range, stamp, bound] = *update.tombstone;
+    model.DeleteKeys(range.lower, range.upper, stamp, [&](const std::string& key) {
+      return !bound || key.substr(key.size() - 1) < bound->upper;
+    });
+  }
+
   void WriteRecords(uint64_t begin, uint64_t end, size_t value_size) {
     for (uint64_t number = begin; number < end; ++number) {
       Write(MakeKey(number), MakeValue(value_size));
@@ -111,8 +135,13 @@ class TreeHarness {
     for (size_t index = 0; index < updates.size() && IsAlive();) {
       const size_t byte_limit = 1 + DrawBelow(options_.memory_bytes / 32);
       std::vector<Entry> entries;
+      std::vector<RangeTombstone> tombstones;
       for (size_t size = 0; index < updates.size(); ++index) {
         const Update& update = updates[index];
+        if (update.tombstone) {
+          tombstones.push_back(*update.tombstone);
+          continue;
+        }
         const Entry entry{update.key, update.value ? *update.value : std::string_view(),
                           update.stamp, update.value ? EntryKind::kInsert : EntryKind::kDelete};
         size += GetPackedSize(entry);
@@ -124,6 +153,7 @@ class TreeHarness {
       for (const Entry& entry : entries) AppendEntry(entry, packed);
       WaitUntil([this] { return tree_->CanAddUpdates(); });
       if (IsAlive()) tree_->AddUpdates(packed);
+      if (IsAlive() && !tombstones.empty()) tree_->AddRangeTombstones(std::move(tombstones));
     }
   }
 

@@ -19,6 +19,16 @@ class VersionModel {
     versions_[key][stamp] = std::move(value);
   }
 
+  // Deletes the keys in [lower, upper) for which `is_deleted` holds.
+  // REQUIRES: all their earlier versions have been written.
+  void DeleteKeys(const std::string& lower, const std::string& upper, uint64_t stamp,
+                  const auto& is_deleted) {
+    for (auto item = versions_.lower_bound(lower); item != versions_.end() && item->first < upper;
+         ++item) {
+      if (is_deleted(item->first)) item->second[stamp] = std::nullopt;
+    }
+  }
+
   void Drop(const std::string& lower, const std::string& upper) {
     versions_.erase(versions_.lower_bound(lower), versions_.lower_bound(upper));
   }

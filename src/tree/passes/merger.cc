@@ -89,8 +89,9 @@ Task<> Merger::MergeRange(Merge& merge, const KeyRange& range) {
   for (size_t index = 0; index < snapshot.sources.size(); ++index) {
     if (output.IsInput(index)) sources.push_back(std::move(snapshot.sources[index]));
   }
-  snapshot = {};
-  MergingCursor cursor(std::move(sources), range, context_.GetPassReadBytes(), context_.limits);
+  TombstoneList tombstones = std::exchange(snapshot, {}).tombstones;
+  MergingCursor cursor(std::move(sources), range, context_.GetPassReadBytes(), context_.limits,
+                       std::move(tombstones));
   // A merge that is due reads as fast as the sweep, so that it soon returns its pass.
   const IoPriority priority =
       merge.plan.is_optional ? IoPriority::kBackground : IoPriority::kForeground;
@@ -120,6 +121,7 @@ MergeOutput::MergeOutput(TreeContext& context, VersionStore& store, Merger& merg
           GetEndStamp(store, merge, remaining_range_),
           ComputePurgeStamp(store, merge, remaining_range_, snapshot)),
       output_(context, IoPurpose::kMerge) {
+  for (const RangeTombstone& tombstone : snapshot.tombstones) input_tombstones_.Add(tombstone);
   for (const RunId id : snapshot.run_ids) {
     is_input_.push_back(std::ranges::contains(merge.plan.source_ids, id));
   }
@@ -169,6 +171,15 @@ void MergeOutput::InstallExtents(bool is_last) {
   }
   if (!is_last) {
     edit.range.upper = remaining_range_.lower = edit.added_extents.back()->range().upper;
+  }
+  // A range tombstone leaves with the edit that zeroes later stamps. The others stay: those of a
+  // generation that was an input, and those that have arrived during the merge.
+  if (merge_.plan.is_leaf_merge) {
+    edit.added_tombstones = input_tombstones_.Select(edit.range);
+    edit.added_tombstones.append_range(store_.tombstones().Select(edit.range));
+    std::erase_if(edit.added_tombstones, [this](const RangeTombstone& tombstone) {
+      return tombstone.stamp < writer_.purge_stamp();
+    });
   }
   store_.CheckPurge(edit.range, writer_.end_stamp());
   store_.InstallEdit(std::move(edit));

@@ -102,6 +102,7 @@ class MergeOutput {
   KeyRange remaining_range_;
   bool has_installed_ = false;
   std::vector<bool> is_input_;
+  RangeTombstones input_tombstones_;
   uint64_t input_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;  // The part of the input that comes from buffers.
   uint64_t output_bytes_ = 0;

@@ -48,7 +48,8 @@ std::vector<size_t> DivideMemory(const std::vector<ExtentList>& sources,
 }  // namespace
 
 MergingCursor::MergingCursor(std::vector<ExtentList> sources, const KeyRange& range,
-                             size_t memory_bytes, const TreeLimits& limits)
+                             size_t memory_bytes, const TreeLimits& limits,
+                             TombstoneList tombstones)
     : context_{
           .range = range,
           .seek_bytes = limits.seek_bytes,
@@ -65,7 +66,21 @@ MergingCursor::MergingCursor(std::vector<ExtentList> sources, const KeyRange& ra
     cursors_.emplace_back(std::move(sources[index]), read_bytes[index], context_);
     prefixes_.emplace_back(cursors_.back().entry().key);
   }
+  // Every cursor starts at a placeholder, to which no tombstone applies.
   BuildTournament(source_bytes);
+  if (!tombstones.empty()) tombstones_.emplace(std::move(tombstones));
+}
+
+void MergingCursor::ApplyTombstones() {
+  if (!IsValid() || IsPlaceholder()) return;
+  // This also matches the kDelete entry that an earlier merge has stored for the same tombstone.
+  const Entry& version = entry();
+  const std::optional<Stamp> stamp = tombstones_->FindDeletion(version.key, version.stamp);
+  if (stamp &&
+      *stamp < deleted_versions_.ResolveVersion(version, GetKeyPrefix()).max_reader_stamp &&
+      *stamp != version.stamp) {
+    cursors_[winner_].InsertTombstone(*stamp);
+  }
 }
 
 void MergingCursor::BuildTournament(const std::vector<uint64_t>& source_bytes) {

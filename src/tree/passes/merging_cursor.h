@@ -2,22 +2,28 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "tree/key_prefix.h"
+#include "tree/passes/tombstone_matcher.h"
 #include "tree/storage/run_cursor.h"
 #include "tree/tree_limits.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 
 // Iterates over several runs in entry order, placeholders and duplicates included. The constructor
 // does no I/O; other calls block. Not thread-safe.
+//
+// A range tombstone appears as a kDelete entry before each version that it is the first to
+// overwrite, with that version's source index.
 class MergingCursor {
  public:
   // Divides `memory_bytes` among the sources. REQUIRES: every extent overlaps `range`.
   MergingCursor(std::vector<ExtentList> sources, const KeyRange& range, size_t memory_bytes,
-                const TreeLimits& limits);
+                const TreeLimits& limits, TombstoneList tombstones = {});
   MergingCursor(const MergingCursor&) = delete;
   MergingCursor& operator=(const MergingCursor&) = delete;
 
@@ -86,7 +92,12 @@ class MergingCursor {
       loser ^= difference;
     }
     winner_ = winner;
+    if (tombstones_) [[unlikely]] {
+      ApplyTombstones();
+    }
   }
+
+  void ApplyTombstones();
 
   void BuildTournament(const std::vector<uint64_t>& source_bytes);
 
@@ -104,6 +115,9 @@ class MergingCursor {
   std::vector<uint32_t> first_matches_;
   std::vector<Match> matches_;
   uint32_t winner_ = 0;
+  std::optional<TombstoneMatcher> tombstones_;
+  // Has resolved the versions that a range tombstone deletes.
+  VersionResolver deleted_versions_;
 };
 
 }  // namespace buftree::tree

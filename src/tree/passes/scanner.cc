@@ -77,7 +77,7 @@ struct Scanner::Reader {
     for (size_t index = cursors.size(); index < snapshots.size(); ++index) {
       cursors.emplace_back(
           RemoveLaterExtents(snapshots[index].TakeSources(limits), last_stamps[index]), range,
-          memory_bytes / snapshots.size(), limits);
+          memory_bytes / snapshots.size(), limits, std::move(snapshots[index].tombstones));
     }
     for (MergingCursor& cursor : cursors) {
       cursor.context().priority = priority;

@@ -249,7 +249,8 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
         size_t version_bytes = read_bytes - query_bytes;
         auto sparse_reader = MakeSparseReader(plan, sources, version_bytes);
         BUFTREE_CHECK(merge == nullptr || sparse_reader == nullptr);
-        versions.emplace(std::move(sources), range, version_bytes, limits);
+        versions.emplace(std::move(sources), range, version_bytes, limits,
+                         std::move(snapshot.tombstones));
         versions->context().sparse_reader = std::move(sparse_reader);
         versions->context().purpose = IoPurpose::kSweep;
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);

@@ -59,7 +59,8 @@ PassOutput JoinQueries(std::string_view packed, QueryBatch batch, RangeSnapshot 
   std::vector<ExtentList> sources = snapshot.TakeSources(limits);
   size_t memory_bytes = limits.pass_read_bytes / 8;
   auto sparse_reader = MakeSparseReader(plan, sources, memory_bytes);
-  MergingCursor versions(std::move(sources), batch.range, memory_bytes, limits);
+  MergingCursor versions(std::move(sources), batch.range, memory_bytes, limits,
+                         std::move(snapshot.tombstones));
   versions.context().sparse_reader = std::move(sparse_reader);
   versions.context().needed_ranges = std::move(plan.needed_ranges);
   versions.context().priority = IoPriority::kLog;

@@ -21,6 +21,7 @@ class VersionWriter : public RunWriter {
       : RunWriter(layout), end_stamp_(end_stamp), purge_stamp_(purge_stamp) {}
 
   Stamp end_stamp() const { return end_stamp_; }
+  Stamp purge_stamp() const { return purge_stamp_; }
 
   // Takes the cursor's entry, without moving it. REQUIRES: it is valid and at no placeholder.
   void AddVersion(MergingCursor& cursor) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tree/scheduling/deletion_estimate.h"
+
 namespace buftree::tree {
 namespace {
 
@@ -133,7 +135,19 @@ Stamp Dispatcher::GetEndStamp(const TreeNode& node) const {
              : store_.GetHorizon(node.range);
 }
 
+double Dispatcher::GetRangeDeletedBytes(const TreeNode& node, Stamp purge_stamp) {
+  if (!node.IsLeafParent() || store_.tombstones().IsEmpty()) return 0;
+  const auto [estimate, is_new] = range_deleted_bytes_.try_emplace(node.range.lower);
+  if (is_new) estimate->second = EstimateRangeDeletedBytes(store_, node, purge_stamp);
+  return estimate->second;
+}
+
 void Dispatcher::UpdateNodes() {
+  if (const std::tuple inputs(tick_count_, merger_.merge_count());
+      std::exchange(range_deletion_inputs_, inputs) != inputs && !range_deleted_bytes_.empty()) {
+    range_deleted_bytes_.clear();
+    change_count_ = UINT64_MAX;
+  }
   if (std::exchange(change_count_, store_.change_count()) == store_.change_count()) return;
 
   const Stamp unbuffered_stamp = store_.GetMinUnbufferedStamp();
@@ -147,6 +161,8 @@ void Dispatcher::UpdateNodes() {
         node, merged_stamps_.GetMaxStamp(node.range), std::min(end_stamp, unbuffered_stamp));
     state_.nodes.push_back(DescribeNode(node, end_stamp, purged_fraction, context_.limits));
     state_.nodes.back().is_swept = IsSwept(node);
+    state_.nodes.back().range_deleted_bytes =
+        GetRangeDeletedBytes(node, std::min(end_stamp, unbuffered_stamp));
     for (const Slice& slice : node.buffer) updates.Add(slice.summary);
     leaves.Add(node.leaves);
     nodes_.push_back(&node);
@@ -240,8 +256,8 @@ std::optional<MergePlan> Dispatcher::PlanMerge() const {
             : PlanLeafMerge(store_, merger_.busy_ranges(), node.range,
                             job.kind == kOldSlicesIntoLeaves ? GetEndStamp(node) : kMaxStamp);
     if (!plan) continue;
-    if (plan->is_leaf_merge) OmitUnchangedLeaves(store_, node.range, *plan);
     plan->end_stamp = GetEndStamp(node);
+    if (plan->is_leaf_merge) OmitUnchangedLeaves(store_, node.range, *plan);
     plan->is_optional = job.IsOptional();
     return plan;
   }

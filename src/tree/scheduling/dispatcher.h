@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -42,6 +44,7 @@ class Dispatcher {
   bool IsSwept(const TreeNode& node) const;
   // Returns the stamp below which a leaf merge of `node` would combine versions.
   Stamp GetEndStamp(const TreeNode& node) const;
+  double GetRangeDeletedBytes(const TreeNode& node, Stamp purge_stamp);
   void UpdateNodes();
   void UpdateState();
   void UpdateSchedule();
@@ -69,6 +72,9 @@ class Dispatcher {
   std::optional<MergePlan> next_merge_;
   // For each key, the `end_stamp` of its latest leaf merge since the tree was opened.
   Horizon merged_stamps_;
+  // By the lower key of a leaf-parent. They are renewed with each tick and each merge.
+  std::map<std::string, double> range_deleted_bytes_;
+  std::tuple<uint64_t, size_t> range_deletion_inputs_;
   UpdateCredit credit_;
   bool is_waiting_for_credit_ = false;
   BusyTimer credit_wait_timer_;

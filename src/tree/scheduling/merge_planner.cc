@@ -23,22 +23,25 @@ std::optional<MergePlan> PlanLeafMerge(const VersionStore& store, const RangeSet
 
 void OmitUnchangedLeaves(const VersionStore& store, const KeyRange& bounds, MergePlan& plan) {
   KeyRange changed{bounds.upper, bounds.lower};
-  const auto include = [&](const ExtentPtr& extent) {
-    changed.lower = std::min(changed.lower, extent->range().lower);
-    changed.upper = std::max(changed.upper, extent->range().upper);
+  const auto include = [&](const KeyRange& range) {
+    changed.lower = std::min(changed.lower, range.lower);
+    changed.upper = std::max(changed.upper, range.upper);
   };
+  for (const RangeTombstone& tombstone : store.tombstones().Select(bounds)) {
+    if (tombstone.stamp < plan.end_stamp) include(tombstone.range);
+  }
   for (const RunId id : plan.source_ids) {
     for (const ExtentPtr& extent : GetRun(store.runs(), id).Select(bounds)) {
-      if (id != kLeafRunId || extent->summary().obsolete_count != 0) include(extent);
+      if (id != kLeafRunId || extent->summary().obsolete_count != 0) include(extent->range());
     }
   }
   // Whole leaves and one neighbor on each side are included, so that small leaves do not pile up.
   const Run& leaves = GetRun(store.runs(), kLeafRunId);
   for (const ExtentPtr& leaf :
        leaves.Select(bounds.lower, changed.lower) | std::views::reverse | std::views::take(1))
-    include(leaf);
+    include(leaf->range());
   for (const ExtentPtr& leaf : leaves.Select(changed.upper, bounds.upper) | std::views::take(1))
-    include(leaf);
+    include(leaf->range());
   plan.ranges = plan.ranges.Intersect(RangeSet(changed));
 }
 

@@ -39,6 +39,8 @@ constexpr double kDebtFullness = 1.5;
 constexpr double kMaxDebt = 4.0 / 3;
 // Merges that keep up have a debt of 0.5 / kDebtLoad, which is below this.
 constexpr double kMaxYieldingDebt = 0.8;
+// A leaf-parent is due once range tombstones have deleted this fraction of its leaves.
+constexpr double kRangeDeletedFraction = 0.25;
 // An idle tree merges from this ratio, or from this many slices.
 constexpr double kIdleRatio = 1.0 / 16;
 constexpr size_t kIdleSliceCount = 3;
@@ -85,7 +87,8 @@ double GetDueWeight(const TreeState& state, const NodeState& node) {
 }
 
 double GetLoad(const TreeState& state, const NodeState& node) {
-  return node.mergeable_weight / GetDueWeight(state, node);
+  return (node.mergeable_weight / GetDueWeight(state, node)) +
+         (node.range_deleted_bytes / kRangeDeletedFraction / GetRewriteBytes(state, node));
 }
 
 // A buffer that is full of slices goes into the leaves from this load on, and else into one run.
@@ -131,10 +134,12 @@ std::optional<MergeJob> EvaluateNode(const TreeState& state, size_t index, doubl
     if (is_full && node.weight >= GetDueWeight(state, node)) {
       return MergeJob{index, kAllSlicesIntoLeaves, urgency};
     }
-    const bool frees_needed_space = state.is_space_low && node.has_mergeable_tombstones;
-    if (state.is_idle && (frees_needed_space || node.weight > kIdleRatio * node.leaf_bytes)) {
+    const double weight = node.weight + node.range_deleted_bytes;
+    const bool frees_needed_space =
+        state.is_space_low && (node.has_mergeable_tombstones || node.range_deleted_bytes > 0);
+    if (state.is_idle && (frees_needed_space || weight > kIdleRatio * node.leaf_bytes)) {
       return MergeJob{index, kAllSlicesIntoLeaves,
-                      0.5 + (0.4 * node.weight / (node.weight + node.leaf_bytes))};
+                      0.5 + (0.4 * weight / (weight + node.leaf_bytes))};
     }
   }
   if (is_full) return MergeJob{index, kSmallSlicesIntoRun, 1 + node.fullness};

@@ -83,7 +83,7 @@ void Checkpointer::MarkDirty() {
 // An index that exceeds its budget takes up to half of the memory for updates.
 size_t Checkpointer::GetUpdateBudget() const {
   const TreeLimits& limits = context_.limits;
-  const size_t index_bytes = context_.data_file->index_bytes();
+  const size_t index_bytes = store_.GetIndexBytes();
   const size_t excess_bytes = index_bytes - std::min(index_bytes, limits.index_bytes);
   const size_t update_bytes = context_.GetUpdateBytes();
   return update_bytes -
@@ -264,8 +264,7 @@ Task<> Checkpointer::CommitEdits() {
                               context_.data_file->GetOutdatedGranuleOffset(),
                               store_.uncompared_ranges()};
   // The index in memory is somewhat larger than a snapshot of it, which repeats shared extents.
-  const size_t index_bytes =
-      context_.data_file->index_bytes() + store_.frozen_snapshots().GetIndexBytes();
+  const size_t index_bytes = store_.GetIndexBytes() + store_.frozen_snapshots().GetIndexBytes();
   std::optional<std::tuple<RunMap, Generations, SetAsideRuns, FrozenSnapshots>> snapshot;
   if (std::exchange(is_snapshot_requested_, false) ||
       manifest_bytes_ > (2 * index_bytes) + context_.limits.extent_bytes) {

@@ -12,7 +12,13 @@ void AddRun(const Run& run, FrozenSnapshot& snapshot) {
   std::erase_if(extents, [&](const ExtentPtr& extent) {
     return extent->summary().min_stamp >= snapshot.stamps.end;
   });
-  if (!extents.empty()) snapshot.runs.emplace(snapshot.runs.size(), Run(extents));
+  TombstoneList tombstones = run.tombstones().Select(snapshot.range);
+  std::erase_if(tombstones, [&](const RangeTombstone& tombstone) {
+    return tombstone.stamp >= snapshot.stamps.end;
+  });
+  Run part(extents);
+  part.AddTombstones(std::move(tombstones));
+  if (!part.IsEmpty()) snapshot.runs.emplace(snapshot.runs.size(), std::move(part));
 }
 
 auto ViewRuns(const std::vector<FrozenSnapshot>& snapshots) {
@@ -96,6 +102,7 @@ uint64_t FrozenSnapshots::GetBytes() const {
 size_t FrozenSnapshots::GetIndexBytes() const {
   size_t bytes = 0;
   for (const Run& run : ViewRuns(snapshots_)) {
+    bytes += run.tombstones().memory_bytes();
     for (const ExtentPtr& extent : run.extents()) bytes += extent->GetIndexBytes();
   }
   return bytes;

@@ -114,12 +114,14 @@ size_t Generations::GetDepth(const KeyRange& range) const {
 GenerationView Generations::BuildView(const KeyRange& range, Stamp min_read_stamp,
                                       const Run& current_leaves) const {
   GenerationView view{.leaves = Run(current_leaves.Copy(range))};
+  TombstoneList tombstones = current_leaves.tombstones().Select(range);
   // The earliest generation of a key comes last, so its leaves remain.
   for (const Generation* generation : Select(range) | std::views::reverse) {
     if (generation->end_stamp <= min_read_stamp) continue;
     view.leaves.Remove(generation->range);
     size_t slice_index = 0;
     for (const auto& [id, run] : generation->runs) {
+      tombstones.append_range(run.tombstones().Select(range));
       const ExtentList extents = run.Copy(range);
       if (extents.empty()) continue;
       if (id == kLeafRunId) {
@@ -135,6 +137,7 @@ GenerationView Generations::BuildView(const KeyRange& range, Stamp min_read_stam
       view.slices[slice_index].Insert(extents);
     }
   }
+  view.leaves.AddTombstones(std::move(tombstones));
   return view;
 }
 

@@ -24,6 +24,7 @@ struct Generation {
 };
 
 // The leaves of one key range for some stamp, and the slices that have left its buffers since.
+// The leaves have all range tombstones that have not been merged into them.
 struct GenerationView {
   Run leaves;
   std::vector<Run> slices;

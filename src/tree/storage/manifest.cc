@@ -21,7 +21,8 @@ constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
 // Version 2 added generations, write numbers and runs that are set aside, and version 3 frozen
-// snapshots. The records of a version may follow those of earlier ones in one file.
+// snapshots and range tombstones. The records of a version may follow those of earlier ones in one
+// file.
 constexpr uint64_t kMinFormatVersion = 1;
 constexpr uint64_t kFormatVersion = 3;
 constexpr size_t kFrameBytes = 256 * kKiB;
@@ -115,6 +116,18 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
   return std::make_shared<const Extent>(std::move(index), std::move(data_file), input.offset());
 }
 
+Result<TombstoneList> LoadTombstones(std::string_view packed) {
+  ARROW_RETURN_NOT_OK(ValidateEntries(packed));
+  TombstoneList tombstones;
+  for (const Entry entry : EntryRange(packed)) {
+    if (entry.kind != EntryKind::kDeleteRange) {
+      return MakeCorruption(kManifestName, " has an invalid range tombstone");
+    }
+    tombstones.push_back(RangeTombstone::FromEntry(entry));
+  }
+  return tombstones;
+}
+
 Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& contents) {
   if (record.has_checkpoint()) {
     std::vector<RangeHorizon> exceptions;
@@ -163,7 +176,9 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
   if (!GetRun(contents.runs, edit.target_id).CanInsert(added_extents)) {
     return MakeCorruption(kManifestName, " has overlapping extents in run ", edit.target_id);
   }
-  ApplyEdit({.target_id = edit.target_id, .added_extents = added_extents}, contents.runs);
+  RunEdit addition{.target_id = edit.target_id, .added_extents = added_extents};
+  ARROW_ASSIGN_OR_RAISE(addition.added_tombstones, LoadTombstones(input.added_tombstones()));
+  ApplyEdit(addition, contents.runs);
   return Status::OK();
 }
 
@@ -246,6 +261,9 @@ class CommitWriter {
     if (!edit.released_stamps.IsEmpty()) {
       StoreStamps(edit.released_stamps, *output.mutable_released_stamps());
     }
+    for (const RangeTombstone& tombstone : edit.added_tombstones) {
+      tombstone.AppendTo(*output.mutable_added_tombstones());
+    }
     for (const ExtentPtr& extent : edit.added_extents) {
       StoreExtent(*extent, *output.add_added_extents());
     }
@@ -255,6 +273,10 @@ class CommitWriter {
 
   Status AddRuns(const RunMap& runs) {
     for (const auto& [id, run] : runs) {
+      if (!run.tombstones().IsEmpty()) {
+        ARROW_RETURN_NOT_OK(
+            AddEdit({.target_id = id, .added_tombstones = run.tombstones().Select({})}));
+      }
       for (const auto extents : run.extents() | std::views::chunk(kExtentsPerSnapshotRecord)) {
         ARROW_RETURN_NOT_OK(
             AddEdit({.target_id = id, .added_extents = {std::from_range, extents}}));

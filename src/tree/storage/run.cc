@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include "base/check.h"
 
@@ -21,6 +22,7 @@ Run Run::Clip(const KeyRange& range) const {
   Run run(Copy(range));
   run.Remove({"", range.lower});
   run.Remove({range.upper});
+  run.AddTombstones(tombstones_.Select(range));
   return run;
 }
 
@@ -70,6 +72,7 @@ void Run::UpdateEndBytes(size_t first_index, size_t removed_count, size_t added_
 }
 
 ExtentList Run::Remove(const KeyRange& range) {
+  tombstones_.Remove(range);
   const std::span<const ExtentPtr> selected = Select(range);
   if (selected.empty()) return {};
   ExtentList removed(std::from_range, selected);
@@ -111,6 +114,10 @@ void Run::Insert(const ExtentList& extents) {
   UpdateEndBytes(first - extents_.begin(), 0, extents.size());
 }
 
+void Run::AddTombstones(TombstoneList tombstones) {
+  for (RangeTombstone& tombstone : tombstones) tombstones_.Add(std::move(tombstone));
+}
+
 ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs) {
   ExtentList removed;
   for (const RunId id : edit.source_ids) {
@@ -120,6 +127,7 @@ ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs) {
     if (source->second.IsEmpty()) runs.erase(source);
   }
   if (!edit.added_extents.empty()) runs[edit.target_id].Insert(edit.added_extents);
+  if (!edit.added_tombstones.empty()) runs[edit.target_id].AddTombstones(edit.added_tombstones);
   return removed;
 }
 

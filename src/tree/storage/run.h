@@ -9,18 +9,23 @@
 #include "base/key_range.h"
 #include "tree/horizon.h"
 #include "tree/storage/extent.h"
+#include "tree/storage/range_tombstones.h"
 
 namespace buftree::tree {
 
 // Extents in entry order. Neighbors overlap only in a key whose entries fill more than one extent.
 // Blocks are never modified, so removing keys from a run edits only metadata.
+//
+// The leaves also hold the range tombstones, which apply to the versions of all runs. So they stay
+// with the leaves whose stamps they were not merged into, wherever those are kept.
 class Run {
  public:
   Run() = default;
   explicit Run(const ExtentList& extents) { Insert(extents); }
 
   const ExtentList& extents() const { return extents_; }
-  bool IsEmpty() const { return extents_.empty(); }
+  const RangeTombstones& tombstones() const { return tombstones_; }
+  bool IsEmpty() const { return extents_.empty() && tombstones_.IsEmpty(); }
   uint64_t GetBytes() const { return end_bytes_.empty() ? 0 : end_bytes_.back(); }
   // Returns Summarize(range).bytes, in logarithmic time.
   uint64_t EstimateBytes(const KeyRange& range) const;
@@ -45,6 +50,7 @@ class Run {
 
   // REQUIRES: CanInsert(extents).
   void Insert(const ExtentList& extents);
+  void AddTombstones(TombstoneList tombstones);
 
  private:
   ExtentList::const_iterator FindInsertPosition(const Extent& first) const;
@@ -54,6 +60,7 @@ class Run {
   ExtentList extents_;
   // For each extent, its bytes and those of all earlier ones.
   std::vector<uint64_t> end_bytes_;
+  RangeTombstones tombstones_;
 };
 
 using RunId = uint64_t;
@@ -79,6 +86,8 @@ struct RunEdit {
   StampInterval frozen_stamps;
   // `range` is removed from the frozen snapshots whose readers are all among these.
   StampInterval released_stamps;
+  // Added to the target run, as the extents are.
+  TombstoneList added_tombstones;
 };
 
 // Erases runs that become empty. Returns the extents that were removed or replaced.

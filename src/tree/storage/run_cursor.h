@@ -73,6 +73,13 @@ class RunCursor {
     }
   }
 
+  // Moves to a tombstone of the current key, which the current entry follows again.
+  // REQUIRES: the cursor is at a stored entry with a lower stamp.
+  void InsertTombstone(Stamp stamp) {
+    entry_ = {entry_.key, {}, stamp, EntryKind::kDelete};
+    --entry_index_;
+  }
+
   // Moves forward until the key is at least `key`.
   void Seek(std::string_view key);
 

@@ -76,6 +76,10 @@ void VersionStore::AddEntries(std::string_view packed) {
   }
 }
 
+void VersionStore::AddRangeTombstones(TombstoneList tombstones) {
+  if (!tombstones.empty()) InstallEdit({.added_tombstones = std::move(tombstones)});
+}
+
 void VersionStore::AdvanceHorizon(const Horizon& horizon) {
   RaiseHorizon(horizon);
   for (const RangeHorizon& step : horizon.SelectSteps()) {
@@ -149,7 +153,8 @@ void VersionStore::RestoreGenerations(const KeyRange& range) {
   InstallEdit({.range = range,
                .source_ids = {kLeafRunId},
                .added_extents = view.leaves.Clip(range).extents(),
-               .removes_generations = true});
+               .removes_generations = true,
+               .added_tombstones = view.leaves.tombstones().Select(range)});
   for (const Run& slice : view.slices) AddSlice(slice, range);
 }
 
@@ -188,7 +193,9 @@ void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
 }
 
 void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
-  const auto overlaps = [&](const Run& run) { return !run.Select(range).empty(); };
+  const auto overlaps = [&](const Run& run) {
+    return !run.Select(range).empty() || !run.tombstones().Select(range).empty();
+  };
   if (std::ranges::any_of(set_aside_runs_.runs(), overlaps)) {
     InstallEdit({.range = range, .releases_set_aside_runs = true});
   }
@@ -197,6 +204,7 @@ void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
 void VersionStore::RestoreSetAsideVersions(const KeyRange& range) {
   for (const Run& run : set_aside_runs_.runs()) {
     if (!run.Select(range).empty()) AddSlice(run, range);
+    AddRangeTombstones(run.tombstones().Select(range));
   }
 }
 
@@ -312,6 +320,7 @@ RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range, Stamp min_read_s
     if (add_source(slice)) snapshot.run_ids.push_back(kLeafRunId);
   }
   if (add_source(view.leaves)) snapshot.run_ids.push_back(kLeafRunId);
+  snapshot.tombstones = view.leaves.tombstones().Select(range);
   for (const Run& run : memory_.runs() | std::views::values) add_source(run);
   return snapshot;
 }
@@ -325,6 +334,7 @@ RangeSnapshot VersionStore::TakeReaderSnapshot(const KeyRange& range, Stamp stam
     // part.
     const auto add_source = [&](const Run& run) {
       if (!run.Select(part).empty()) result.sources.push_back(run.Clip(part).extents());
+      result.tombstones.append_range(run.tombstones().Select(part));
     };
     if (frozen != nullptr) {
       std::ranges::for_each(frozen->runs | std::views::values, add_source);
@@ -332,6 +342,7 @@ RangeSnapshot VersionStore::TakeReaderSnapshot(const KeyRange& range, Stamp stam
       const RangeSnapshot current = TakeSnapshot(part, std::max(stamp, GetHorizon(part)));
       for (const ExtentList& source : current.sources) add_source(Run(source));
       result.unsealed_entries += current.unsealed_entries;
+      result.tombstones.append_range(current.tombstones);
     }
   }
   result.run_ids.assign(result.sources.size(), kLeafRunId);

@@ -25,6 +25,7 @@ struct RangeSnapshot {
   std::vector<RunId> run_ids;
   std::vector<ExtentList> sources;
   std::string unsealed_entries;
+  TombstoneList tombstones;
 
   // Returns all sources, after sorting the unsealed entries into the last one. For a worker.
   std::vector<ExtentList> TakeSources(const TreeLimits& limits);
@@ -49,6 +50,7 @@ class VersionStore {
   MemoryBuffer& memory() { return memory_; }
   const MemoryBuffer& memory() const { return memory_; }
   const RunMap& runs() const { return runs_; }
+  const RangeTombstones& tombstones() const { return GetRun(runs_, kLeafRunId).tombstones(); }
   const Generations& generations() const { return generations_; }
   const SetAsideRuns& set_aside_runs() const { return set_aside_runs_; }
   const FrozenSnapshots& frozen_snapshots() const { return frozen_snapshots_; }
@@ -69,6 +71,7 @@ class VersionStore {
 
   // These follow the contracts in BufferTree.
   void AddEntries(std::string_view packed);
+  void AddRangeTombstones(TombstoneList tombstones);
   void AdvanceHorizon(const Horizon& horizon);
   void SetCompleteStamp(Stamp stamp, RangeSet incomplete_ranges);
   void DropRange(const KeyRange& range);
@@ -149,6 +152,10 @@ class VersionStore {
 
   const GenerationCounts& generation_counts() const { return generation_counts_; }
 
+  // Returns the memory of the extent indexes and the range tombstones.
+  size_t GetIndexBytes() const {
+    return context_.data_file->index_bytes() + tombstones().memory_bytes();
+  }
   uint64_t EstimateBytes(const KeyRange& range) const;
   std::optional<std::string> FindSplitKey(const KeyRange& range, uint64_t prefix_bytes) const;
 

@@ -1,0 +1,152 @@
+#include "block/range_tombstone.h"
+
+#include <chrono>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "tree/storage/range_tombstones.h"
+#include "tree/tree_harness.h"
+
+namespace buftree {
+namespace {
+
+using namespace std::string_literals;
+
+constexpr uint64_t kRecordCount = 20000;
+
+KeyRange MakeRange(uint64_t begin, uint64_t end) { return {MakeKey(begin), MakeKey(end)}; }
+
+TEST(ColumnBoundTest, SkipsFixedAndVariableColumns) {
+  const ColumnBound bound{{2, ColumnBound::kVariableWidth, 1}, "m\0"s};
+  EXPECT_TRUE(bound.Matches("\0\0zzz\0zlz\0z"s));
+  EXPECT_TRUE(bound.Matches("\0\0\0z\0z"s));
+  EXPECT_FALSE(bound.Matches("\0\0a\0am\0"s));
+  EXPECT_FALSE(bound.Matches("\0\0a\0ama\0"s));
+}
+
+TEST(RangeTombstoneEntryTest, KeepsItsBoundWithAnotherUpperKey) {
+  for (RangeTombstone tombstone :
+       {RangeTombstone{{"a", "b"}, 7}, RangeTombstone{{"a", "b"}, 7, ColumnBound{{4, 0}, "x"}}}) {
+    std::string packed;
+    tombstone.AppendTo(packed);
+    ASSERT_EQ(ValidateEntries(packed), Status::OK());
+    Entry entry = ReadEntry(packed.data());
+    EXPECT_EQ(RangeTombstone::FromEntry(entry), tombstone);
+    tombstone.range.upper = "longer";
+    const std::string value = ReplaceUpperKey(entry, tombstone.range.upper);
+    entry.value = value;
+    EXPECT_EQ(RangeTombstone::FromEntry(entry), tombstone);
+  }
+}
+
+TEST(RangeTombstonesTest, JoinsThePartsOfOneTombstone) {
+  tree::RangeTombstones tombstones;
+  tombstones.Add({{"a", "z"}, 1});
+  tombstones.Add({{"c", "e"}, 2});
+  tombstones.Remove({"b", "f"});
+  EXPECT_EQ(tombstones.Select({}), tree::TombstoneList({{{"a", "b"}, 1}, {{"f", "z"}, 1}}));
+  tombstones.Add({{"b", "f"}, 1});
+  tombstones.Add({{"a", "z"}, 1});
+  EXPECT_EQ(tombstones.Select({}), tree::TombstoneList({{{"a", "z"}, 1}}));
+  tombstones.Remove({});
+  EXPECT_TRUE(tombstones.IsEmpty());
+}
+
+class RangeTombstoneTest : public testing::Test {
+ protected:
+  RangeTombstoneTest() {
+    harness_.WriteRecords(0, kRecordCount, 500);
+    harness_.Settle();
+    loaded_bytes_ = harness_.file_system.GetUsedBytes();
+  }
+
+  bool HasTombstones() { return harness_.tree().HasRangeTombstones({}, harness_.next_stamp); }
+
+  void Restart() {
+    harness_.Checkpoint(std::to_string(++restart_count_));
+    harness_.Kill();
+    harness_.file_system.LosePower();
+    ASSERT_EQ(harness_.OpenTree(), Status::OK());
+  }
+
+  TreeHarness harness_{1, MakeOptions(2 * kMiB)};
+  uint64_t loaded_bytes_ = 0;
+  int restart_count_ = 0;
+};
+
+TEST_F(RangeTombstoneTest, SpaceReturnsOnceTheHorizonHasPassed) {
+  // Recovery divides the leaves anew, which makes some merges due.
+  Restart();
+  harness_.Settle();
+  const Stamp earlier_stamp = harness_.next_stamp;
+  harness_.DeleteRange(MakeRange(0, kRecordCount / 2));
+  harness_.DeleteRange(MakeRange(0, kRecordCount), 128);
+  harness_.SendUpdates();
+  const uint64_t written_bytes = harness_.file_system.GetCounters().written_bytes;
+  Restart();
+  harness_.simulator.RunFor(std::chrono::seconds(60));
+  EXPECT_LT(harness_.file_system.GetCounters().written_bytes - written_bytes, loaded_bytes_ / 50);
+  harness_.ExpectScanMatchesModel({}, earlier_stamp);
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+
+  harness_.Settle();
+  EXPECT_FALSE(HasTombstones());
+  EXPECT_LT(harness_.file_system.GetUsedBytes(), loaded_bytes_ * 3 / 10);
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
+TEST_F(RangeTombstoneTest, SpaceReturnsWhileOtherKeysAreUpdated) {
+  harness_.DeleteRange(MakeRange(0, kRecordCount));
+  for (int round = 0; round < 200; ++round) {
+    harness_.WriteRecords(kRecordCount, kRecordCount + 200, 500);
+    harness_.tree().AdvanceHorizon(harness_.next_stamp);
+    harness_.simulator.RunFor(std::chrono::milliseconds(100));
+  }
+  EXPECT_LT(harness_.tree().EstimateBytes(MakeRange(0, kRecordCount)), loaded_bytes_ / 100);
+}
+
+TEST_F(RangeTombstoneTest, LaterRecordsSurviveTheLossOfTheirStamps) {
+  harness_.DeleteRange(MakeRange(0, kRecordCount));
+  harness_.WriteRecords(100, 5000, 100);
+  harness_.Settle();
+  Restart();
+  harness_.ReadRange({});
+  harness_.AwaitResults();
+  EXPECT_EQ(harness_.row_count, 4900);
+}
+
+TEST_F(RangeTombstoneTest, UrgentQueriesSeeItFromItsStampOn) {
+  harness_.Lookup(MakeKey(7));
+  harness_.DeleteRange(MakeRange(5, 10));
+  harness_.Lookup(MakeKey(7));
+  harness_.ReadRange(MakeRange(4, 100), 2);
+  ASSERT_TRUE(harness_.SendUrgentRound());
+  harness_.AwaitResults();
+  EXPECT_EQ(harness_.row_count, 3);
+}
+
+TEST_F(RangeTombstoneTest, DropRemovesItSoThatCopiesWithoutStampsStay) {
+  harness_.DeleteRange(MakeRange(0, 1000));
+  harness_.DropRange(MakeRange(0, 500));
+  harness_.model.Write(MakeKey(7), 0, "copied");
+  harness_.unsent_updates = {{MakeKey(7), "copied", 0}, {MakeKey(700) + "x", "deleted", 0}};
+  harness_.SendUpdates();
+  Restart();
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
+TEST_F(RangeTombstoneTest, IsSetAsideAndRestoredWithItsVersions) {
+  harness_.DeleteRange(MakeRange(0, 1000));
+  harness_.SendUpdates();
+  harness_.tree().QuarantineRange(MakeRange(0, 2000));
+  EXPECT_FALSE(HasTombstones());
+  Restart();
+  harness_.tree().RestoreSetAsideVersions(MakeRange(0, 2000));
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+  harness_.tree().ReleaseSetAsideVersions({});
+  EXPECT_FALSE(harness_.tree().HasSetAsideVersions());
+}
+
+}  // namespace
+}  // namespace buftree
