@@ -129,6 +129,13 @@ bool NeedsChecksumMigration(const VersionStore& store) {
   return has_granules;
 }
 
+// A run may have only range tombstones.
+bool HasExtents(const VersionStore& store) {
+  return std::ranges::any_of(store.runs() | std::views::values,
+                             [](const Run& run) { return !run.extents().empty(); }) ||
+         store.GetRetainedBytes() != 0;
+}
+
 ExtentPtr FindExtent(const VersionStore& store, RunId run_id, size_t index) {
   if (run_id == kGenerationsRunId) return store.generations().FindExtent(index);
   if (run_id == kFrozenRunId) return store.frozen_snapshots().FindExtent(index);
@@ -247,7 +254,7 @@ Task<> Scrubber::VerifyPeriodically() {
     uint64_t stored_bytes = store_.GetRetainedBytes();
     for (const Run& run : store_.runs() | std::views::values) stored_bytes += run.GetBytes();
     credit_bytes += static_cast<double>(stored_bytes) * step_interval.count() / interval.count();
-    while (!store_.runs().empty() || store_.GetRetainedBytes() != 0) {
+    while (HasExtents(store_)) {
       const ExtentPtr extent = FindExtent(store_, run_id, extent_index);
       if (extent == nullptr) {
         run_id = FindNextRunId(store_, run_id);
