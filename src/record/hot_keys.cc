@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <limits>
+#include <optional>
 #include <span>
 
 namespace buftree {
@@ -68,16 +69,18 @@ size_t CombineHotKeys(std::string_view updates, const InterleavedQueries& querie
   size_t removed_bytes = 0;
   const std::vector<Stamp> wide_stamps = FindReads(queries.packed, hot_keys);
   for (const HotKey& hot_key : hot_keys) {
-    Stamp newer_stamp = ReadEntry(&updates[hot_key.offsets.front()]).stamp;
-    for (uint32_t& offset : hot_key.offsets.subspan(1)) {
-      const Stamp stamp = ReadEntry(&updates[offset]).stamp;
-      if (stamp < queries.first_stamp) break;
-      if (!HasStampBetween(hot_key.read_stamps, stamp, newer_stamp) &&
-          !HasStampBetween(wide_stamps, stamp, newer_stamp)) {
-        removed_bytes += GetPackedSize(ReadEntry(&updates[offset]));
+    std::optional<Stamp> newer_stamp;
+    for (uint32_t& offset : hot_key.offsets) {
+      const Entry entry = ReadEntry(&updates[offset]);
+      if (entry.stamp < queries.first_stamp) break;
+      // A range tombstone only starts at the key.
+      if (HasKeyRange(entry.kind)) continue;
+      if (newer_stamp && !HasStampBetween(hot_key.read_stamps, entry.stamp, *newer_stamp) &&
+          !HasStampBetween(wide_stamps, entry.stamp, *newer_stamp)) {
+        removed_bytes += GetPackedSize(entry);
         offset = kRemovedOffset;
       }
-      newer_stamp = stamp;
+      newer_stamp = entry.stamp;
     }
   }
   std::erase(offsets, kRemovedOffset);

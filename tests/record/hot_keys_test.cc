@@ -9,6 +9,7 @@
 
 #include <gtest/gtest.h>
 
+#include "block/range_tombstone.h"
 #include "record/segment.h"
 
 namespace buftree {
@@ -41,6 +42,18 @@ TEST(HotKeysTest, KeepsOnlyTheVersionsThatAreRead) {
   EXPECT_EQ(ListKeptStamps(updates, {queries}), (std::set<Stamp>{29, 49, 99}));
   // The queries before stamp 2 are unknown.
   EXPECT_EQ(ListKeptStamps(updates, {queries, 2}), (std::set<Stamp>{0, 1, 29, 49, 99}));
+}
+
+TEST(HotKeysTest, KeepsRangeTombstonesThatStartAtAHotKey) {
+  std::string updates;
+  for (Stamp stamp = 0; stamp < 100; ++stamp) {
+    if (stamp == 20 || stamp == 99) {
+      RangeTombstone{{"hot", "i"}, stamp, ColumnBound{{1}, "a"}}.AppendTo(updates);
+    } else {
+      AppendEntry({"hot", "value", stamp, EntryKind::kInsert}, updates);
+    }
+  }
+  EXPECT_EQ(ListKeptStamps(updates, {}), (std::set<Stamp>{20, 98, 99}));
 }
 
 TEST(HotKeysTest, EveryQueryAndTheNextBatchSeeTheSameVersions) {

@@ -20,11 +20,11 @@ constexpr const char* kTemporaryName = "tree-manifest.tmp";
 constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
-// Version 2 added generations, write numbers and runs that are set aside, and version 3 frozen
-// snapshots and range tombstones. The records of a version may follow those of earlier ones in one
-// file.
+// Version 2 added generations, write numbers and runs that are set aside, version 3 frozen
+// snapshots, and version 4 range tombstones. The records of a version may follow those of earlier
+// ones in one file.
 constexpr uint64_t kMinFormatVersion = 1;
-constexpr uint64_t kFormatVersion = 3;
+constexpr uint64_t kFormatVersion = 4;
 constexpr size_t kFrameBytes = 256 * kKiB;
 constexpr size_t kExtentsPerSnapshotRecord = 64;
 
