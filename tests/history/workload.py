@@ -146,7 +146,7 @@ class Workload:
 
     def _generate_batch(self, keys: Integers, op_weights: list[float]) -> Batch:
         self._latest_keys.extend(keys[:: max(len(keys) // 16, 4)].tolist())
-        ops = self._random.choice(len(Op), len(keys), p=op_weights)
+        ops = self._random.choice(len(op_weights), len(keys), p=op_weights)
         keys, end_keys, limits = keys.copy(), keys + 1, np.full(len(keys), NO_LIMIT)
         for index in np.flatnonzero(ops == Op.RANGE):
             keys[index], end_keys[index], limits[index] = self._generate_range(int(keys[index]))
