@@ -352,7 +352,7 @@ def test_unknown_batches_need_distinct_sequence_numbers(history: HistoryBuilder)
 
 
 def _generate_operation(generator: random.Random, key: int) -> Operation:
-    op = generator.choice(list(Op))
+    op = generator.choice([Op.INSERT, Op.DELETE, Op.LOOKUP, Op.RANGE])
     if op != Op.RANGE:
         return make_operation(op, key)
     return make_operation(op, key, generator.randrange(60), generator.randint(NO_LIMIT, 5))

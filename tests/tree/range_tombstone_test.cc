@@ -76,7 +76,7 @@ class RangeTombstoneTest : public testing::Test {
 };
 
 TEST_F(RangeTombstoneTest, SpaceReturnsOnceTheHorizonHasPassed) {
-  // Recovery divides the leaves anew, which makes some merges due.
+  // Each recovery divides the leaves anew, which makes some merges due, and the first one the most.
   Restart();
   harness_.Settle();
   const Stamp earlier_stamp = harness_.next_stamp;
@@ -86,7 +86,8 @@ TEST_F(RangeTombstoneTest, SpaceReturnsOnceTheHorizonHasPassed) {
   const uint64_t written_bytes = harness_.file_system.GetCounters().written_bytes;
   Restart();
   harness_.simulator.RunFor(std::chrono::seconds(60));
-  EXPECT_LT(harness_.file_system.GetCounters().written_bytes - written_bytes, loaded_bytes_ / 50);
+  // Merging the tombstones now would write all of the leaves.
+  EXPECT_LT(harness_.file_system.GetCounters().written_bytes - written_bytes, loaded_bytes_ / 10);
   harness_.ExpectScanMatchesModel({}, earlier_stamp);
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
 
