@@ -92,6 +92,22 @@ TEST_P(SparsePassTest, MatchesModel) {
   EXPECT_GT(harness.row_count, 10'000);
 }
 
+TEST_P(SparsePassTest, SkippedGranulesHideNoRangeTombstone) {
+  for (int round = 0; round < 30 && !HasFailure(); ++round) {
+    for (int count = 0; count < 5; ++count) {
+      const uint64_t number = DrawNumber();
+      harness.DeleteRange({MakeKey(number), MakeKey(number + harness.DrawBelow(kKeyCount / 100))});
+    }
+    if (round % 10 == 3) harness.DeleteRange({MakeKey(0), MakeKey(kKeyCount)}, 2 * round);
+    WriteUpdates(harness.DrawBelow(1500));
+    for (size_t count = harness.DrawBelow(100); count > 0; --count) AddRandomQuery();
+    if (round % 3 == 0) harness.SendUrgentRound();
+    harness.AwaitResults();
+    if (round == 20) Restart();
+  }
+  EXPECT_GT(harness.row_count, 3000);
+}
+
 TEST_P(SparsePassTest, LookupsSkipTheSlicesAlsoAfterARestart) {
   constexpr uint64_t kLookupCount = 50;
   WriteUpdates(kKeyCount / 3);
