@@ -12,8 +12,3 @@ These options were compared by reasoning. None has been timed.
 | What a backfill copies | Those ordinary tombstones | The range tombstone: the source may purge it during the copy and send a later record with stamp 0, which the target would then delete |
 
 The copies of a layout change arrive late and have stamp 0, so a source with range tombstones waits for them before it serves a backfill.
-
-## Failure
-
-A run can now exist without extents. The scrubber searched for an extent for as long as any run existed, so a tree with only
-range tombstones blocked its event loop. The tree's tests and the cluster tests passed; simulator seeds hung.

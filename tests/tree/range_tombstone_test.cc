@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tree/storage/generations.h"
 #include "tree/storage/range_tombstones.h"
 #include "tree/tree_harness.h"
 
@@ -51,6 +52,24 @@ TEST(RangeTombstonesTest, JoinsThePartsOfOneTombstone) {
   EXPECT_EQ(tombstones.Select({}), tree::TombstoneList({{{"a", "z"}, 1}}));
   tombstones.Remove({});
   EXPECT_TRUE(tombstones.IsEmpty());
+}
+
+TEST(RangeTombstonesTest, GenerationIgnoresThoseThatALaterMergeHasBroughtBack) {
+  const RangeTombstone early{{"a", "z"}, 5};
+  const RangeTombstone late{{"a", "z"}, 25};
+  tree::RunMap runs;
+  tree::Generations generations;
+  runs[tree::kLeafRunId].AddTombstones({early});
+  generations.Add({}, 10, runs, {tree::kLeafRunId});
+  // The first merge has purged `early`, and the second one has read the first generation.
+  generations.Add({}, 20, {}, {tree::kLeafRunId});
+  runs[tree::kLeafRunId].AddTombstones({late});
+  const auto list_tombstones = [&](Stamp stamp) {
+    return generations.BuildView({}, stamp, runs[tree::kLeafRunId]).leaves.tombstones().Select({});
+  };
+  EXPECT_EQ(list_tombstones(9), tree::TombstoneList({late, early}));
+  EXPECT_EQ(list_tombstones(10), tree::TombstoneList({late}));
+  EXPECT_EQ(list_tombstones(20), tree::TombstoneList({early, late}));
 }
 
 class RangeTombstoneTest : public testing::Test {

@@ -116,6 +116,8 @@ MergeOutput::MergeOutput(TreeContext& context, VersionStore& store, Merger& merg
       merger_(merger),
       merge_(merge),
       remaining_range_(std::move(range)),
+      min_arriving_stamp_(std::max(GetEndStamp(store, merge, remaining_range_),
+                                   store.generations().GetEndStamp(remaining_range_))),
       writer_(
           ChooseRunLayout(context, merge.plan.is_leaf_merge ? RunKind::kLeaves : RunKind::kUpdates),
           GetEndStamp(store, merge, remaining_range_),
@@ -172,14 +174,16 @@ void MergeOutput::InstallExtents(bool is_last) {
   if (!is_last) {
     edit.range.upper = remaining_range_.lower = edit.added_extents.back()->range().upper;
   }
-  // A range tombstone leaves with the edit that zeroes later stamps. The others stay: those of a
-  // generation that was an input, and those that have arrived during the merge.
+  // A range tombstone leaves with the edit that zeroes later stamps. The others of the input
+  // stay, even if that was a generation, and those that have arrived during the merge.
   if (merge_.plan.is_leaf_merge) {
-    edit.added_tombstones = input_tombstones_.Select(edit.range);
-    edit.added_tombstones.append_range(store_.tombstones().Select(edit.range));
-    std::erase_if(edit.added_tombstones, [this](const RangeTombstone& tombstone) {
-      return tombstone.stamp < writer_.purge_stamp();
-    });
+    const auto keep_tombstones = [&](const RangeTombstones& tombstones, Stamp min_stamp) {
+      for (RangeTombstone& tombstone : tombstones.Select(edit.range)) {
+        if (tombstone.stamp >= min_stamp) edit.added_tombstones.push_back(std::move(tombstone));
+      }
+    };
+    keep_tombstones(input_tombstones_, writer_.purge_stamp());
+    keep_tombstones(store_.tombstones(), min_arriving_stamp_);
   }
   store_.CheckPurge(edit.range, writer_.end_stamp());
   store_.InstallEdit(std::move(edit));

@@ -102,7 +102,9 @@ class MergeOutput {
   KeyRange remaining_range_;
   bool has_installed_ = false;
   std::vector<bool> is_input_;
+  // Those of the input, and a lower bound on the stamps of those that arrive during the merge.
   RangeTombstones input_tombstones_;
+  Stamp min_arriving_stamp_;
   uint64_t input_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;  // The part of the input that comes from buffers.
   uint64_t output_bytes_ = 0;

@@ -26,6 +26,20 @@ RunMap ClipRuns(const RunMap& runs, const auto& ids, const KeyRange& range) {
   return clipped_runs;
 }
 
+// A merge that reads an earlier generation brings its tombstones back. They would delete the later
+// records of `generation` that have stamp 0. It has those that apply to its own leaves.
+void RemoveEarlierTombstones(const Generation& generation, TombstoneList& tombstones) {
+  for (RangeTombstone& tombstone : std::exchange(tombstones, {})) {
+    if (tombstone.stamp >= generation.end_stamp) {
+      tombstones.push_back(std::move(tombstone));
+      continue;
+    }
+    for (const KeyRange& part : RangeSet(tombstone.range).Subtract(RangeSet(generation.range))) {
+      tombstones.push_back({part, tombstone.stamp, tombstone.bound});
+    }
+  }
+}
+
 }  // namespace
 
 void Generations::Insert(Generation generation, Layer& layer) {
@@ -119,6 +133,7 @@ GenerationView Generations::BuildView(const KeyRange& range, Stamp min_read_stam
   for (const Generation* generation : Select(range) | std::views::reverse) {
     if (generation->end_stamp <= min_read_stamp) continue;
     view.leaves.Remove(generation->range);
+    RemoveEarlierTombstones(*generation, tombstones);
     size_t slice_index = 0;
     for (const auto& [id, run] : generation->runs) {
       tombstones.append_range(run.tombstones().Select(range));
