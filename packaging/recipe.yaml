@@ -24,6 +24,7 @@ outputs:
       host:
         - fmt
         - gperftools
+        - isa-l
         - libabseil
         - libarrow
         - libarrow-compute

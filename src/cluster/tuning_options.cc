@@ -74,6 +74,12 @@ void AddCoordinatorTuningOptions(CLI::App& command, CoordinatorOptions& options)
   command.add_option("--round-window", options.round_window, "Rounds that may be open at once")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  command
+      .add_option("--log-data-fragments", options.max_data_fragment_count,
+                  "Most fragments into which a logged segment is divided, beside its parity; 1 "
+                  "stores whole copies")
+      ->check(CLI::Range(1, 14))
+      ->capture_default_str();
   command.add_flag("--await-all-nodes", options.awaits_all_nodes,
                    "Close a round only when every live node has applied it; for measurements");
   AddPositiveSize(command, "--round-bytes-per-node", options.round_bytes_per_node,

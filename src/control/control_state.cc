@@ -7,6 +7,7 @@
 #include "base/data_scale.h"
 #include "base/error_reason.h"
 #include "control/copies.h"
+#include "control/fragments.h"
 
 namespace buftree {
 namespace {
@@ -188,8 +189,7 @@ bool ControlState::LacksHolders(const wire::BatchRecord& batch,
 
 bool ControlState::CanReadQueries(const wire::BatchRecord& batch) const {
   return std::ranges::none_of(batch.segments(), [&](const wire::SegmentRecord& segment) {
-    return segment.holds_queries() &&
-           std::ranges::all_of(segment.holders(), [&](NodeId holder) { return IsDown(holder); });
+    return segment.holds_queries() && !CanReadSegment(*this, segment);
   });
 }
 

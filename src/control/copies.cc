@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/fragments.h"
+
 namespace buftree {
 namespace {
 
@@ -44,7 +46,12 @@ uint32_t CountMissingCopies(const ControlState& state, const wire::Shard& shard,
 
 uint32_t CountMissingCopies(const ControlState& state, const wire::SegmentRecord& segment,
                             const NodeFilter& is_counted) {
-  return ComputeShortfall(state, CountHosts(state, segment.holders(), is_counted));
+  // The data fragments are worth one copy, and so is each further fragment.
+  const uint32_t host_count = CountHosts(state, GetFragmentHolders(segment), is_counted);
+  const uint32_t data_count = std::max(segment.data_fragment_count(), 1U);
+  const uint32_t coded_copy_count = host_count < data_count ? 0 : host_count - data_count + 1;
+  return ComputeShortfall(
+      state, std::max(coded_copy_count, CountHosts(state, GetWholeHolders(segment), is_counted)));
 }
 
 bool IsKnownToHaveCheckpoint(const ControlState& state, NodeId node) {

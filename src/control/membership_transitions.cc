@@ -7,6 +7,8 @@
 #include <tuple>
 #include <vector>
 
+#include "control/copies.h"
+#include "control/fragments.h"
 #include "control/holder_set.h"
 #include "control/transitions.h"
 
@@ -235,12 +237,12 @@ Status CheckRemoval(const ControlState& state, NodeId node) {
   return Status::OK();
 }
 
-// Returns the holders of `segment` that count as lasting copies. Before version 3, several on one
-// host did.
+// Returns the holders of `segment` that count as lasting whole copies. Before version 3, several on
+// one host did.
 std::vector<NodeId> FindLastingHolders(const ControlState& state,
                                        const wire::SegmentRecord& segment) {
   std::vector<NodeId> holders;
-  for (const NodeId holder : segment.holders()) {
+  for (const NodeId holder : GetWholeHolders(segment)) {
     if (state.IsActiveAndNotDown(holder) &&
         (state.entry_version < 3 || !state.SharesHost(holder, holders))) {
       holders.push_back(holder);
@@ -334,6 +336,7 @@ Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command) {
 }
 
 void ReplaceHolder(ControlState& state, NodeId node) {
+  const NodeFilter is_lasting = [&](NodeId holder) { return state.IsActiveAndNotDown(holder); };
   uint64_t seed = 0;
   for (auto& [sequence, batch] : state.batches) {
     for (wire::SegmentRecord& segment : *batch.mutable_segments()) {
@@ -342,10 +345,11 @@ void ReplaceHolder(ControlState& state, NodeId node) {
       }
       const std::vector<NodeId> lasting_holders = FindLastingHolders(state, segment);
       if (lasting_holders.size() >= state.cluster.replication_factor() ||
-          std::ranges::all_of(segment.holders(), [&](NodeId id) { return state.IsDown(id); })) {
+          CountMissingCopies(state, segment, is_lasting) == 0 || !CanReadSegment(state, segment)) {
         continue;
       }
       // The old holder stays listed: its copy may be the last one again before the new one exists.
+      // Fragments are replaced by whole copies, which need fewer hosts.
       for (const NodeId holder : state.ChooseNodes(lasting_holders, seed++)) {
         if (std::ranges::contains(lasting_holders, holder)) continue;
         segment.add_holders(holder);

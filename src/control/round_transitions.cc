@@ -271,6 +271,9 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   cluster.set_answered_round(progress.answered_round());
   cluster.set_insert_limit_bytes(progress.insert_limit_bytes());
   cluster.set_paces_inserts(progress.paces_inserts());
+  // Entries before version 6 lack both fields, so their segments have no fragments.
+  cluster.set_max_data_fragment_count(progress.max_data_fragment_count());
+  cluster.set_min_fragment_bytes(progress.min_fragment_bytes());
   // A coordinator that has just started does not know the limit yet.
   if (progress.state_limit_bytes() != 0) {
     cluster.set_state_limit_bytes(progress.state_limit_bytes());

@@ -31,6 +31,13 @@ struct CoordinatorOptions {
   uint32_t replication_factor = 2;
   // Nodes per routing group: node n is in group n / group_size. 0 omits the routing level.
   uint32_t group_size = 0;
+  // A segment is stored as up to this many data fragments and replication_factor - 1 parity
+  // fragments. 3 saves a third of the log's bytes; use it if disk bandwidth limits the rate. The
+  // default, whole copies, remains because faults at the peak rate have not been measured with
+  // parity, whose repair writes more. See journal/log-parity.md.
+  uint32_t max_data_fragment_count = 1;
+  // Smaller fragments would save too few bytes for their disk requests.
+  uint32_t min_fragment_bytes = 64 * kKiB;
 
   // Taken from the active coordinator.
 

@@ -7,12 +7,12 @@
 
 #include "control/unreachable_keys.h"
 #include "record/segment.h"
+#include "round/segment_fetch.h"
 
 namespace buftree {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
-constexpr CallTimeouts kReadTimeouts = {std::chrono::seconds(2), std::chrono::seconds(10)};
 constexpr int kMaxBatchesPerCommand = 256;
 
 }  // namespace
@@ -76,19 +76,15 @@ Task<> QueryChecker::CheckBatches(std::vector<uint64_t> sequences, RangeSet unre
 Task<Result<bool>> QueryChecker::ReadsAnyKey(wire::BatchRecord batch, RangeSet keys) {
   for (int index = 0; index < batch.segments_size(); ++index) {
     if (!batch.segments(index).holds_queries()) continue;
-    wire::CopySegment request;
-    request.set_upload_id(batch.upload_id());
-    request.set_index(index);
-    BUFTREE_CO_ASSIGN(const auto response,
-                      co_await rpc_.CallAny(state_.GetAddresses(batch.segments(index).holders()),
-                                            request, kReadTimeouts));
-    if (response.payloads.size() != 1) co_return MakeCorruption("CopySegment returned no segment");
-    BUFTREE_CO_ASSIGN(
-        const bool touches_keys, co_await Offload(rpc_.runtime(), [&]() -> Result<bool> {
-          std::string packed;
-          ARROW_RETURN_NOT_OK(DecodeSegment(ViewBytes(response.payloads.front()), 0, packed));
-          return TouchesRanges(packed, keys);
-        }));
+    BUFTREE_CO_ASSIGN(const Bytes contents,
+                      co_await FetchSegment(rpc_, state_, GetSegmentId(batch, index),
+                                            batch.segments(index), /*is_for_round=*/false));
+    BUFTREE_CO_ASSIGN(const bool touches_keys,
+                      co_await Offload(rpc_.runtime(), [&]() -> Result<bool> {
+                        std::string packed;
+                        ARROW_RETURN_NOT_OK(DecodeSegment(ViewBytes(contents), 0, packed));
+                        return TouchesRanges(packed, keys);
+                      }));
     if (touches_keys) co_return true;
   }
   co_return false;

@@ -12,6 +12,7 @@
 #include "control/disk_reserve.h"
 #include "control/holder_set.h"
 #include "control/transitions.h"
+#include "log/erasure_code.h"
 
 namespace buftree {
 namespace {
@@ -25,6 +26,8 @@ constexpr Duration kRetryDelay = milliseconds(25);
 constexpr Duration kReserveRetryDelay = milliseconds(500);
 // An abandoned copy occupies memory until its call ends, so a stalled node gets no more than this.
 constexpr uint64_t kMaxStalledBytes = 256 * kKiB;
+// A segment whose fragments need more replacements is written as whole copies.
+constexpr size_t kMaxFragmentRetryCount = 2;
 // A node whose copies are slow repeatedly is avoided for up to 2 to the power of this, in seconds.
 constexpr int kMaxSlowness = 6;
 // A gateway prefers at least this many consecutive nodes, which bounds its connections in a large
@@ -37,8 +40,120 @@ bool IsReserveUsed(const Status& status) {
 
 }  // namespace
 
-Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteSegment(wire::StoreSegment request,
-                                                                 Bytes contents) {
+Task<Result<SegmentWriter::StoredSegment>> SegmentWriter::WriteSegment(wire::StoreSegment request,
+                                                                       Bytes contents) {
+  StoredSegment segment{.holders = co_await WriteFragments(request, contents)};
+  if (segment.holders.empty()) {
+    BUFTREE_CO_ASSIGN(segment.holders,
+                      co_await WriteCopies(std::move(request), std::move(contents)));
+  } else {
+    segment.data_fragment_count =
+        segment.holders.size() + 1 - link_.state().cluster.replication_factor();
+  }
+  co_return segment;
+}
+
+Task<SegmentWriter::Holders> SegmentWriter::WriteFragments(wire::StoreSegment request,
+                                                           Bytes contents) {
+  const wire::ClusterRecord& cluster = link_.state().cluster;
+  const uint32_t copy_count = cluster.replication_factor();
+  const auto max_data_count = std::min<size_t>(
+      cluster.max_data_fragment_count(),
+      contents->size() / std::max<size_t>(ScaleDataBytes(cluster.min_fragment_bytes()), 1));
+  // A node reserves space for tombstones by the size of its whole segments of deletes. If most
+  // writes are slow, most fragments would be abandoned.
+  if (copy_count < 2 || max_data_count < 2 || !(request.has_inserts() || request.holds_queries()) ||
+      mean_latency_ > kMaxHedgeTimeout / 2) {
+    co_return Holders();
+  }
+  const auto write =
+      std::make_shared<Write>(std::move(request), std::move(contents), Notifier(rpc_.runtime()));
+  write->extra_holder_count = max_data_count - 1;
+  std::vector<NodeId> nodes;
+  while (nodes.size() < std::min(copy_count + write->extra_holder_count, kMaxFragmentCount)) {
+    const std::optional<NodeId> node = ChooseFragmentHolder(*write, nodes);
+    if (!node) break;
+    nodes.push_back(*node);
+  }
+  if (nodes.size() <= copy_count) co_return Holders();
+  write->extra_holder_count = nodes.size() - copy_count;
+  write->request.set_data_fragment_count(write->extra_holder_count + 1);
+  for (uint32_t index = 0; index < nodes.size(); ++index) StartFragment(write, index, nodes[index]);
+  do {
+    co_await write->changed.Wait(kRetryDelay);
+    Holders holders = GetFragmentHolders(*write);
+    if (holders.size() == nodes.size()) co_return holders;
+  } while (StartFragments(write));
+  co_return Holders();
+}
+
+bool SegmentWriter::StartFragments(const std::shared_ptr<Write>& write) {
+  const uint32_t fragment_count =
+      link_.state().cluster.replication_factor() + write->extra_holder_count;
+  for (uint32_t index = 0; index < fragment_count; ++index) {
+    bool has_copy = false;
+    std::vector<NodeId> other_holders;
+    for (const auto& copy : write->copies) {
+      if (copy->fragment_index != index) {
+        other_holders.push_back(copy->node);
+      } else if (copy->result ? IsSynced(*copy) : !CheckIsSlow(*copy)) {
+        has_copy = true;
+      }
+    }
+    if (has_copy) continue;
+    const std::optional<NodeId> node = ChooseFragmentHolder(*write, other_holders);
+    if (!node || write->copies.size() == fragment_count + kMaxFragmentRetryCount) return false;
+    StartFragment(write, index, *node);
+  }
+  return true;
+}
+
+void SegmentWriter::StartFragment(const std::shared_ptr<Write>& write, uint32_t index,
+                                  NodeId node) {
+  const auto copy = std::make_shared<Copy>(node, rpc_.runtime().GetTime());
+  copy->fragment_index = index;
+  write->copies.push_back(copy);
+  scope_.Spawn(RunCopy(write, copy, /*is_first_holder=*/index == 0));
+}
+
+SegmentWriter::Holders SegmentWriter::GetFragmentHolders(const Write& write) const {
+  Holders holders;
+  const auto is_next = [&](const auto& copy) {
+    return copy->fragment_index == holders.size() && IsSynced(*copy);
+  };
+  while (true) {
+    const auto copy = std::ranges::find_if(write.copies, is_next);
+    if (copy == write.copies.end()) return holders;
+    holders.push_back(*(*copy)->result.value());
+  }
+}
+
+std::optional<NodeId> SegmentWriter::ChooseFragmentHolder(const Write& write,
+                                                          const std::vector<NodeId>& holders) {
+  const std::optional<NodeId> node = ChooseHolder(write, holders);
+  return node && !IsAvoided(*node, loads_[*node]) ? node : std::nullopt;
+}
+
+bool SegmentWriter::IsSynced(const Copy& copy) const {
+  return copy.result && copy.result->ok() && link_.state().IsActiveAndNotDown(copy.node);
+}
+
+bool SegmentWriter::CheckIsSlow(Copy& copy) {
+  if (copy.result || rpc_.runtime().GetTime() - copy.start_time <= GetHedgeTimeout()) return false;
+  if (!std::exchange(copy.is_probed, true)) link_.prober().StartProbing(copy.node, copy.start_time);
+  return true;
+}
+
+bool SegmentWriter::IsAvoided(NodeId node, const NodeLoad& load) const {
+  const wire::NodeRecord& record = link_.state().nodes.at(node);
+  // A joining node may have a closed port.
+  return record.state() != wire::NODE_STATE_UP ||
+         rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
+         rpc_.runtime().GetTime() < load.avoidance_end_time;
+}
+
+Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteCopies(wire::StoreSegment request,
+                                                                Bytes contents) {
   Runtime& runtime = rpc_.runtime();
   const auto write =
       std::make_shared<Write>(std::move(request), std::move(contents), Notifier(runtime));
@@ -91,12 +206,7 @@ void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
   const Time now = rpc_.runtime().GetTime();
   std::vector<NodeId> holders;
   for (const auto& copy : write->copies) {
-    if (!copy->result && now - copy->start_time > GetHedgeTimeout()) {
-      if (!std::exchange(copy->is_probed, true)) {
-        link_.prober().StartProbing(copy->node, copy->start_time);
-      }
-      continue;
-    }
+    if (CheckIsSlow(*copy)) continue;
     if (!link_.state().SharesHost(copy->node, holders)) holders.push_back(copy->node);
   }
   while (holders.size() < link_.state().cluster.replication_factor()) {
@@ -128,7 +238,7 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
   const size_t node_count = state.nodes.size();
   const Time now = rpc_.runtime().GetTime();
   const uint32_t group_size = state.cluster.group_size();
-  const uint32_t copy_count = state.cluster.replication_factor();
+  const uint32_t copy_count = state.cluster.replication_factor() + write.extra_holder_count;
   const size_t preferred_count =
       std::max<size_t>(kPreferredNodeCount, size_t{group_size} * copy_count);
   // A large batch moves on once each preferred node has one of its segments. A holder with many in
@@ -150,12 +260,8 @@ std::optional<NodeId> SegmentWriter::ChooseHolder(const Write& write,
     const NodeId node = node_ids_[(first_position + offset) % node_count];
     const wire::NodeRecord& record = state.nodes.at(node);
     const NodeLoad& load = loads_[node];
-    // A joining node may have a closed port.
-    const std::tuple cost(record.state() != wire::NODE_STATE_UP ||
-                              rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
-                              now < load.avoidance_end_time,
-                          offset >= preferred_count, is_misaligned(node), load.pending_bytes,
-                          load.written_bytes);
+    const std::tuple cost(IsAvoided(node, load), offset >= preferred_count, is_misaligned(node),
+                          load.pending_bytes, load.written_bytes);
     if ((best_node && cost >= best_cost) || !state.IsActiveAndNotDown(node) ||
         !IsAdmittedHolder(record) || !CanTakeCopy(load) ||
         (write.retry_times.contains(node) && now < write.retry_times.at(node)) ||
@@ -187,8 +293,7 @@ SegmentWriter::Holders SegmentWriter::GetSyncedHolders(const Write& write) const
   Holders holders;
   std::vector<NodeId> nodes;
   for (const auto& copy : write.copies) {
-    if (copy->result && copy->result->ok() && link_.state().IsActiveAndNotDown(copy->node) &&
-        !link_.state().SharesHost(copy->node, nodes) &&
+    if (IsSynced(*copy) && !link_.state().SharesHost(copy->node, nodes) &&
         nodes.size() < link_.state().cluster.replication_factor()) {
       nodes.push_back(copy->node);
       holders.push_back(**copy->result);
@@ -221,7 +326,12 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
   request.set_may_stay_in_memory(copy->may_stay_in_memory);
   request.set_is_first_holder(is_first_holder);
   request.set_term(link_.state().GetPosition().term());
-  const auto byte_count = static_cast<uint64_t>(write->contents->size());
+  request.set_fragment_index(copy->fragment_index);
+  Bytes payload = write->contents;
+  if (request.data_fragment_count() != 0 && !is_first_holder) {
+    payload = EncodeFragment(payload, request.data_fragment_count(), copy->fragment_index);
+  }
+  const auto byte_count = static_cast<uint64_t>(payload->size());
   NodeLoad& load = loads_[copy->node];
   if (load.pending_bytes == 0) load.progress_time = copy->start_time;
   load.pending_bytes += byte_count;
@@ -231,7 +341,7 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
       byte_count + std::max(load.written_bytes,
                             max_written_bytes_ - std::min(max_written_bytes_, max_deficit_bytes));
   max_written_bytes_ = std::max(max_written_bytes_, load.written_bytes);
-  std::vector<Bytes> payloads = {write->contents};
+  std::vector<Bytes> payloads = {std::move(payload)};
   const auto response = co_await rpc_.Call(link_.state().nodes.at(copy->node).process().address(),
                                            request, kStoreTimeout, std::move(payloads));
   load.pending_bytes -= byte_count;

@@ -20,11 +20,17 @@ class SegmentWriter {
  public:
   using Holders = std::vector<wire::StoreSegment::Response>;
 
+  struct StoredSegment {
+    Holders holders;
+    // If it is not 0, each holder has the fragment with its index.
+    uint32_t data_fragment_count = 0;
+  };
+
   SegmentWriter(Rpc& rpc, ClusterLink& link) : rpc_(rpc), link_(link), scope_(rpc.runtime()) {}
 
-  // Returns replication_factor holders that have synced the segment. If all other hosts lack disk
-  // space, one holder of a query segment may have it only in memory.
-  Task<Result<Holders>> WriteSegment(wire::StoreSegment request, Bytes contents);
+  // Returns once every fragment, or else each of replication_factor copies, is synced. If all other
+  // hosts lack disk space, one holder of a query segment may have it only in memory.
+  Task<Result<StoredSegment>> WriteSegment(wire::StoreSegment request, Bytes contents);
 
  private:
   struct Copy {
@@ -33,6 +39,7 @@ class SegmentWriter {
     bool may_stay_in_memory = false;
     std::optional<Result<wire::StoreSegment::Response>> result;
     bool is_probed = false;
+    uint32_t fragment_index = 0;
   };
 
   // Outlives WriteSegment if a slow copy is abandoned.
@@ -43,6 +50,8 @@ class SegmentWriter {
     std::vector<std::shared_ptr<Copy>> copies;
     // When to ask again the nodes that had no disk space.
     std::map<NodeId, Time> retry_times;
+    // The holders beyond replication_factor.
+    uint32_t extra_holder_count = 0;
   };
 
   struct NodeLoad {
@@ -58,6 +67,19 @@ class SegmentWriter {
     Time avoidance_end_time{};
   };
 
+  Task<Result<Holders>> WriteCopies(wire::StoreSegment request, Bytes contents);
+  // Returns no holders if too few hosts are responsive, or the segment is not worth dividing.
+  Task<Holders> WriteFragments(wire::StoreSegment request, Bytes contents);
+  // Starts a copy of each fragment whose copies have all failed or exceeded the hedge timeout.
+  // Returns false if one has no holder left.
+  bool StartFragments(const std::shared_ptr<Write>& write);
+  void StartFragment(const std::shared_ptr<Write>& write, uint32_t index, NodeId node);
+  // Returns the holders of the fragments that precede the first one that is not synced.
+  Holders GetFragmentHolders(const Write& write) const;
+  bool IsSynced(const Copy& copy) const;
+  // Returns whether `copy` has exceeded the hedge timeout, and then has its node probed.
+  bool CheckIsSlow(Copy& copy);
+  bool IsAvoided(NodeId node, const NodeLoad& load) const;
   // Returns whether the nodes that this gateway cannot reach leave too few hosts for a segment.
   bool IsPartitioned() const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
@@ -65,6 +87,8 @@ class SegmentWriter {
   // Returns whether the copy that follows those on `holders` may stay in memory.
   bool AllowsMemoryCopy(const Write& write, const std::vector<NodeId>& holders) const;
   std::optional<NodeId> ChooseHolder(const Write& write, const std::vector<NodeId>& holders);
+  std::optional<NodeId> ChooseFragmentHolder(const Write& write,
+                                             const std::vector<NodeId>& holders);
   // Lists the nodes again if the control state has changed.
   void UpdateMembership();
   bool CanTakeCopy(const NodeLoad& load) const;

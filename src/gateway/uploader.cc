@@ -135,9 +135,15 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   request.set_holds_queries(segment.holds_queries);
   request.set_has_inserts(segment.has_inserts);
   request.set_is_copy(upload.is_copy);
-  BUFTREE_CO_ASSIGN(const auto holders,
+  const int64_t byte_count = segment.contents->size();
+  BUFTREE_CO_ASSIGN(const auto stored,
                     co_await writer_.WriteSegment(request, std::move(segment.contents)));
-  for (const auto& holder : holders) {
+  if (stored.data_fragment_count != 0) {
+    record.set_fragment_count(stored.holders.size());
+    record.set_data_fragment_count(stored.data_fragment_count);
+    record.set_coded_bytes(byte_count);
+  }
+  for (const auto& holder : stored.holders) {
     record.add_holders(holder.node());
     uint64_t& incarnation =
         upload.holder_incarnations.try_emplace(holder.node(), holder.incarnation()).first->second;

@@ -1,1 +1,1 @@
-add_buftree_module(log buftree_io)
+add_buftree_module(log buftree_io PkgConfig::isal)

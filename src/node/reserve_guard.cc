@@ -47,7 +47,10 @@ void ReserveGuard::ForgetSegment(SegmentId id) {
 }
 
 void ReserveGuard::SegmentSizes::Add(SegmentId id, size_t byte_count) {
-  if (sizes.emplace(id, byte_count).second) total_bytes += byte_count;
+  // A whole copy may follow a fragment.
+  Erase(id);
+  sizes.emplace(id, byte_count);
+  total_bytes += byte_count;
 }
 
 void ReserveGuard::SegmentSizes::Erase(SegmentId id) {

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/work_counters.h"
+#include "control/fragments.h"
+#include "round/segment_fetch.h"
 
 namespace buftree {
 namespace {
@@ -15,7 +17,6 @@ constexpr Duration kScanInterval = std::chrono::milliseconds(500);
 // The scrub reads at most one segment per kScanInterval, and this many bytes per second.
 constexpr int64_t kScrubBytesPerSecond = 300 * kKiB;
 constexpr Duration kRegistrationTimeout = std::chrono::seconds(2);
-constexpr CallTimeouts kCopyTimeouts = {std::chrono::seconds(2), std::chrono::seconds(10)};
 // With less spare disk space, dead segments do not wait for the deletion of their files. The commit
 // or the flush of the other segments in those files may need their space.
 constexpr uint64_t kPurgeSpareBytes = 256 * kMiB;
@@ -43,8 +44,15 @@ SegmentHolder::SegmentHolder(Rpc& rpc, LocalReplica& local, FenceWriter& fence,
 
 Task<Result<Bytes>> SegmentHolder::ReadSegment(SegmentId id) {
   if (Bytes contents = cache_.FindSegment(id)) co_return contents;
+  Bytes contents;
   // Every node's round waits for this read, so it must not queue behind the sweep's.
-  BUFTREE_CO_ASSIGN(Bytes contents, co_await log_->ReadSegment(id, IoPriority::kLog));
+  if (const wire::SegmentRecord* segment = FindLiveSegment(id);
+      segment != nullptr && segment->fragment_count() != 0 && !log_->HasSegment(id)) {
+    BUFTREE_CO_ASSIGN(contents,
+                      co_await FetchSegment(rpc_, state_, id, *segment, /*is_for_round=*/true));
+  } else {
+    BUFTREE_CO_ASSIGN(contents, co_await log_->ReadSegment(id, IoPriority::kLog));
+  }
   cache_.AddLoadedSegment(id, contents);
   co_return contents;
 }
@@ -61,9 +69,19 @@ wire::LogPosition SegmentHolder::GetRecoveredPosition() const {
 
 Task<Status> SegmentHolder::StoreSegment(const wire::StoreSegment& request, Bytes contents) {
   const SegmentId id{request.upload_id(), request.index()};
-  Status status = reserve_guard_.AdmitSegment(request, contents->size());
+  SegmentId stored_id = id;
+  Bytes stored = contents;
+  if (const uint32_t data_count = request.data_fragment_count(); data_count != 0) {
+    if (data_count > kMaxFragmentCount || request.fragment_index() >= kMaxFragmentCount) {
+      co_return Status::Invalid("a segment has at most ", kMaxFragmentCount, " fragments");
+    }
+    stored_id = GetFragmentId(id, data_count, request.fragment_index());
+    if (request.is_first_holder())
+      stored = EncodeFragment(contents, data_count, request.fragment_index());
+  }
+  Status status = reserve_guard_.AdmitSegment(request, stored->size());
   const bool is_admitted = status.ok();
-  if (is_admitted) status = co_await AppendSegment(id, request.holds_queries(), contents);
+  if (is_admitted) status = co_await AppendSegment(stored_id, request.holds_queries(), stored);
   if (status.ok() && request.is_first_holder()) cache_.AddNewSegment(id, contents);
   const bool lacks_space = !is_admitted || IsDiskFull(status);
   if (lacks_space && request.may_stay_in_memory() && cache_.PinSegment(id, contents)) {
@@ -108,28 +126,44 @@ Task<Reply<wire::StoreSegment>> SegmentHolder::ServeStore(Message<wire::StoreSeg
 }
 
 Task<Reply<wire::CopySegment>> SegmentHolder::ServeCopy(wire::CopySegment request) {
-  const SegmentId id{request.upload_id(), request.index()};
+  SegmentId id{request.upload_id(), request.index()};
+  Message<wire::CopySegment::Response> response;
+  if (request.data_fragment_count() != 0) {
+    const auto& holders = request.fragment_holders();
+    response.body.set_fragment_index(std::ranges::find(holders, local_.id()) - holders.begin());
+    id = GetFragmentId(id, request.data_fragment_count(), response.body.fragment_index());
+  }
   Bytes contents = cache_.FindSegment(id);
   if (contents == nullptr) {
-    BUFTREE_CO_ASSIGN(contents, co_await log_->ReadSegment(id, IoPriority::kRepair));
+    const IoPriority priority = request.is_for_round() ? IoPriority::kLog : IoPriority::kRepair;
+    BUFTREE_CO_ASSIGN(contents, co_await log_->ReadSegment(id, priority));
   }
-  co_return Message<wire::CopySegment::Response>{.payloads = {std::move(contents)}};
+  response.payloads = {std::move(contents)};
+  co_return response;
 }
 
-const wire::SegmentRecord* SegmentHolder::FindAssignedSegment(SegmentId id) const {
+const wire::SegmentRecord* SegmentHolder::FindLiveSegment(SegmentId id) const {
   const auto sequence = state_.sequences_by_upload.find(id.upload_id);
   if (sequence == state_.sequences_by_upload.end()) return nullptr;
   const wire::BatchRecord& batch = *state_.FindBatch(sequence->second);
   if (id.index >= static_cast<uint32_t>(batch.segments_size())) return nullptr;
   const wire::SegmentRecord& segment = batch.segments(static_cast<int>(id.index));
-  return state_.IsSegmentLive(batch, segment) &&
-                 std::ranges::contains(segment.holders(), local_.id())
-             ? &segment
-             : nullptr;
+  return state_.IsSegmentLive(batch, segment) ? &segment : nullptr;
+}
+
+const wire::SegmentRecord* SegmentHolder::FindAssignedSegment(SegmentId stored_id) const {
+  const SegmentId id = GetWholeSegmentId(stored_id);
+  const wire::SegmentRecord* segment = FindLiveSegment(id);
+  for (int index = 0; segment != nullptr && index < segment->holders_size(); ++index) {
+    if (segment->holders(index) == local_.id() && GetStoredId(*segment, id, index) == stored_id) {
+      return segment;
+    }
+  }
+  return nullptr;
 }
 
 bool SegmentHolder::IsPending(SegmentId id) const {
-  const wire::SegmentRecord* segment = FindAssignedSegment(id);
+  const wire::SegmentRecord* segment = FindLiveSegment(id);
   if (segment == nullptr) return false;
   const uint64_t closed_round = state_.cluster.closed_round();
   if (!segment->holds_queries()) return segment->round() == 0 || segment->round() > closed_round;
@@ -168,8 +202,12 @@ Task<> SegmentHolder::RemoveDeadSegments() {
     // This node may have become a holder meanwhile.
     std::erase_if(ids, [this](SegmentId id) { return !IsDead(id); });
     for (const SegmentId id : ids) {
-      cache_.EraseSegment(id);
-      reserve_guard_.ForgetSegment(id);
+      // An abandoned fragment may have been followed by a whole copy.
+      if (const SegmentId whole_id = GetWholeSegmentId(id);
+          FindAssignedSegment(whole_id) == nullptr) {
+        cache_.EraseSegment(whole_id);
+        reserve_guard_.ForgetSegment(whole_id);
+      }
     }
     if (local_.GetSpareDiskBytes() < kPurgeSpareBytes) {
       co_await log_->PurgeSegments(std::move(ids));
@@ -205,9 +243,9 @@ wire::MissingSegments SegmentHolder::ListMissingSegments() {
     // A round can close before the replica that answers its queries has fetched them.
     const wire::BatchRecord& batch = *state_.FindBatch(state_.sequences_by_upload.at(id.upload_id));
     const bool is_needed =
-        batch.segments(static_cast<int>(id.index)).holds_queries()
+        FindAssignedSegment(id)->holds_queries()
             ? !std::ranges::all_of(batch.subscriptions(), &wire::Subscription::is_complete)
-            : IsPending(id);
+            : IsPending(GetWholeSegmentId(id));
     if (!is_needed || cache_.IsPinned(id)) continue;
     if (segments.ids_size() == kMaxReportedSegmentCount) {
       segments.set_is_truncated(true);
@@ -226,10 +264,11 @@ void SegmentHolder::AddMissingSegments(uint64_t after_sequence, uint64_t last_se
     const wire::BatchRecord& batch = entry->second;
     CountWork(Work::kScannedSegments, batch.segments_size());
     for (int index = 0; index < batch.segments_size(); ++index) {
-      const SegmentId id = GetSegmentId(batch, index);
-      if (std::ranges::contains(batch.segments(index).holders(), local_.id()) &&
-          !log_->HasSegment(id)) {
-        missing_ids_.insert(id);
+      const wire::SegmentRecord& segment = batch.segments(index);
+      for (int holder_index = 0; holder_index < segment.holders_size(); ++holder_index) {
+        if (segment.holders(holder_index) != local_.id()) continue;
+        const SegmentId id = GetStoredId(segment, GetSegmentId(batch, index), holder_index);
+        if (!log_->HasSegment(id)) missing_ids_.insert(id);
       }
     }
   }
@@ -260,14 +299,14 @@ Task<Status> SegmentHolder::CopySegment(SegmentId id) {
   const wire::SegmentRecord* segment = FindAssignedSegment(id);
   if (segment == nullptr) co_return Status::OK();
   const bool holds_queries = segment->holds_queries();
-  wire::CopySegment request;
-  request.set_upload_id(id.upload_id);
-  request.set_index(id.index);
-  BUFTREE_CO_ASSIGN(
-      const auto response,
-      co_await rpc_.CallAny(state_.GetAddresses(segment->holders()), request, kCopyTimeouts));
-  if (response.payloads.size() != 1) co_return MakeCorruption("CopySegment returned no segment");
-  co_return co_await AppendSegment(id, holds_queries, response.payloads.front());
+  const SegmentId whole_id = GetWholeSegmentId(id);
+  const uint32_t data_count = segment->data_fragment_count();
+  const auto& holders = segment->holders();
+  const uint32_t fragment_index = std::ranges::find(holders, local_.id()) - holders.begin();
+  BUFTREE_CO_ASSIGN(Bytes contents, co_await FetchSegment(rpc_, state_, whole_id, *segment,
+                                                          /*is_for_round=*/false));
+  if (id != whole_id) contents = EncodeFragment(contents, data_count, fragment_index);
+  co_return co_await AppendSegment(id, holds_queries, std::move(contents));
 }
 
 Task<> SegmentHolder::ScrubSegments() {

@@ -23,7 +23,7 @@ class SegmentHolder {
  public:
   SegmentHolder(Rpc& rpc, LocalReplica& local, FenceWriter& fence, std::unique_ptr<SegmentLog> log);
 
-  // Reads a segment for a round.
+  // Reads a segment for a round. Decodes it from fragments if this node has no whole copy.
   Task<Result<Bytes>> ReadSegment(SegmentId id);
 
   // Returns the latest control log entry that an earlier process knew when it stored a segment.
@@ -44,8 +44,10 @@ class SegmentHolder {
   Task<Status> StoreSegment(const wire::StoreSegment& request, Bytes contents);
   Task<Status> AppendSegment(SegmentId id, bool holds_queries, Bytes contents);
 
-  // Returns the segment if it is committed, live and assigned to this node.
-  const wire::SegmentRecord* FindAssignedSegment(SegmentId id) const;
+  // Returns the segment if it is committed and live.
+  const wire::SegmentRecord* FindLiveSegment(SegmentId id) const;
+  // The same, if the segment or fragment `stored_id` is assigned to this node.
+  const wire::SegmentRecord* FindAssignedSegment(SegmentId stored_id) const;
   // Returns whether a round that has not closed, or a future one, is known to need the segment.
   bool IsPending(SegmentId id) const;
   bool BelongsToDroppedTable(SegmentId id) const;

@@ -1,5 +1,6 @@
 #include "simulation/copy_checker.h"
 
+#include <algorithm>
 #include <string>
 
 namespace buftree {
@@ -15,7 +16,8 @@ Status CopyChecker::CheckNewBatch(const ControlState& state, uint64_t sequence) 
         hosts.insert(state.nodes.at(holder).process().host());
       }
     }
-    if (hosts.size() < state.cluster.replication_factor()) {
+    const uint32_t data_count = std::max(segment.data_fragment_count(), 1U);
+    if (hosts.size() < data_count + state.cluster.replication_factor() - 1) {
       return Status::Invalid("sequence ", sequence, " is committed with copies on ", hosts.size(),
                              " hosts");
     }

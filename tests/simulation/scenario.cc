@@ -80,6 +80,8 @@ ClusterShape GenerateShape(SeededRandom random) {
     shape.gateway_memory_bytes = shape.node_memory_bytes;
   }
   shape.slow_work_probability = PickOne(random, {0.0, 0.002, 0.02});
+  shape.coordinator.max_data_fragment_count = PickOne<uint32_t>(random, {1, 2, 3, 3});
+  shape.coordinator.min_fragment_bytes = PickOne<uint32_t>(random, {64, 64, 1024});
   return shape;
 }
 

@@ -279,6 +279,8 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   progress.set_durable_round(ComputeDurableRound());
   progress.set_result_retention(options_.result_retention.count());
   progress.set_history_retention(options_.history_retention.count());
+  progress.set_max_data_fragment_count(options_.max_data_fragment_count);
+  progress.set_min_fragment_bytes(options_.min_fragment_bytes);
   progress.set_state_limit_bytes(view_limit_bytes_);
   progress.set_coordinator_limit_bytes(control_state_limit_bytes_);
 

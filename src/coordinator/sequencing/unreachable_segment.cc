@@ -7,6 +7,8 @@
 
 #include <fmt/ranges.h>
 
+#include "control/fragments.h"
+
 namespace buftree {
 namespace {
 
@@ -31,20 +33,24 @@ Availability GetCopyAvailability(const ControlState& state, const ProcessMonitor
 
 Availability GetSegmentAvailability(const ControlState& state, const ProcessMonitor& monitor,
                                     const wire::BatchRecord& batch, int segment_index) {
-  const auto& holders = batch.segments(segment_index).holders();
-  int unknown_count = 0;
-  for (const NodeId holder : holders) {
-    const Availability availability =
-        GetCopyAvailability(state, monitor, holder, GetSegmentId(batch, segment_index));
-    if (availability == Availability::kAvailable) return availability;
-    if (availability == Availability::kUnknown) ++unknown_count;
-  }
+  const wire::SegmentRecord& segment = batch.segments(segment_index);
+  const auto get_availability = [&](int index) {
+    return GetCopyAvailability(state, monitor, segment.holders(index),
+                               GetStoredId(segment, GetSegmentId(batch, segment_index), index));
+  };
+  const auto can_read = [&](Availability minimum) {
+    return CanReadSegment(segment, [&](int index) { return get_availability(index) >= minimum; });
+  };
   // A takeover alone, after which no node has reported, delays no batch.
-  if (unknown_count == holders.size() &&
-      std::ranges::all_of(holders, [&](NodeId node) { return state.IsUp(node); })) {
+  const auto may_be_intact = [&](int index) {
+    return state.IsUp(segment.holders(index)) &&
+           get_availability(index) != Availability::kUnavailable;
+  };
+  if (std::ranges::all_of(std::views::iota(0, segment.holders_size()), may_be_intact) ||
+      can_read(Availability::kAvailable)) {
     return Availability::kAvailable;
   }
-  return unknown_count > 0 ? Availability::kUnknown : Availability::kUnavailable;
+  return can_read(Availability::kUnknown) ? Availability::kUnknown : Availability::kUnavailable;
 }
 
 // Returns the batches and indexes of the query segments that a holder lacks, and for which a node
@@ -59,9 +65,9 @@ std::vector<std::pair<const wire::BatchRecord*, int>> ListMissingQuerySegments(
       const auto sequence = state.sequences_by_upload.find(id.upload_id());
       if (sequence == state.sequences_by_upload.end()) continue;
       const wire::BatchRecord* batch = state.FindBatch(sequence->second);
-      if (std::cmp_greater_equal(id.index(), batch->segments_size())) continue;
-      const auto index = static_cast<int>(id.index());
-      // Nodes skip the queries whose holders are all down.
+      const auto index = static_cast<int>(GetWholeSegmentId({id.upload_id(), id.index()}).index);
+      if (index >= batch->segments_size()) continue;
+      // Nodes skip the queries of which too many holders are down.
       if (batch->segments(index).holds_queries() && state.CanReadQueries(*batch)) {
         segments.emplace_back(batch, index);
       }
