@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <utility>
 
 #include "base/status.h"
 
@@ -12,6 +13,8 @@ using Duration = std::chrono::microseconds;
 // Monotonic time since an arbitrary origin.
 using Time = Duration;
 using Callback = std::move_only_function<void()>;
+// A deadline and a serial number.
+using TimerId = std::pair<Time, uint64_t>;
 
 // The clock, randomness and threads of one process. Protocol logic uses no others, so a simulator
 // can run it deterministically.
@@ -35,6 +38,15 @@ class Runtime {
 
   // Runs `callback` on the event loop after `delay`.
   virtual void Schedule(Duration delay, Callback callback) = 0;
+
+  // As Schedule, for a timeout that is usually cancelled.
+  virtual TimerId StartTimer(Duration delay, Callback callback) {
+    Schedule(delay, std::move(callback));
+    return {};
+  }
+
+  // Saves the wake-up for a timer that is no longer needed. Its callback may still run.
+  virtual void CancelTimer(TimerId /*id*/) {}
 
   // Runs `work` on a worker thread, then `completion` on the event loop. Each call gets a thread
   // at once, so the caller bounds its own concurrency. `work` may block on the file system, but

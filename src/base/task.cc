@@ -9,10 +9,6 @@ Task<> RunAndCountDown(Task<> task, size_t& remaining_count, Notifier& finished)
   finished.NotifyAll();
 }
 
-void ResumeOnce(std::coroutine_handle<>& handle) {
-  if (handle) std::exchange(handle, nullptr).resume();
-}
-
 }  // namespace
 
 void TaskScope::Spawn(Task<> task) {
@@ -32,22 +28,51 @@ Task<> Sleep(Runtime& runtime, Duration delay) {
 
 void Notifier::NotifyAll() {
   if (waiters_.empty()) return;
-  runtime_.Post([waiters = std::exchange(waiters_, {})] {
-    for (const Waiter& waiter : waiters) ResumeOnce(*waiter);
+  runtime_.Post([this, waiters = std::exchange(waiters_, {})] mutable {
+    // A resumed task may destroy the notifier, but not while another one still has to wait.
+    for (std::shared_ptr<Waiter>& waiter : waiters) {
+      if (!waiter->handle) continue;
+      if (waiter->is_ready()) {
+        std::exchange(waiter->handle, nullptr).resume();
+      } else {
+        if (waiters_.empty()) waiters_.reserve(waiters.size());
+        AddWaiter(std::move(waiter));
+      }
+    }
   });
 }
 
-Task<> Notifier::Wait(Duration timeout) {
-  struct Awaiter : std::suspend_always {
-    void await_suspend(std::coroutine_handle<> caller) const { *handle = caller; }
-    std::coroutine_handle<>* handle;
-  };
+void Notifier::AddWaiter(std::shared_ptr<Waiter> waiter) {
   if (waiters_.size() == waiters_.capacity()) {
-    std::erase_if(waiters_, [](const Waiter& waiter) { return !*waiter; });
+    std::erase_if(waiters_, [](const auto& other) { return !other->handle; });
   }
-  const Waiter waiter = waiters_.emplace_back(std::make_shared<std::coroutine_handle<>>());
-  if (timeout != kNoTimeout) runtime_.Schedule(timeout, [waiter] { ResumeOnce(*waiter); });
+  waiters_.push_back(std::move(waiter));
+}
+
+Task<> Notifier::Wait(Duration timeout) {
+  co_await WaitForPredicate([] { return true; }, timeout);
+}
+
+Task<bool> Notifier::WaitForPredicate(std::move_only_function<bool()> is_ready, Duration timeout) {
+  struct Awaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> caller) const { waiter->handle = caller; }
+    Waiter* waiter;
+  };
+  const auto waiter = std::make_shared<Waiter>(nullptr, std::move(is_ready));
+  AddWaiter(waiter);
+  Runtime& runtime = runtime_;
+  std::optional<TimerId> timer;
+  if (timeout != kNoTimeout) {
+    timer = runtime.StartTimer(timeout, [waiter] {
+      if (!waiter->handle) return;
+      waiter->has_timed_out = true;
+      std::exchange(waiter->handle, nullptr).resume();
+    });
+  }
   co_await Awaiter{{}, waiter.get()};
+  if (waiter->has_timed_out) co_return waiter->is_ready();
+  if (timer) runtime.CancelTimer(*timer);
+  co_return true;
 }
 
 Task<> AwaitAll(Runtime& runtime, std::vector<Task<>> tasks) {

@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -139,24 +140,27 @@ class Notifier {
   // Returns after the next NotifyAll or after `timeout`.
   Task<> Wait(Duration timeout = kNoTimeout);
 
-  // Returns true once `is_ready()` holds, or false after `timeout`.
+  // Returns true once `is_ready()` holds, or false after `timeout`. A notification resumes the task
+  // only if the predicate holds.
   template <typename Predicate>
   Task<bool> WaitUntil(Predicate is_ready, Duration timeout = kNoTimeout) {
-    const Time start_time = runtime_.GetTime();
-    while (!is_ready()) {
-      const Duration elapsed = runtime_.GetTime() - start_time;
-      if (elapsed >= timeout) co_return false;
-      co_await Wait(timeout == kNoTimeout ? kNoTimeout : timeout - elapsed);
-    }
-    co_return true;
+    if (is_ready()) co_return true;
+    if (timeout <= Duration::zero()) co_return false;
+    co_return co_await WaitForPredicate([&] { return static_cast<bool>(is_ready()); }, timeout);
   }
 
  private:
-  // Null once the task has been resumed.
-  using Waiter = std::shared_ptr<std::coroutine_handle<>>;
+  struct Waiter {
+    std::coroutine_handle<> handle;  // Null once the task has been resumed.
+    std::move_only_function<bool()> is_ready;
+    bool has_timed_out = false;
+  };
+
+  Task<bool> WaitForPredicate(std::move_only_function<bool()> is_ready, Duration timeout);
+  void AddWaiter(std::shared_ptr<Waiter> waiter);
 
   Runtime& runtime_;
-  std::vector<Waiter> waiters_;
+  std::vector<std::shared_ptr<Waiter>> waiters_;
 };
 
 // Runs `tasks` concurrently and returns when all have finished.

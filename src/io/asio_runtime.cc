@@ -19,8 +19,7 @@ namespace {
 
 // Keeps a distant deadline from overflowing the timer's nanosecond count.
 constexpr Duration kMaxTimerDelay = std::chrono::hours(1);
-// Longer delays are rounded up by at most a sixteenth. Most are timeouts of calls that have long
-// ended, and this lets many of them share one wake-up.
+// Longer delays are rounded up by at most a sixteenth. That lets many of them share one wake-up.
 constexpr Duration kMinCoarseDelay = std::chrono::milliseconds(200);
 // Callbacks post further ones. Sockets and timers are polled after this many generations of them.
 constexpr int kGenerationsPerPoll = 8;
@@ -69,13 +68,19 @@ void AsioRuntime::Post(Callback callback) {
 }
 
 void AsioRuntime::Schedule(Duration delay, Callback callback) {
+  StartTimer(delay, std::move(callback));
+}
+
+TimerId AsioRuntime::StartTimer(Duration delay, Callback callback) {
   Time deadline = ComputeDeadline(GetTime(), delay);
   if (delay >= kMinCoarseDelay && delay <= kMaxTimerDelay) {
     const Duration step(std::bit_floor(static_cast<uint64_t>(delay.count()) / 16));
     deadline += step - deadline % step;
   }
-  const auto entry = timer_callbacks_.emplace(deadline, std::move(callback));
-  if (entry == timer_callbacks_.begin()) ArmTimer();
+  const TimerId id(deadline, ++timer_count_);
+  timer_callbacks_.emplace(id, std::move(callback));
+  ArmTimer();
+  return id;
 }
 
 void AsioRuntime::RunBlocking(Callback work, Callback completion) {
@@ -123,7 +128,9 @@ void AsioRuntime::RunPostedCallbacks() {
 }
 
 void AsioRuntime::ArmTimer() {
-  timer_.expires_after(std::min(timer_callbacks_.begin()->first - GetTime(), kMaxTimerDelay));
+  if (timer_callbacks_.empty() || timer_callbacks_.begin()->first.first >= armed_deadline_) return;
+  armed_deadline_ = timer_callbacks_.begin()->first.first;
+  timer_.expires_after(std::min(armed_deadline_ - GetTime(), kMaxTimerDelay));
   timer_.async_wait([this](const asio::error_code& error) {
     if (!error) RunExpiredTimers();
   });
@@ -131,10 +138,14 @@ void AsioRuntime::ArmTimer() {
 
 void AsioRuntime::RunExpiredTimers() {
   const Time now = GetTime();
-  while (!is_stopped_ && !timer_callbacks_.empty() && timer_callbacks_.begin()->first <= now) {
+  // The timers that the callbacks start do not arm `timer_` one by one.
+  armed_deadline_ = Time::min();
+  while (!is_stopped_ && !timer_callbacks_.empty() &&
+         timer_callbacks_.begin()->first.first <= now) {
     timer_callbacks_.extract(timer_callbacks_.begin()).mapped()();
   }
-  if (!timer_callbacks_.empty()) ArmTimer();
+  armed_deadline_ = Time::max();
+  ArmTimer();
 }
 
 }  // namespace buftree

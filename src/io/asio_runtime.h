@@ -36,6 +36,8 @@ class AsioRuntime final : public Runtime {
   uint64_t GenerateRandom() override { return random_(); }
   void Post(Callback callback) override;
   void Schedule(Duration delay, Callback callback) override;
+  TimerId StartTimer(Duration delay, Callback callback) override;
+  void CancelTimer(TimerId id) override { timer_callbacks_.erase(id); }
   void RunBlocking(Callback work, Callback completion) override;
   void Crash(const Status& reason) override;
 
@@ -55,7 +57,10 @@ class AsioRuntime final : public Runtime {
   std::atomic<bool> is_stopped_ = false;
 
   // Callbacks are held here, not by Asio, so that Run can destroy them before their owners.
-  std::multimap<Time, Callback> timer_callbacks_;
+  std::map<TimerId, Callback> timer_callbacks_;
+  uint64_t timer_count_ = 0;
+  // When `timer_` expires. A cancellation leaves it armed, which saves a system call.
+  Time armed_deadline_ = Time::max();
   std::mutex mutex_;
   // Guarded by `mutex_`.
   std::vector<Callback> posted_callbacks_;

@@ -95,6 +95,17 @@ TEST_F(TaskTest, WaitUntilKeepsItsDeadlineAcrossNotifications) {
   EXPECT_EQ(simulator_.GetTime(), 4s);
 }
 
+TEST_F(TaskTest, WaitUntilEvaluatesItsPredicateOncePerNotificationAndAtTheTimeout) {
+  int evaluation_count = 0;
+  for (const Duration delay : {1s, 2s}) runtime_.Schedule(delay, [&] { notifier_.NotifyAll(); });
+  const auto is_fourth = [&] { return ++evaluation_count == 4; };
+  EXPECT_TRUE(simulator_.RunTask(scope_, notifier_.WaitUntil(is_fourth, 3s)));
+  EXPECT_EQ(simulator_.GetTime(), 3s);
+  notifier_.NotifyAll();
+  simulator_.RunFor(1s);
+  EXPECT_EQ(evaluation_count, 4);
+}
+
 TEST_F(TaskTest, AwaitAllRunsTasksConcurrently) {
   std::vector<Task<>> tasks;
   for (const int value : {3, 1, 2}) tasks.push_back(SleepAndRecord(value * 1s, value));

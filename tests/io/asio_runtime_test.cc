@@ -39,6 +39,20 @@ TEST(AsioRuntimeTest, TimerExpiresWhilePostsKeepTheLoopBusy) {
   EXPECT_GE(runtime.GetTime() - start_time, 20ms);
 }
 
+TEST(AsioRuntimeTest, RunsTheTimersAfterACancelledOne) {
+  AsioRuntime runtime;
+  const auto resource = std::make_shared<int>();
+  runtime.CancelTimer(runtime.StartTimer(1ms, [resource] { FAIL() << "a cancelled timer ran"; }));
+  EXPECT_EQ(resource.use_count(), 1);
+  TimerId later_timer;
+  runtime.Schedule(5ms, [&] {
+    runtime.CancelTimer(later_timer);
+    runtime.Schedule(10ms, [&] { runtime.Stop(); });
+  });
+  later_timer = runtime.StartTimer(6ms, [] { FAIL() << "a cancelled timer ran"; });
+  runtime.Run();
+}
+
 TEST(AsioRuntimeTest, GivesEachBlockingCallItsOwnThread) {
   constexpr int kCallCount = 20;
   AsioRuntime runtime;
