@@ -45,6 +45,15 @@ class _Call:
     error: BuftreeError | None = None
 
 
+@dataclasses.dataclass
+class _Handover:
+    """Lets the next gateway continue the stream of one that is stopping."""
+
+    token: str | None = None
+    sequences: list[int] | None = None
+    raw_rows: RawRows = dataclasses.field(default_factory=RawRows)
+
+
 class ResultStream:
     """Delivers results of one table as futures. Created by Client.open_result_stream.
 
@@ -56,6 +65,8 @@ class ResultStream:
         self._table = table
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
         self._sorters = BoundedPool(thread_count, "buftree-sort")
+        # Used only by the reader thread.
+        self._handover = _Handover()
         # Guards the attributes below.
         self._changed = InterruptSafeCondition()
         self._futures: dict[int, Future[pa.Table]] = {}
@@ -147,20 +158,27 @@ class ResultStream:
                 **format_table_reference(self._table.name, self._table.id),
                 "follow": True,
                 "columns": self._table.requested_names,
+                "resumable": True,
+                "resume_token": self._handover.token,
+                "resume_sequences": self._handover.sequences,
             }
         )
         with gateway.use_client() as client:
             reader = client.do_get(flight.Ticket(ticket), gateway.stream_options)
-            stream_id = decode_json(reader.read_chunk().app_metadata)["stream"]
+            metadata = decode_json(reader.read_chunk().app_metadata)
+            stream_id = metadata["stream"]
+        handover = self._handover if metadata.get("resumed") else _Handover()
+        self._handover = _Handover()
         with self._changed:
-            call = self._call = _Call(gateway, reader, sorted(self._futures))
+            sequences = sorted(self._futures.keys() - set(handover.sequences or ()))
+            call = self._call = _Call(gateway, reader, sequences)
         subscriber = ClientThread(
             lambda: self._run_subscriber(call, stream_id), "buftree-subscribe"
         )
         subscriber.start()
         try:
             if not self._error:
-                self._read_messages(call, retry_policy)
+                self._read_messages(call, handover.raw_rows, retry_policy)
         finally:
             self._end_call(call, UnknownOutcomeError(f"{gateway.address} ended the result stream"))
             subscriber.join()
@@ -169,8 +187,7 @@ class ResultStream:
         assert call.error
         raise call.error
 
-    def _read_messages(self, call: _Call, retry_policy: RetryPolicy) -> None:
-        raw_rows = RawRows()
+    def _read_messages(self, call: _Call, raw_rows: RawRows, retry_policy: RetryPolicy) -> None:
         with call.gateway.translate_errors():
             try:
                 for message in call.reader:
@@ -180,6 +197,9 @@ class ResultStream:
                     # Heartbeats alone do not show that subscriptions succeed.
                     if metadata or call.has_subscribed or not self._futures:
                         retry_policy.record_progress()
+                    if token := metadata.get("resume_token"):
+                        self._handover = _Handover(token, metadata["resume_sequences"], raw_rows)
+                        return
             except flight.FlightCancelledError:
                 if not call.error:
                     raise

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <thread>
@@ -43,7 +44,7 @@ Status ValidateResultRows(const arrow::RecordBatch& rows) {
 // one action is sent with the next.
 class FollowingResultStream final : public ResultStream {
  public:
-  FollowingResultStream(Client client, std::string ticket, ResultHandlers handlers)
+  FollowingResultStream(Client client, nlohmann::json ticket, ResultHandlers handlers)
       : client_(std::move(client)), ticket_(std::move(ticket)), handlers_(std::move(handlers)) {}
 
   ~FollowingResultStream() override {
@@ -84,6 +85,21 @@ class FollowingResultStream final : public ResultStream {
     std::string stream_id;
   };
 
+  struct Handover {
+    std::string token;
+    Sequences sequences;
+  };
+
+  flight::Ticket MakeTicket() const {
+    nlohmann::json ticket = ticket_;
+    ticket["resumable"] = true;
+    if (handover_) {
+      ticket["resume_token"] = handover_->token;
+      ticket["resume_sequences"] = handover_->sequences;
+    }
+    return flight::Ticket(SerializeJson(ticket));
+  }
+
   bool ShouldStop() const { return is_closing_ || !error_.ok(); }
 
   // REQUIRES: mutex_ is held.
@@ -122,7 +138,7 @@ class FollowingResultStream final : public ResultStream {
     GatewayPool& gateways = client_.gateways();
     auto& gateway = gateways.SelectGateway(GatewayPool::Rotation::kResults, retry_policy);
     ARROW_ASSIGN_OR_RAISE(const auto reader, gateway.TranslateError(gateway.flight_client().DoGet(
-                                                 GetStreamCallOptions(), ticket_)));
+                                                 GetStreamCallOptions(), MakeTicket())));
     Status status;
     for (size_t message_count = 0; status.ok(); ++message_count) {
       status = ReadMessage(gateway, *reader);
@@ -147,6 +163,10 @@ class FollowingResultStream final : public ResultStream {
       const Lock lock(mutex_);
       call_ = {&gateway, &reader, std::move(stream_id)};
       unsubscribed_sequences_ = incomplete_sequences_;
+      if (const auto handover = std::exchange(handover_, {});
+          handover && metadata.contains("resumed")) {
+        for (const uint64_t sequence : handover->sequences) unsubscribed_sequences_.erase(sequence);
+      }
       state_changed_.notify_all();
     }
     if (message.data != nullptr && message.data->num_rows() > 0) {
@@ -159,9 +179,17 @@ class FollowingResultStream final : public ResultStream {
     // Rows that a handler has failed to take must not be reported as complete.
     if (const Lock lock(mutex_); ShouldStop()) return Status::Cancelled("the stream has ended");
     ARROW_RETURN_NOT_OK(CompleteBatches(metadata, "complete", Status::OK()));
-    return CompleteBatches(metadata, "expired",
-                           Status::Invalid("the results were confirmed elsewhere, cancelled, "
-                                           "released by an operator, or have expired"));
+    ARROW_RETURN_NOT_OK(
+        CompleteBatches(metadata, "expired",
+                        Status::Invalid("the results were confirmed elsewhere, cancelled, "
+                                        "released by an operator, or have expired")));
+    if (!metadata.contains("resume_token")) return Status::OK();
+    Handover handover;
+    ARROW_ASSIGN_OR_RAISE(handover.token, GetReplyField<std::string>(metadata, "resume_token"));
+    ARROW_ASSIGN_OR_RAISE(handover.sequences,
+                          GetReplyField<Sequences>(metadata, "resume_sequences"));
+    handover_ = std::move(handover);
+    return MakeRefusal("the gateway is stopping");
   }
 
   Status CompleteBatches(const nlohmann::json& metadata, const char* field, const Status& outcome) {
@@ -239,8 +267,10 @@ class FollowingResultStream final : public ResultStream {
   }
 
   const Client client_;
-  const flight::Ticket ticket_;
+  const nlohmann::json ticket_;
   const ResultHandlers handlers_;
+  // From a gateway that is stopping, until another one has answered. Used by the reader thread.
+  std::optional<Handover> handover_;
 
   // Held during every call of handlers_, and taken before mutex_.
   std::mutex handler_mutex_;
@@ -270,8 +300,7 @@ std::unique_ptr<ResultStream> ResultStream::Open(const Client& client,
   nlohmann::json ticket = {
       {"type", "results"}, {"table", table.name}, {"table_id", table.id}, {"follow", true}};
   if (columns) ticket["columns"] = *columns;
-  return std::make_unique<FollowingResultStream>(client, SerializeJson(ticket),
-                                                 std::move(handlers));
+  return std::make_unique<FollowingResultStream>(client, std::move(ticket), std::move(handlers));
 }
 
 Result<std::unique_ptr<ResultStream>> ResultStream::Open(const Client& client,

@@ -45,7 +45,7 @@ Status RunGateway(const GatewayArguments& arguments) {
                                              .on_token_list_change = [&](bool is_unreadable) {
                                                has_unreadable_tokens = is_unreadable;
                                              }}));
-  process->RunUntilSignal([&] { server->Shutdown(); });
+  process->RunUntilSignal([&] { server->Shutdown(); }, [&] { return gateway->HandOverStreams(); });
   return Status::OK();
 }
 

@@ -3,8 +3,9 @@
 #include <format>
 #include <iostream>
 #include <map>
-#include <optional>
+#include <vector>
 
+#include "client/gateway_pool.h"
 #include "cluster/cluster_health.h"
 #include "console/command.h"
 
@@ -29,10 +30,34 @@ bool HasRestarted(const json& before, const json& after) {
   return before.at("pid") != after.at("pid");
 }
 
+// Has other replicas answer the new queries of the step's nodes, and waits until those nodes have
+// delivered their results. Returns the last status, in which the cluster is healthy.
+Result<json> HandOverQueries(const Client& client, const RestartStep& step,
+                             const std::string& label, const RestartOptions& options) {
+  const Clock::time_point deadline = Clock::now() + options.handover_timeout;
+  const auto find_obstacle = [&](const json& status) -> Result<std::string> {
+    if (std::string problems = SummarizeProblems(status); !problems.empty()) return problems;
+    std::vector<uint32_t> nodes;
+    std::string obstacle;
+    for (const json& process : status.at("processes")) {
+      const std::string name = GetProcessName(process);
+      if (!step.process_names.contains(name) || !process.contains("handover")) continue;
+      nodes.push_back(process.at("id"));
+      if (process.at("handover") != "complete") obstacle = name + " has undelivered results";
+    }
+    if (obstacle.empty() || Clock::now() >= deadline) return std::string();
+    // Each call renews the handover, which therefore expires if this command is interrupted.
+    ARROW_RETURN_NOT_OK(client.gateways().CallAction("hand_over_queries", {{"nodes", nodes}}));
+    return obstacle;
+  };
+  return WaitForStatus(client, label, find_obstacle, options.handover_timeout + options.timeout);
+}
+
 Status RunStep(const Client& client, const RestartStep& step, const std::string& label,
-               const std::function<Status(const RestartStep&)>& restart, Duration timeout) {
-  ARROW_ASSIGN_OR_RAISE(const json status,
-                        WaitForStatus(client, label, SummarizeProblems, timeout));
+               const std::function<Status(const RestartStep&)>& restart,
+               const RestartOptions& options) {
+  ARROW_RETURN_NOT_OK(WaitForStatus(client, label, SummarizeProblems, options.timeout));
+  ARROW_ASSIGN_OR_RAISE(const json status, HandOverQueries(client, step, label, options));
   ARROW_RETURN_NOT_OK(restart(step));
   // A process that has just stopped is listed as up until its timeout passes.
   const auto find_obstacle = [&, old_processes = GetProcessesByName(status)](const json& current) {
@@ -46,49 +71,29 @@ Status RunStep(const Client& client, const RestartStep& step, const std::string&
     }
     return SummarizeProblems(current);
   };
-  return WaitForStatus(client, label, find_obstacle, timeout).status();
-}
-
-// Waits until the queries of every round that is planned now have been answered.
-Status WaitForResults(const Client& client, Duration timeout) {
-  std::optional<uint64_t> target_round;
-  const auto find_obstacle = [&](const json& status) -> std::string {
-    if (!target_round) target_round = status.at("planned_round").get<uint64_t>();
-    const auto answered_round = status.at("answered_round").get<uint64_t>();
-    if (answered_round >= *target_round) return "";
-    return std::format("queries are answered through round {} of {}", answered_round,
-                       *target_round);
-  };
-  ARROW_RETURN_NOT_OK(WaitForStatus(client, "Waiting for results:", find_obstacle, timeout));
-  std::cout << "Queries are answered through round " << *target_round << '\n' << std::flush;
-  return Status::OK();
+  return WaitForStatus(client, label, find_obstacle, options.timeout).status();
 }
 
 }  // namespace
 
 void AddRestartOptions(CLI::App& command, RestartOptions& options) {
   AddDurationOption(command, "--timeout", options.timeout,
-                    "How long to wait for health, or for results, at each step")
+                    "How long to wait for health at each step")
       ->default_str("30m");
-  AddDurationOption(command, "--result-interval", options.result_interval,
-                    "Restarts delay results; pause this often until open queries are answered")
-      ->default_str("1m");
+  AddDurationOption(command, "--handover-timeout", options.handover_timeout,
+                    "How long a host's nodes may take to deliver their results before they stop")
+      ->default_str("10m");
+  // Scripts for releases up to 0.5.0 may pass it.
+  command.add_option("--result-interval")->group("");
 }
 
 Status RunRollingRestart(const Client& client, const std::vector<RestartStep>& steps,
                          const std::function<Status(const RestartStep&)>& restart,
                          const RestartOptions& options) {
-  Clock::time_point result_time = Clock::now();
   for (size_t index = 0; index < steps.size(); ++index) {
     const RestartStep& step = steps[index];
     const std::string title = std::format("{} ({} of {})", step.name, index + 1, steps.size());
-    Status status;
-    if (index > 0 && Clock::now() - result_time >= options.result_interval) {
-      status = WaitForResults(client, options.timeout);
-      result_time = Clock::now();
-    }
-    if (status.ok())
-      status = RunStep(client, step, "Restarting " + title, restart, options.timeout);
+    const Status status = RunStep(client, step, "Restarting " + title, restart, options);
     if (!status.ok()) {
       return status.WithMessage("the restart stopped at ", title, ": ", status.message());
     }

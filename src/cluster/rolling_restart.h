@@ -24,17 +24,18 @@ struct RestartStep {
 struct RestartOptions {
   // For each wait.
   Duration timeout = std::chrono::minutes(30);
-  // Each restart has the open queries of its nodes routed again, so under load no result completes
-  // while restarts follow each other. After this time, the next step waits for those queries.
-  Duration result_interval = std::chrono::minutes(1);
+  // A step waits at most this long for its nodes to deliver the results of their queries. The rest
+  // is computed again.
+  Duration handover_timeout = std::chrono::minutes(10);
 };
 
-// Adds --timeout and --result-interval. `options` outlives parsing.
+// Adds --timeout and --handover-timeout. `options` outlives parsing.
 void AddRestartOptions(CLI::App& command, RestartOptions& options);
 
-// Calls `restart` for one step at a time, each only while the cluster is healthy. A step ends when
-// each of its processes has restarted and serves, and the cluster is healthy again. Prints one line
-// per step. Stops at the first error, or if a wait times out.
+// Calls `restart` for one step at a time, each only while the cluster is healthy, and after the
+// handover of its nodes' queries. A step ends when each of its processes has restarted and serves,
+// and the cluster is healthy again. Prints one line per step. Stops at the first error, or if a
+// wait times out.
 Status RunRollingRestart(const Client& client, const std::vector<RestartStep>& steps,
                          const std::function<Status(const RestartStep&)>& restart,
                          const RestartOptions& options);

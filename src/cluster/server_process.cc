@@ -138,12 +138,18 @@ void ServerProcess::WarnOfExpiry(std::chrono::system_clock::time_point expiry_ti
   runtime_.Schedule(std::chrono::days(1), [this, expiry_time] { WarnOfExpiry(expiry_time); });
 }
 
-void ServerProcess::RunUntilSignal(const std::function<void()>& on_stop) {
+void ServerProcess::RunUntilSignal(const std::function<void()>& on_stop,
+                                   const std::function<Task<>()>& before_stop) {
+  const auto stop_runtime = [&]() -> Task<> {
+    if (before_stop) co_await before_stop();
+    on_stop();
+    runtime_.Stop();
+  };
+  TaskScope scope(runtime_);
   signals_.async_wait([&](std::error_code error, int signal_number) {
     if (error) return;
     spdlog::info("stopping on signal {}", signal_number);
-    on_stop();
-    runtime_.Stop();
+    scope.Spawn(stop_runtime());
   });
   runtime_.Run();
 }

@@ -11,6 +11,7 @@
 #include <asio/signal_set.hpp>
 
 #include "base/status.h"
+#include "base/task.h"
 #include "control/process.h"
 #include "io/asio_runtime.h"
 #include "net/tcp_transport.h"
@@ -63,8 +64,11 @@ class ServerProcess {
   // Returns Status::Invalid if the process has a certificate that is not valid for "host:port".
   Status CheckAdvertisedAddress(const std::string& address) const;
 
-  // Runs the event loop until SIGTERM or SIGINT. `on_stop` runs on the loop just before it ends.
-  void RunUntilSignal(const std::function<void()>& on_stop = [] {});
+  // Runs the event loop until SIGTERM or SIGINT. `on_stop` runs on the loop just before it ends,
+  // and after `before_stop` if that is set.
+  void RunUntilSignal(
+      const std::function<void()>& on_stop = [] {},
+      const std::function<Task<>()>& before_stop = {});
 
  private:
   explicit ServerProcess(ProcessOptions options);

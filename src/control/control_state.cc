@@ -80,7 +80,18 @@ const wire::Subscription* ControlState::FindSubscription(uint64_t sequence,
   return subscription == batch->subscriptions().end() ? nullptr : &*subscription;
 }
 
+const wire::MovedStream* ControlState::FindMovedStream(uint64_t stream_id) const {
+  const auto& streams = cluster.moved_streams();
+  const auto stream =
+      std::ranges::lower_bound(streams, stream_id, {}, &wire::MovedStream::stream_id);
+  return stream != streams.end() && stream->stream_id() == stream_id ? &*stream : nullptr;
+}
+
 const wire::GatewayRecord* ControlState::FindGateway(uint64_t request_id) const {
+  if (const wire::MovedStream* stream = FindMovedStream(request_id)) {
+    if (stream->has_expiry_time()) return nullptr;
+    request_id = stream->lease_id();
+  }
   const uint32_t* id = FindOrNull(gateway_ids_by_incarnation, request_id >> kRequestCounterBits);
   if (id == nullptr) return nullptr;
   const wire::GatewayRecord& gateway = gateways.at(*id);
@@ -160,9 +171,12 @@ std::vector<NodeId> ControlState::GetGroupMembers(NodeId node) const {
 
 bool ControlState::IsFenced(uint64_t request_id) const {
   const wire::GatewayRecord* gateway = FindGateway(request_id);
+  if (const wire::MovedStream* stream = FindMovedStream(request_id)) {
+    if (stream->has_expiry_time()) return false;
+    request_id = stream->lease_id();
+  }
   if (gateway == nullptr) return request_id >> kRequestCounterBits <= cluster.last_incarnation();
-  return request_id < gateway->next_request_id() &&
-         !std::ranges::binary_search(gateway->active_request_ids(), request_id);
+  return HasReleased(*gateway, request_id);
 }
 
 bool ControlState::IsSegmentLive(const wire::BatchRecord& batch,
@@ -228,6 +242,11 @@ void ControlState::UpdateBatchIndexes(uint64_t sequence) {
     sequences_by_upload.erase(batch->upload_id());
     batches.erase(sequence);
   }
+}
+
+bool HasReleased(const wire::GatewayRecord& gateway, uint64_t request_id) {
+  return request_id < gateway.next_request_id() &&
+         !std::ranges::binary_search(gateway.active_request_ids(), request_id);
 }
 
 bool HasBlockedQueries(const google::protobuf::RepeatedPtrField<wire::BlockedQueries>& blocked,

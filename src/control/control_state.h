@@ -72,7 +72,9 @@ struct ControlState {
   const wire::TableRecord* FindTable(uint32_t table_id) const;
   const wire::BatchRecord* FindBatch(uint64_t sequence) const;
   const wire::Subscription* FindSubscription(uint64_t sequence, uint64_t stream_id) const;
-  // Returns the gateway that issued `request_id`, unless it has expired or restarted.
+  const wire::MovedStream* FindMovedStream(uint64_t stream_id) const;
+  // Returns the gateway that issued `request_id`, unless it has expired or restarted. For a moved
+  // stream, returns the gateway that serves it.
   const wire::GatewayRecord* FindGateway(uint64_t request_id) const;
   std::shared_ptr<const Round> FindRound(uint64_t number) const;
 
@@ -207,6 +209,9 @@ struct ControlState {
 inline bool NeedsPass(const wire::Subscription& subscription) {
   return subscription.pending_set() != 0 || subscription.pass_set() != 0;
 }
+
+// REQUIRES: `gateway` has issued `request_id`.
+bool HasReleased(const wire::GatewayRecord& gateway, uint64_t request_id);
 
 // Returns whether `blocked` may include a query of `batch` for the stream.
 bool HasBlockedQueries(const google::protobuf::RepeatedPtrField<wire::BlockedQueries>& blocked,

@@ -9,6 +9,7 @@
 
 #include "control/copies.h"
 #include "control/fragments.h"
+#include "control/handover_transitions.h"
 #include "control/holder_set.h"
 #include "control/transitions.h"
 
@@ -197,7 +198,7 @@ void ReplaceDirectory(ControlState& state, wire::NodeRecord& record,
 }
 
 void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state,
-                     RangesToRequery& lost_answers) {
+                     wire::DeliveredRounds delivered, RangesToRequery& lost_answers) {
   wire::NodeRecord& record = state.nodes.at(node);
   const bool was_up = record.state() == wire::NODE_STATE_UP;
   record.set_state(new_state);
@@ -207,7 +208,16 @@ void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state
   // A node that returns loses no answers, so the open batches need no scan.
   if (!was_up && new_state != wire::NODE_STATE_DOWN && state.entry_version >= 3) return;
   if (!lost_answers) lost_answers.emplace();
-  if (was_up) lost_answers->Add(ranges);
+  if (!was_up) return;
+  if (IsHandingOverQueries(state, node)) {
+    delivered.set_round(
+        std::max(delivered.round(), state.cluster.query_handover().delivered_round()));
+  }
+  if (state.entry_version >= 6) {
+    lost_answers->AddNode(*state.directory, node, delivered);
+  } else {
+    lost_answers->AddRanges(ranges);
+  }
 }
 
 void EraseFencedOutcomes(ControlState& state, uint64_t incarnation) {
@@ -297,7 +307,8 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   record.set_registered_stamp(state.cluster.planned_stamp());
   record.set_was_reset(status.IsReset());
   record.set_holder_change_index(state.cluster.index());
-  ChangeNodeState(state, node, wire::NODE_STATE_JOINING, lost_answers);
+  ChangeNodeState(state, node, wire::NODE_STATE_JOINING, command.delivered(), lost_answers);
+  EndQueryHandover(state, node);
   if (!status.is_current) ReplaceDirectory(state, record, status);
   // A restarted node reads the blocks again, since a read error may pass.
   EditShards(state, FindDamagedRanges(*state.directory, node),
@@ -311,7 +322,7 @@ void SetNodeState(ControlState& state, const wire::SetNodeState& command,
   // A node leaves the down state only by registering, which discards its queries.
   if (record != nullptr && record->incarnation() == command.incarnation() &&
       record->state() != wire::NODE_STATE_DOWN && record->state() != command.state()) {
-    ChangeNodeState(state, command.node(), command.state(), lost_answers);
+    ChangeNodeState(state, command.node(), command.state(), command.delivered(), lost_answers);
   }
 }
 
@@ -330,7 +341,7 @@ Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command) {
   if (state.entry_version >= 5 && state.IsActiveAndNotDown(node) && !IsInHolderSet(*record) &&
       !state.directory->HasReplicas(node)) {
     RangesToRequery lost_answers;
-    ChangeNodeState(state, node, wire::NODE_STATE_DOWN, lost_answers);
+    ChangeNodeState(state, node, wire::NODE_STATE_DOWN, /*delivered=*/{}, lost_answers);
   }
   return Status::OK();
 }

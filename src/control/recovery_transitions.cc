@@ -41,6 +41,7 @@ void MarkProcessesDown(ControlState& state) {
 void RemoveReaders(ControlState& state) {
   for (const uint64_t sequence : std::set(state.open_sequences)) CloseResults(state, sequence);
   state.exports.clear();
+  state.cluster.clear_moved_streams();
   state.history.erase(state.history.begin(), state.history.end() - 1);
 }
 

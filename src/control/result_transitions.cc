@@ -1,6 +1,7 @@
 // Subscriptions to the results of batches.
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -14,6 +15,8 @@
 
 namespace buftree {
 namespace {
+
+constexpr int kMaxRepeatedRanges = 512;
 
 bool HasQuerySegments(const wire::BatchRecord& batch) {
   return std::ranges::any_of(batch.segments(), &wire::SegmentRecord::holds_queries);
@@ -120,6 +123,43 @@ void CompleteSubscription(ControlState& state, const wire::SubscriptionId& id) {
   PublishSubscriptionChange(state, id.sequence());
 }
 
+// `find_ranges` returns the keys to route again for an incomplete subscription, or null to skip it.
+// Subscriptions with the same pointer share the work.
+void AddPendingRanges(
+    ControlState& state,
+    const std::function<const RangeSet*(const wire::Subscription&)>& find_ranges) {
+  // The new pending set, by all that it depends on.
+  std::map<std::tuple<const RangeSet*, uint64_t, uint32_t, uint32_t, uint64_t, uint64_t, bool>,
+           uint64_t>
+      pending_sets;
+  CountWork(Work::kScannedSegments, state.subscribed_sequences.size());
+  for (const uint64_t sequence : state.subscribed_sequences) {
+    wire::BatchRecord& batch = state.batches.at(sequence);
+    if (!HasQuerySegments(batch)) continue;
+    // Nodes skip the queries of a batch whose segments they cannot read, so all are repeated.
+    const bool repeats_all = !state.CanReadQueries(batch);
+    bool is_changed = false;
+    for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
+      const RangeSet* ranges = subscription.is_complete() ? nullptr : find_ranges(subscription);
+      if (ranges == nullptr || (!repeats_all && ranges->IsEmpty())) continue;
+      const auto [pending_set, is_new] = pending_sets.try_emplace(
+          {ranges, subscription.pending_set(), batch.table_id(), batch.layout_id(),
+           state.range_pool.AddSet(FromWire(batch.avoided_ranges())),
+           state.range_pool.AddSet(FromWire(batch.urgency().queried_ranges())), repeats_all});
+      if (is_new) {
+        const RangeSet queried_ranges = GetQueriedRanges(state, batch);
+        RangeSet pending_ranges = repeats_all ? queried_ranges : queried_ranges.Intersect(*ranges);
+        pending_ranges.Add(state.range_pool.GetSet(subscription.pending_set()));
+        if (state.entry_version >= 3) pending_ranges = pending_ranges.Intersect(queried_ranges);
+        pending_set->second = state.range_pool.AddSet(std::move(pending_ranges));
+      }
+      is_changed |= subscription.pending_set() != pending_set->second;
+      subscription.set_pending_set(pending_set->second);
+    }
+    if (is_changed) state.UpdateBatchIndexes(sequence);
+  }
+}
+
 }  // namespace
 
 Status CheckOpenResults(const ControlState& state, uint64_t sequence) {
@@ -177,36 +217,26 @@ void CloseResults(ControlState& state, uint64_t sequence) {
 }
 
 void RepeatQueries(ControlState& state, const RangeSet& ranges, std::optional<uint64_t> stream_id) {
-  // The new pending set, by all that it depends on.
-  std::map<std::tuple<uint64_t, uint32_t, uint32_t, uint64_t, uint64_t, bool>, uint64_t>
-      pending_sets;
-  CountWork(Work::kScannedSegments, state.subscribed_sequences.size());
-  for (const uint64_t sequence : state.subscribed_sequences) {
-    wire::BatchRecord& batch = state.batches.at(sequence);
-    // Nodes skip the queries of a batch whose segments they cannot read, so all are repeated.
-    const bool repeats_all = !state.CanReadQueries(batch);
-    if (!HasQuerySegments(batch) || (!repeats_all && ranges.IsEmpty())) continue;
-    const uint64_t avoided_set = state.range_pool.AddSet(FromWire(batch.avoided_ranges()));
-    const uint64_t listed_set = state.range_pool.AddSet(FromWire(batch.urgency().queried_ranges()));
-    bool is_changed = false;
-    for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
-      if (subscription.is_complete() || (stream_id && subscription.stream_id() != *stream_id))
-        continue;
-      const auto [pending_set, is_new] =
-          pending_sets.try_emplace({subscription.pending_set(), batch.table_id(), batch.layout_id(),
-                                    avoided_set, listed_set, repeats_all});
-      if (is_new) {
-        const RangeSet queried_ranges = GetQueriedRanges(state, batch);
-        RangeSet pending_ranges = repeats_all ? queried_ranges : queried_ranges.Intersect(ranges);
-        pending_ranges.Add(state.range_pool.GetSet(subscription.pending_set()));
-        if (state.entry_version >= 3) pending_ranges = pending_ranges.Intersect(queried_ranges);
-        pending_set->second = state.range_pool.AddSet(std::move(pending_ranges));
+  AddPendingRanges(state, [&](const wire::Subscription& subscription) {
+    return !stream_id || subscription.stream_id() == *stream_id ? &ranges : nullptr;
+  });
+}
+
+void RepeatQueries(ControlState& state, const LostResults& lost) {
+  std::map<std::optional<uint64_t>, RangeSet> ranges_by_round;
+  AddPendingRanges(state, [&](const wire::Subscription& subscription) {
+    const std::optional<uint64_t> round = lost.FindFirstRound(subscription);
+    const auto [entry, is_new] = ranges_by_round.try_emplace(round);
+    RangeSet& ranges = entry->second;
+    if (is_new && round) {
+      ranges = lost.GetRanges(*round);
+      // Each layout's batches would have their own copy of a large set.
+      if (state.entry_version > 1 && std::ranges::distance(ranges) > kMaxRepeatedRanges) {
+        ranges = RangeSet(KeyRange());
       }
-      is_changed |= subscription.pending_set() != pending_set->second;
-      subscription.set_pending_set(pending_set->second);
     }
-    if (is_changed) state.UpdateBatchIndexes(sequence);
-  }
+    return &ranges;
+  });
 }
 
 void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command) {

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/runtime.h"
+#include "control/handover_transitions.h"
 #include "control/horizon.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
@@ -182,7 +183,7 @@ class RoundPlanner {
       item->set_stream_id(subscription.stream_id());
       item->set_range_set(subscription.pass_set());
       item->set_is_urgent(batch.has_urgency());
-      if (item->is_urgent() && subscription.first_round() == 0) {
+      if (subscription.last_round() == 0 && (item->is_urgent() || state_.entry_version >= 6)) {
         subscription.set_first_round(plan_.number());
       }
       range_pool_.AddSet(pool, subscription.pass_set());
@@ -281,6 +282,7 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   }
   RecordBackup(state, progress.backup());
   TruncateRounds(state, progress.durable_round());
+  RecordHandoverProgress(state, progress);
   CompleteSubscriptions(state, progress);
   ForgetCancelledQueries(state, progress);
   ExpireResults(state, progress.result_retention());

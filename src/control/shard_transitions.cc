@@ -5,6 +5,7 @@
 
 #include "block/entry.h"
 #include "control/copies.h"
+#include "control/handover_transitions.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -15,8 +16,11 @@ bool CanAnswer(const ControlState& state, const wire::Replica& replica) {
 }
 
 void ChooseQueryNode(const ControlState& state, wire::Shard& shard) {
-  const auto chosen = std::ranges::find_if(
-      shard.replicas(), [&](const wire::Replica& replica) { return CanAnswer(state, replica); });
+  const auto can_answer = [&](const wire::Replica& replica) { return CanAnswer(state, replica); };
+  auto chosen = std::ranges::find_if(shard.replicas(), [&](const wire::Replica& replica) {
+    return can_answer(replica) && !IsHandingOverQueries(state, replica.node());
+  });
+  if (chosen == shard.replicas().end()) chosen = std::ranges::find_if(shard.replicas(), can_answer);
   if (wire::Replica* previous =
           shard.has_query_node() ? FindReplica(shard, shard.query_node()) : nullptr;
       previous != nullptr &&

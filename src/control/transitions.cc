@@ -1,10 +1,10 @@
 #include "control/transitions.h"
 
-#include <iterator>
 #include <utility>
 
 #include "base/error_reason.h"
 #include "base/work_counters.h"
+#include "control/handover_transitions.h"
 #include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/recovery_transitions.h"
@@ -14,7 +14,6 @@ namespace buftree {
 namespace {
 
 constexpr int kMaxRememberedTerms = 1000;
-constexpr int kMaxRepeatedRanges = 512;
 
 void StartTerm(ControlState& state, const wire::StartTerm& command) {
   wire::ClusterRecord& cluster = state.cluster;
@@ -78,6 +77,12 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
       return MakeOutcome(AbortBatch(state, request.abort_batch()));
     case Request::kSubscribe:
       return MakeOutcome(Subscribe(state, request.subscribe()));
+    case Request::kHandOverQueries:
+      return MakeOutcome(HandOverQueries(state, request.hand_over_queries()));
+    case Request::kDetachStream:
+      return MakeOutcome(DetachStream(state, request.detach_stream()));
+    case Request::kAttachStream:
+      return MakeOutcome(AttachStream(state, request.attach_stream()));
     case Request::kExcludeRanges:
       ExcludeRanges(state, request.exclude_ranges());
       break;
@@ -207,10 +212,7 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
 
 void RequeryRanges(ControlState& state, RangesToRequery& lost_answers) {
   if (!lost_answers) return;
-  // Each layout's batches would have their own copy of a large set.
-  const bool repeats_all =
-      state.entry_version > 1 && std::ranges::distance(*lost_answers) > kMaxRepeatedRanges;
-  RepeatQueries(state, repeats_all ? RangeSet(KeyRange()) : *lost_answers);
+  RepeatQueries(state, *lost_answers);
   lost_answers.reset();
 }
 

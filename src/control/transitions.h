@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "control/commands.pb.h"
 #include "control/control_state.h"
+#include "control/lost_results.h"
 #include "control/session_transitions.h"
 
 // The rules of the control log, as deterministic functions without I/O. Every coordinator applies
@@ -28,8 +29,8 @@ Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_v
 
 // membership_transitions.cc
 
-// The argument of a call to RepeatQueries that is due because nodes have changed their state.
-using RangesToRequery = std::optional<RangeSet>;
+// Set if a call to RepeatQueries is due because nodes have changed their state.
+using RangesToRequery = std::optional<LostResults>;
 
 Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
                     RangesToRequery& lost_answers);
@@ -130,6 +131,8 @@ wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command,
 // have been lost.
 void RepeatQueries(ControlState& state, const RangeSet& ranges,
                    std::optional<uint64_t> stream_id = std::nullopt);
+// The same for only the subscriptions and keys that `lost` includes.
+void RepeatQueries(ControlState& state, const LostResults& lost);
 void ReportLostQueries(ControlState& state, const wire::ReportLostQueries& command);
 void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command);
 void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress);

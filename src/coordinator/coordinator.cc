@@ -203,6 +203,14 @@ class CoordinatorProcess final : public Coordinator {
   Task<Reply<wire::Propose>> ServePropose(Message<wire::Propose> request) {
     BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
     Message<wire::Propose::Response> response;
+    if (request.body.command().has_register_node()) {
+      wire::RegisterNode& registration = *request.body.mutable_command()->mutable_register_node();
+      const NodeId node = registration.process().id();
+      if (state_.IsUp(node) &&
+          state_.nodes.at(node).incarnation() == registration.previous_incarnation()) {
+        *registration.mutable_delivered() = monitor_.GetDeliveredRounds(node);
+      }
+    }
     BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
                       co_await sequencer_.Propose(std::move(request.body), request.caller));
     response.body.set_index(state_.cluster.index());

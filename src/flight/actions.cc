@@ -203,6 +203,15 @@ Reply SetNodeMode(ServerContext& context, const Caller&, const JsonRequest& requ
       &Gateway::SetNodeMode, static_cast<uint32_t>(node), modes.at(mode), revision));
 }
 
+Reply HandOverQueries(ServerContext& context, const Caller&, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const auto nodes, request.GetIntegers("nodes"));
+  for (const uint64_t node : nodes) {
+    if (!std::in_range<uint32_t>(node)) co_return Status::Invalid("node ", node, " does not exist");
+  }
+  co_return MakeEmptyReply(co_await context.CallGateway(
+      &Gateway::HandOverQueries, std::vector<uint32_t>(nodes.begin(), nodes.end())));
+}
+
 enum class Access { kReadWrite, kReadOnly };
 
 struct Action {
@@ -230,6 +239,7 @@ const std::map<std::string, Action>& GetActions() {
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},
       {"check_lineage", {CheckLineage, {"table", "sequence", "lineage"}, Access::kReadOnly}},
       {"set_node_mode", {SetNodeMode, {"node", "mode", "revision"}}},
+      {"hand_over_queries", {HandOverQueries, {"nodes"}}},
       {"status", {GetStatus, {}, Access::kReadOnly}}};
   return actions;
 }

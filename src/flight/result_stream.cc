@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMessagePackedBytes = kMiB;
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
+constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(20);
 
 size_t CountBytes(const std::vector<Bytes>& buffers) {
   size_t byte_count = 0;
@@ -27,12 +28,13 @@ bool EndsBatches(const ResultEvents& events) {
 
 class ResultStream {
  public:
-  ResultStream(ServerContext& context, GrpcCall& call, uint64_t owner, uint64_t stream_id,
+  ResultStream(ServerContext& context, GrpcCall& call, uint64_t owner, ResumableStream stream,
                std::shared_ptr<const OutputSchema> output)
       : context_(context),
         call_(call),
         owner_(owner),
-        stream_id_(stream_id),
+        stream_id_(stream.id),
+        is_resumed_(stream.is_resumed),
         encoder_(std::move(output)) {}
 
   Task<Status> Serve(std::vector<uint64_t> sequences, bool is_following,
@@ -45,13 +47,16 @@ class ResultStream {
     BUFTREE_CO_ASSIGN(auto schema_message, SerializeSchema(*encoder_.GetEmptyResult().schema()));
     BUFTREE_CO_RETURN_NOT_OK(co_await call_.WriteMessage(std::move(schema_message)));
     Json first_metadata = {{"stream", std::to_string(stream_id_)}};
+    if (is_resumed_) first_metadata["resumed"] = true;
     BUFTREE_CO_RETURN_NOT_OK(co_await SendEmptyMessage(first_metadata));
 
     for (bool has_subscribed = false;
          is_following || !has_subscribed || encoder_.HasOpenBatches();) {
       BUFTREE_CO_ASSIGN(ResultEvents events, co_await ReadEvents(kHeartbeatInterval));
       has_subscribed = has_subscribed || !events.subscribed.empty();
+      const std::optional<StreamHandover> handover = std::exchange(events.handover, {});
       BUFTREE_CO_RETURN_NOT_OK(co_await SendEvents(std::move(events)));
+      if (handover) co_return co_await SendHandover(*handover);
     }
     co_return Status::OK();
   }
@@ -75,6 +80,16 @@ class ResultStream {
     events = {};
     if (needs_message) co_return co_await SendEmptyMessage(metadata);
     co_return Status::OK();
+  }
+
+  // Returns once the client has cancelled the call, which shows that it has read the handover.
+  Task<Status> SendHandover(const StreamHandover& handover) {
+    Json metadata = {{"resume_token", std::to_string(handover.token)},
+                     {"resume_sequences", handover.sequences}};
+    for (;; metadata = nullptr) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await SendEmptyMessage(metadata));
+      co_await Sleep(context_.runtime, kHandoverPollInterval);
+    }
   }
 
   // Encodes all rows before it waits for the client, and leaves null elements in events.rows.
@@ -114,6 +129,7 @@ class ResultStream {
   GrpcCall& call_;
   const uint64_t owner_;
   const uint64_t stream_id_;
+  const bool is_resumed_;
   ResultEncoder encoder_;
 };
 
@@ -126,13 +142,38 @@ Task<Result<TableInfo>> FindTable(ServerContext& context, const JsonRequest& tic
   co_return co_await context.CallGateway(&Gateway::GetTable, name);
 }
 
+Task<Result<ResumableStream>> OpenStream(ServerContext& context, uint32_t table_id, uint64_t owner,
+                                         bool is_resumable,
+                                         std::optional<StreamHandover> handover) {
+  if (is_resumable) {
+    co_return co_await context.CallGateway(&Gateway::OpenResumableStream, table_id, owner,
+                                           std::move(handover));
+  }
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id,
+                    co_await context.CallGateway(&Gateway::OpenResultStream, table_id, owner));
+  co_return ResumableStream{stream_id};
+}
+
+Result<std::optional<StreamHandover>> ParseHandover(const JsonRequest& ticket, bool is_resumable) {
+  if (!ticket.Has("resume_token") && !ticket.Has("resume_sequences")) return std::nullopt;
+  if (!is_resumable) return Status::Invalid(R"("resume_token" requires "resumable")");
+  StreamHandover handover;
+  ARROW_ASSIGN_OR_RAISE(handover.token, ticket.GetId("resume_token"));
+  ARROW_ASSIGN_OR_RAISE(handover.sequences, ticket.GetIntegers("resume_sequences"));
+  return handover;
+}
+
 }  // namespace
 
 Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner,
                           JsonRequest ticket, Budget::Reservation memory) {
   BUFTREE_CO_RETURN_NOT_OK(
-      ticket.CheckFields({"type", "sequences", "table", "table_id", "follow", "columns"}));
+      ticket.CheckFields({"type", "sequences", "table", "table_id", "follow", "columns",
+                          "resumable", "resume_token", "resume_sequences"}));
   BUFTREE_CO_ASSIGN(const bool is_following, ticket.GetBool("follow", false));
+  BUFTREE_CO_ASSIGN(const bool is_resumable, ticket.GetBool("resumable", false));
+  if (is_resumable && !is_following) co_return Status::Invalid(R"("resumable" requires "follow")");
+  BUFTREE_CO_ASSIGN(auto handover, ParseHandover(ticket, is_resumable));
   std::vector<uint64_t> sequences;
   if (!is_following || ticket.Has("sequences")) {
     BUFTREE_CO_ASSIGN(sequences, ticket.GetIntegers("sequences"));
@@ -146,10 +187,12 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
   BUFTREE_CO_ASSIGN(auto output,
                     context.schemas.GetOutputSchema(owner, std::move(table.schema), names));
   names.reset();
-  BUFTREE_CO_ASSIGN(const uint64_t stream_id,
-                    co_await context.CallGateway(&Gateway::OpenResultStream, table.id, owner));
+  BUFTREE_CO_ASSIGN(
+      const ResumableStream opened,
+      co_await OpenStream(context, table.id, owner, is_resumable, std::move(handover)));
+  const uint64_t stream_id = opened.id;
   context.stream_owners[stream_id] = owner;
-  ResultStream stream(context, call, owner, stream_id, std::move(output));
+  ResultStream stream(context, call, owner, opened, std::move(output));
   const Status status =
       co_await stream.Serve(std::move(sequences), is_following, std::move(memory));
   context.stream_owners.erase(stream_id);

@@ -133,6 +133,13 @@ class GatewayProcess final : public Gateway {
     return router_.OpenStream(table_id, owner);
   }
 
+  Task<Result<ResumableStream>> OpenResumableStream(
+      uint32_t table_id, uint64_t owner, std::optional<StreamHandover> handover) override {
+    return router_.OpenResumableStream(table_id, owner, std::move(handover));
+  }
+
+  Task<> HandOverStreams() override { return router_.HandOverStreams(); }
+
   Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) override {
     return router_.Subscribe(stream_id, std::move(sequences));
   }
@@ -211,6 +218,12 @@ class GatewayProcess final : public Gateway {
     request.mutable_set_node_mode()->set_node(node);
     request.mutable_set_node_mode()->set_mode(static_cast<wire::NodeMode>(mode));
     co_return (co_await ExecuteAtRevision(std::move(request), revision)).status();
+  }
+
+  Task<Status> HandOverQueries(std::vector<uint32_t> nodes) override {
+    wire::ClientRequest request;
+    request.mutable_hand_over_queries()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    return Execute(std::move(request));
   }
 
   Task<Result<std::map<uint64_t, uint64_t>>> GetOwners(OwnedKind kind,

@@ -89,6 +89,20 @@ struct BatchStamps {
   uint64_t operation_count = 0;
 };
 
+// Lets another gateway continue a result stream. Valid only for a reader that has kept every row
+// that the stream has returned for `sequences`.
+struct StreamHandover {
+  uint64_t token = 0;
+  // The batches that are subscribed and not complete.
+  std::vector<uint64_t> sequences;
+};
+
+struct ResumableStream {
+  uint64_t id = 0;
+  // The sequences of the handover are subscribed, and only their remaining rows follow.
+  bool is_resumed = false;
+};
+
 // Handle the fields in order.
 struct ResultEvents {
   // Each subscription is announced here before its first row.
@@ -100,6 +114,8 @@ struct ResultEvents {
   std::vector<uint64_t> completed_sequences;
   // These batches were confirmed or expired before their results were complete.
   std::vector<uint64_t> expired_sequences;
+  // Ends the stream.
+  std::optional<StreamHandover> handover;
 };
 
 struct ExportInfo {
@@ -188,6 +204,13 @@ class Gateway {
 
   // Every stream ends with CloseResultStream.
   virtual Task<Result<uint64_t>> OpenResultStream(uint32_t table_id, uint64_t owner) = 0;
+  // Opens a stream that HandOverStreams applies to. It continues `handover` if that is still
+  // possible, and is otherwise a new one without subscriptions.
+  virtual Task<Result<ResumableStream>> OpenResumableStream(
+      uint32_t table_id, uint64_t owner, std::optional<StreamHandover> handover) = 0;
+  // Prepares the end of the process: ends each resumable stream with a handover, and refuses new
+  // ones. Returns once they are closed, or after a few seconds.
+  virtual Task<> HandOverStreams() = 0;
   // Has the results of `sequences` computed and sent to the stream. All or nothing.
   virtual Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) = 0;
   // Returns as soon as there is an event other than rows, or enough rows for a message, and at the
@@ -230,6 +253,10 @@ class Gateway {
   // node is down and has no replicas.
   virtual Task<Status> SetNodeMode(uint32_t node, NodeMode mode,
                                    std::optional<uint64_t> revision) = 0;
+
+  // Sends the new queries of `nodes` to other replicas, until they restart, the next call, or the
+  // end of kHandoverLifetime.
+  virtual Task<Status> HandOverQueries(std::vector<uint32_t> nodes) = 0;
 
   // Returns the owner of each of `ids` that is open now: of unconfirmed results by sequence
   // number, or of exports by id.

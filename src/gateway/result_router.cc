@@ -19,6 +19,8 @@ constexpr Duration kQueueTimeout = std::chrono::milliseconds(250);
 // Without a control entry for this long, a gateway with streams checks that it is not cut off.
 constexpr Duration kLinkCheckInterval = std::chrono::seconds(3);
 constexpr Duration kNodeCheckInterval = std::chrono::seconds(1);
+// Covers the takeover from a coordinator that stops together with this gateway.
+constexpr Duration kHandoverTimeout = std::chrono::seconds(4);
 
 Status MakeCutOffError() {
   return AttachReason(ErrorReason::kGatewayCutOff,
@@ -63,9 +65,82 @@ bool ResultRouter::IsPartitioned() const {
 Task<Result<uint64_t>> ResultRouter::OpenStream(uint32_t table_id, uint64_t owner) {
   if (IsPartitioned()) co_return MakeCutOffError();
   BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await link_.AllocateId());
-  streams_[stream_id] = std::make_shared<Stream>(table_id, owner);
-  ++stream_counts_[owner];
+  AddStream(stream_id, {.table_id = table_id, .owner = owner, .lease_id = stream_id});
   co_return stream_id;
+}
+
+ResultRouter::Stream& ResultRouter::AddStream(uint64_t stream_id, Stream stream) {
+  ++stream_counts_[stream.owner];
+  return *(streams_[stream_id] = std::make_shared<Stream>(std::move(stream)));
+}
+
+Task<Result<ResumableStream>> ResultRouter::OpenResumableStream(
+    uint32_t table_id, uint64_t owner, std::optional<StreamHandover> handover) {
+  if (is_stopping_) co_return MakeRefusal("the gateway is stopping");
+  if (IsPartitioned()) co_return MakeCutOffError();
+  BUFTREE_CO_ASSIGN(const uint64_t lease_id, co_await link_.AllocateId());
+  Result<std::optional<uint64_t>> resumed_id = std::nullopt;
+  if (handover) {
+    wire::AttachStream command;
+    command.set_previous_lease_id(handover->token);
+    command.set_lease_id(lease_id);
+    command.set_table_id(table_id);
+    command.set_owner(owner);
+    resumed_id = co_await AttachStream(std::move(command));
+  }
+  if (!resumed_id.ok()) {
+    link_.ReleaseId(lease_id);
+    co_return resumed_id.status();
+  }
+  const ResumableStream result{resumed_id->value_or(lease_id), resumed_id->has_value()};
+  Stream& stream =
+      AddStream(result.id,
+                {.table_id = table_id, .owner = owner, .lease_id = lease_id, .is_resumable = true});
+  if (!handover || !result.is_resumed) co_return result;
+  // CollectCompletions reports those without a subscription as expired.
+  stream.open_sequences.insert_range(handover->sequences);
+  for (const uint64_t sequence : stream.open_sequences) {
+    if (link_.state().FindSubscription(sequence, result.id) == nullptr) continue;
+    const wire::BatchRecord& batch = *link_.state().FindBatch(sequence);
+    stream.events.subscribed.push_back({sequence, batch.first_stamp(), batch.operation_count()});
+  }
+  co_return result;
+}
+
+Task<Result<std::optional<uint64_t>>> ResultRouter::AttachStream(wire::AttachStream command) {
+  wire::ClientRequest request;
+  *request.mutable_attach_stream() = command;
+  const Status status = (co_await link_.Execute(std::move(request))).status();
+  if (status.IsInvalid()) co_return std::nullopt;
+  BUFTREE_CO_RETURN_NOT_OK(status);
+  const auto& streams = link_.state().cluster.moved_streams();
+  const auto stream = std::ranges::find(streams, command.lease_id(), &wire::MovedStream::lease_id);
+  co_return stream != streams.end() ? std::optional(stream->stream_id()) : std::nullopt;
+}
+
+Task<> ResultRouter::HandOverStreams() {
+  is_stopping_ = true;
+  std::vector<std::shared_ptr<Stream>> streams;
+  for (const auto& [stream_id, stream] : streams_) {
+    if (!stream->is_resumable || stream->open_sequences.empty()) continue;
+    stream->attachment = Attachment::kDetaching;
+    scope_.Spawn(DetachStream(stream_id, streams.emplace_back(stream)));
+  }
+  changed_.NotifyAll();
+  co_await changed_.WaitUntil([&] { return std::ranges::all_of(streams, &Stream::is_closed); },
+                              kHandoverTimeout);
+}
+
+Task<> ResultRouter::DetachStream(uint64_t stream_id, std::shared_ptr<Stream> stream) {
+  wire::ClientRequest request;
+  wire::MovedStream& command = *request.mutable_detach_stream();
+  command.set_stream_id(stream_id);
+  command.set_lease_id(stream->lease_id);
+  command.set_table_id(stream->table_id);
+  command.set_owner(stream->owner);
+  stream->link_error = (co_await link_.Execute(std::move(request))).status();
+  stream->attachment = Attachment::kDetached;
+  changed_.NotifyAll();
 }
 
 Result<std::shared_ptr<ResultRouter::Stream>> ResultRouter::FindStream(uint64_t stream_id) const {
@@ -82,6 +157,9 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
   }
   BUFTREE_CO_ASSIGN(const ControlState open, co_await link_.FetchOpenBatches(sequences));
   BUFTREE_CO_ASSIGN(const auto stream, FindStream(stream_id));
+  // The handover omits these batches, so the client subscribes to them again. A refusal could make
+  // it end the stream before it has read the handover.
+  if (stream->attachment != Attachment::kAttached) co_return Status::OK();
   if (stream->events.subscribed.size() * sizeof(BatchStamps) > GetStreamShare(*stream)) {
     co_return MakeRefusal(
         "result stream ", stream_id, " has ", stream->events.subscribed.size(),
@@ -111,6 +189,8 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
 
 void ResultRouter::CollectCompletions(uint64_t stream_id, Stream& stream) {
   const ControlState& state = link_.state();
+  // The batches of a detached stream leave the view.
+  if (stream.attachment != Attachment::kAttached) return;
   const uint64_t revision = state.cluster.subscription_revision();
   if (std::exchange(stream.checked_revision, revision) == revision) return;
   std::erase_if(stream.open_sequences, [&](uint64_t sequence) {
@@ -153,13 +233,17 @@ Task<Result<ResultEvents>> ResultRouter::ReadResults(uint64_t stream_id, Duratio
   co_await changed_.WaitUntil(
       [&] {
         CollectCompletions(stream_id, *stream);
-        return HasBatchEvents(stream->events) || IsHalfFull(*stream) || stream->is_closed;
+        return HasBatchEvents(stream->events) || IsHalfFull(*stream) || stream->is_closed ||
+               stream->attachment == Attachment::kDetached;
       },
       timeout);
   stream->has_reader = false;
   BUFTREE_CO_RETURN_NOT_OK(stream->link_error);
   // Nodes drop the rows of a fenced stream.
   BUFTREE_CO_RETURN_NOT_OK(FindStream(stream_id).status());
+  if (stream->attachment == Attachment::kDetached) {
+    stream->events.handover = {stream->lease_id, {std::from_range, stream->open_sequences}};
+  }
   stream->queued_bytes = stream->urgent_bytes = 0;
   changed_.NotifyAll();
   co_return std::exchange(stream->events, {});
@@ -170,16 +254,18 @@ void ResultRouter::CloseStream(uint64_t stream_id) {
     Stream& stream = *entry.mapped();
     stream.is_closed = true;
     if (--stream_counts_.at(stream.owner) == 0) stream_counts_.erase(stream.owner);
+    link_.ReleaseId(stream.lease_id);
   }
-  link_.ReleaseId(stream_id);
   changed_.NotifyAll();
 }
 
 Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compressed) {
   const auto entry = streams_.find(rows.stream_id);
   if (entry == streams_.end()) {
-    co_return link_.HasIssued(rows.stream_id) ? wire::DeliverResults::OUTCOME_ACCEPTED
-                                              : wire::DeliverResults::OUTCOME_UNREACHABLE;
+    // The rows of a closed stream are dropped, unless another gateway may continue it.
+    co_return link_.HasIssued(rows.stream_id) && !is_stopping_
+        ? wire::DeliverResults::OUTCOME_ACCEPTED
+        : wire::DeliverResults::OUTCOME_UNREACHABLE;
   }
   const std::shared_ptr<Stream> stream = entry->second;
   const size_t byte_count = rows.CountBytes();
@@ -207,6 +293,7 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
     waiting_bytes -= byte_count;
     if (!is_admitted) co_return wire::DeliverResults::OUTCOME_FULL;
   }
+  if (stream->attachment != Attachment::kAttached) co_return wire::DeliverResults::OUTCOME_FULL;
   for (Bytes& payload : rows.payloads) {
     Result<Bytes> packed = DecodePayload(std::move(payload), is_compressed);
     if (!packed.ok()) co_return wire::DeliverResults::OUTCOME_UNREACHABLE;

@@ -26,6 +26,9 @@ class ResultRouter {
   ResultRouter(Rpc& rpc, ClusterLink& link);
 
   Task<Result<uint64_t>> OpenStream(uint32_t table_id, uint64_t owner);
+  Task<Result<ResumableStream>> OpenResumableStream(uint32_t table_id, uint64_t owner,
+                                                    std::optional<StreamHandover> handover);
+  Task<> HandOverStreams();
   Task<Status> Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences);
   Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout);
   void CloseStream(uint64_t stream_id);
@@ -33,9 +36,16 @@ class ResultRouter {
  private:
   using ByteCounter = std::shared_ptr<std::atomic<size_t>>;
 
+  // After kAttached, a stream takes no more rows, subscriptions or completions.
+  enum class Attachment : uint8_t { kAttached, kDetaching, kDetached };
+
   struct Stream {
     uint32_t table_id = 0;
     uint64_t owner = 0;
+    // The active request id that keeps the stream open: its own id, unless it has been resumed.
+    uint64_t lease_id = 0;
+    bool is_resumable = false;
+    Attachment attachment = Attachment::kAttached;
     ResultEvents events;
     size_t queued_bytes = 0;
     // The part of `queued_bytes` that is urgent rows.
@@ -53,6 +63,11 @@ class ResultRouter {
 
   // Returns whether EndStreamsWithoutNodes has ended the streams, and no link has worked since.
   bool IsPartitioned() const;
+  Stream& AddStream(uint64_t stream_id, Stream stream);
+  // Returns the id of the stream that now has `command.lease_id()`, if the control log attaches
+  // one.
+  Task<Result<std::optional<uint64_t>>> AttachStream(wire::AttachStream command);
+  Task<> DetachStream(uint64_t stream_id, std::shared_ptr<Stream> stream);
   Result<std::shared_ptr<Stream>> FindStream(uint64_t stream_id) const;
   // The owners that have streams divide the capacity equally, and so do the streams of one owner.
   size_t GetOwnerShare() const;
@@ -79,6 +94,7 @@ class ResultRouter {
   // reader releases them. By owner and by `has_reader` at their arrival, so that the queues of
   // paused clients block no other stream.
   std::map<std::pair<uint64_t, bool>, ByteCounter> oversized_bytes_;
+  bool is_stopping_ = false;
   Time last_delivery_time_ = Time::min();
   // When EndStreamsWithoutNodes last ended the streams.
   Time cut_off_time_ = Time::min();

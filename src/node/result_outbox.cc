@@ -295,7 +295,7 @@ void ResultOutbox::ReleaseChunks(Stream& stream, size_t chunk_count) {
 
 Task<bool> ResultOutbox::SendPayloads(QueueId id, std::vector<Bytes> payloads,
                                       size_t& failure_count) {
-  if (state_.IsFenced(id.stream_id)) co_return false;
+  if (state_.IsFenced(id.stream_id) || state_.FindGateway(id.stream_id) == nullptr) co_return false;
   StreamRows rows{.stream_id = id.stream_id, .is_urgent = id.is_urgent};
   rows.payloads = std::move(payloads);
   const DeliveryOutcome outcome =

@@ -20,7 +20,7 @@ class ResultRelay {
 
   // Makes one attempt to deliver this node's `rows`. The route depends on `failure_count`, the
   // number of earlier attempts that did not reach the gateway.
-  // REQUIRES: the stream is not fenced.
+  // REQUIRES: a gateway serves the stream.
   Task<DeliveryOutcome> DeliverRows(StreamRows rows, size_t failure_count, bool is_filling);
 
   // Sends this node's rows that are waiting for others to share their call.

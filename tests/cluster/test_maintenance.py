@@ -22,9 +22,8 @@ def test_rolling_restart_under_load(private_cluster: LocalCluster) -> None:
         output = cluster.restart("--result-interval=0")
         assert client.get_status()["sequence"] > first_sequence
     lines = output.splitlines()
-    assert lines[::2] == [f"Restarted host{index} ({index + 1} of 4)" for index in range(4)]
-    answered_rounds = [int(line.rpartition("through round ")[2]) for line in lines[1::2]]
-    assert 0 < answered_rounds[0] <= answered_rounds[1] <= answered_rounds[2]
+    assert lines == [f"Restarted host{index} ({index + 1} of 4)" for index in range(4)]
+    assert {process["handover"] for process in cluster.get_processes("node")} == {"none"}
     assert not old_pids & _get_pids(cluster)
 
 

@@ -13,8 +13,12 @@ class _StatusGateway(flight.FlightServerBase):
     def __init__(self, get_status: Callable[[], dict]) -> None:
         super().__init__("grpc://127.0.0.1:0")
         self._get_status = get_status
+        self.handover_nodes: list[int] = []
 
     def do_action(self, context, action):
+        if action.type == "hand_over_queries":
+            self.handover_nodes += json.loads(action.body.to_pybytes())["nodes"]
+            return [b"{}"]
         return [json.dumps(self._get_status()).encode()]
 
 
@@ -48,11 +52,14 @@ def test_processes_may_return_with_their_old_pids(cluster: LocalCluster, tmp_pat
         step_count = len(list(tmp_path.glob("restarted-*")))
         for process in status["processes"]:
             process["counters"]["start_time_milliseconds"] = step_count
+            if process["role"] == "node" and process["id"] in gateway.handover_nodes:
+                process["handover"] = "complete"
         return status
 
     with _StatusGateway(get_status) as gateway:
         _restart_deployment(tmp_path, gateway, exit_code=0)
     assert len(list(tmp_path.glob("restarted-*"))) == 3
+    assert gateway.handover_nodes == [0, 1]
 
 
 def test_cluster_of_an_incompatible_version_is_not_restarted(tmp_path: Path) -> None:

@@ -188,6 +188,15 @@ class FakeGateway final : public Gateway {
     co_return 0;
   }
 
+  Task<Result<ResumableStream>> OpenResumableStream(uint32_t table_id, uint64_t owner,
+                                                    std::optional<StreamHandover>) override {
+    BUFTREE_CO_ASSIGN(const uint64_t id, co_await OpenResultStream(table_id, owner));
+    co_return ResumableStream{id};
+  }
+
+  Task<> HandOverStreams() override { co_return; }
+  Task<Status> HandOverQueries(std::vector<uint32_t>) override { co_return Status::OK(); }
+
   Task<Status> SetNodeMode(uint32_t, NodeMode, std::optional<uint64_t>) override {
     co_return Status::OK();
   }

@@ -58,6 +58,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
 void FaultInjector::EnableDrains() {
   const size_t count = enabled_faults_.size() / 2 + 1;
   enabled_faults_.insert(enabled_faults_.end(), count, {"drain", &FaultInjector::DrainNode});
+  enabled_faults_.insert(enabled_faults_.end(), count / 2,
+                         {"gateway restarts", &FaultInjector::RestartGateways});
+  enabled_faults_.push_back({"query handover", &FaultInjector::RestartNodeAfterHandover});
 }
 
 Task<> FaultInjector::Run(Duration duration) {
@@ -141,6 +144,26 @@ Task<> FaultInjector::KillProcess() {
   cluster_.KillProcess(process);
   co_await Wait();
   Restart({&process});
+}
+
+// Several in a row, so that some streams move more than once.
+Task<> FaultInjector::RestartGateways() {
+  for (uint64_t count = random_.GenerateBetween(1, 4); count > 0; --count) {
+    Process& gateway = cluster_.PickProcess(Role::kGateway);
+    co_await cluster_.StopGateway(gateway);
+    co_await Sleep(cluster_.runtime(), random_.GenerateDuration({}, milliseconds(500)));
+    Restart({&gateway});
+  }
+}
+
+// The node stops whether or not its handover is complete.
+Task<> FaultInjector::RestartNodeAfterHandover() {
+  Process& node = cluster_.PickProcess(Role::kNode);
+  std::ignore = co_await cluster_.HandOverQueries(std::vector(1, node.id));
+  co_await Wait();
+  cluster_.KillProcess(node);
+  co_await Wait();
+  Restart({&node});
 }
 
 Task<> FaultInjector::InterruptWrite() {

@@ -71,6 +71,8 @@ class FaultInjector {
   Task<> FailReads();
   Task<> FailAllReads();
   Task<> DestroyHost();
+  Task<> RestartGateways();
+  Task<> RestartNodeAfterHandover();
   Task<> DrainNode();
   Task<bool> WaitUntilDrained(uint32_t node_id);
 

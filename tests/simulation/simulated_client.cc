@@ -218,16 +218,27 @@ void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequenc
   }
 }
 
+struct SimulatedClient::ResultRead {
+  std::set<uint64_t> incomplete_sequences;
+  Duration interval{};
+  std::map<uint64_t, ResultCollector> collectors;
+  std::optional<StreamHandover> handover;
+};
+
 Task<> SimulatedClient::FetchResults(Duration read_interval) {
-  const std::vector sequences(outstanding_sequences_.begin(), outstanding_sequences_.end());
-  if (!sequences.empty()) {
+  const auto read = std::make_shared<ResultRead>(outstanding_sequences_, read_interval);
+  for (bool is_due = HasOutstandingResults(); is_due;) {
     SimulatedCluster::Process& process = cluster_.PickProcess(Role::kGateway);
-    std::ignore = co_await cluster_.CallGateway<bool>(
+    const uint64_t start_count = process.start_count;
+    const Result<bool> outcome = co_await cluster_.CallGateway<bool>(
         process,
-        [this, &process, sequences, read_interval](Gateway& gateway) {
-          return ReadResults(gateway, *process.runtime, sequences, read_interval);
+        [this, &process, read](Gateway& gateway) {
+          return ReadResults(gateway, *process.runtime, read);
         },
         seconds(60));
+    // A call that has timed out may still be running.
+    is_due = read->handover && (outcome.ok() || IsRefusal(outcome.status()) ||
+                                !process.IsRunning() || process.start_count != start_count);
   }
   co_await ConfirmResults();
 }
@@ -253,23 +264,30 @@ Task<> SimulatedClient::ConfirmResults() {
 }
 
 Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runtime,
-                                                std::vector<uint64_t> sequences,
-                                                Duration read_interval) {
+                                                std::shared_ptr<ResultRead> read) {
   BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetTable(table_name_));
-  BUFTREE_CO_ASSIGN(const uint64_t stream_id,
-                    co_await gateway.OpenResultStream(table.id, /*owner=*/0));
+  BUFTREE_CO_ASSIGN(const ResumableStream stream,
+                    co_await gateway.OpenResumableStream(table.id, /*owner=*/0, read->handover));
+  const uint64_t stream_id = stream.id;
+  auto& collectors = read->collectors;
+  std::vector sequences(std::from_range, read->incomplete_sequences);
+  if (const auto handover = std::exchange(read->handover, {}); handover && stream.is_resumed) {
+    for (const uint64_t sequence : handover->sequences) std::erase(sequences, sequence);
+  } else {
+    collectors.clear();
+  }
   const Status status = co_await gateway.SubscribeToResults(stream_id, sequences);
   if (status.IsInvalid() && std::ranges::includes(outstanding_sequences_, sequences)) {
     history_.violations.push_back(session_ + ": " + status.message());
   }
-  std::map<uint64_t, ResultCollector> collectors;
-  for (size_t remaining_count = sequences.size(); status.ok() && remaining_count > 0;) {
+  while (status.ok() && !read->incomplete_sequences.empty() && !read->handover) {
     const auto events = co_await gateway.ReadResults(stream_id, seconds(1));
     if (!events.ok()) break;
     for (const BatchStamps& stamps : events->subscribed)
       collectors.emplace(stamps.sequence, stamps);
     for (const Bytes& rows : events->rows) {
       for (const Entry row : EntryRange(ViewBytes(rows))) {
+        ++received_row_count_;
         for (auto& [sequence, collector] : collectors) {
           if (collector.AddRow(row) || !outstanding_sequences_.contains(sequence)) continue;
           history_.violations.push_back(std::format("sequence {} has conflicting rows", sequence));
@@ -279,10 +297,14 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runti
     for (const uint64_t sequence : events->completed_sequences) {
       history_.results.emplace(sequence, collectors.extract(sequence).mapped().GetResult());
       if (outstanding_sequences_.erase(sequence) == 1) unconfirmed_sequences_.insert(sequence);
+      read->incomplete_sequences.erase(sequence);
     }
-    remaining_count -= events->completed_sequences.size() + events->expired_sequences.size();
-    if (remaining_count > 0 && read_interval > Duration::zero())
-      co_await Sleep(runtime, read_interval);
+    for (const uint64_t sequence : events->expired_sequences) {
+      read->incomplete_sequences.erase(sequence);
+    }
+    read->handover = events->handover;
+    if (!read->incomplete_sequences.empty() && !read->handover && read->interval > Duration::zero())
+      co_await Sleep(runtime, read->interval);
   }
   co_await gateway.CloseResultStream(stream_id);
   co_return true;

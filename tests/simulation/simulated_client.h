@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -39,25 +40,29 @@ class SimulatedClient {
   // Keeps each later upload open for this long after its last segment is stored.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
 
-  // Makes one attempt to fetch and confirm the results that are outstanding.
-  // Pauses for `read_interval` after each read of the stream.
+  // Makes one attempt to fetch and confirm the results that are outstanding, which follows
+  // handovers. Pauses for `read_interval` after each read of the stream.
   Task<> FetchResults(Duration read_interval = {});
   // Gives up one of the outstanding results, which a stream may be reading.
   Task<> CancelResult();
   uint64_t last_sequence() const { return last_sequence_; }
+  // Includes repeated rows.
+  uint64_t received_row_count() const { return received_row_count_; }
   bool HasOutstandingResults() const { return !outstanding_sequences_.empty(); }
 
   // Exports the table as of `sequence`, by default the latest, changing gateways on every chunk.
   Task<Status> ExportTable(std::optional<uint64_t> sequence = std::nullopt);
 
  private:
+  struct ResultRead;
+
   TableIdentity GetTableIdentity() const {
     return {table_name_, history_.drop_counts[table_name_]};
   }
   Task<> SubmitBatch(const Batch& batch, BatchId id, Result<uint64_t>& sequence);
   void RecordAcknowledgement(const Batch& batch, uint64_t sequence, uint64_t earlier_sequence);
   Task<Result<bool>> ReadResults(Gateway& gateway, Runtime& runtime,
-                                 std::vector<uint64_t> sequences, Duration read_interval);
+                                 std::shared_ptr<ResultRead> read);
   Task<> ConfirmResults();
 
   SimulatedCluster& cluster_;
@@ -70,6 +75,7 @@ class SimulatedClient {
   Duration commit_delay_{};
   uint64_t next_counter_ = 0;
   uint64_t last_sequence_ = 0;
+  uint64_t received_row_count_ = 0;
   std::set<uint64_t> outstanding_sequences_;
   std::set<uint64_t> unconfirmed_sequences_;
 };

@@ -163,6 +163,24 @@ Task<Status> SimulatedCluster::SetNodeMode(uint32_t node, NodeMode mode) {
       .status();
 }
 
+Task<Status> SimulatedCluster::HandOverQueries(std::vector<uint32_t> nodes) {
+  const auto call = [nodes](Gateway& gateway) {
+    return AdaptStatus(gateway.HandOverQueries(nodes));
+  };
+  co_return (
+      co_await CallGateway<bool>(PickProcess(Role::kGateway), call, std::chrono::seconds(12)))
+      .status();
+}
+
+Task<> SimulatedCluster::StopGateway(Process& process) {
+  const auto hand_over_streams = [](Gateway& gateway) -> Task<Result<bool>> {
+    co_await gateway.HandOverStreams();
+    co_return true;
+  };
+  std::ignore = co_await CallGateway<bool>(process, hand_over_streams, std::chrono::seconds(10));
+  KillProcess(process);
+}
+
 Task<Status> SimulatedCluster::CreateCluster() {
   co_return (co_await RequestClusterCreation(operator_rpc_, coordinator_addresses_,
                                              std::chrono::hours(1), [](const Status&) {}))

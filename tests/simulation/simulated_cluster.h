@@ -113,6 +113,9 @@ class SimulatedCluster {
 
   Task<Result<nlohmann::json>> GetStatus();
   Task<Status> SetNodeMode(uint32_t node, NodeMode mode);
+  Task<Status> HandOverQueries(std::vector<uint32_t> nodes);
+  // What a gateway does on SIGTERM.
+  Task<> StopGateway(Process& process);
   // What `cluster init` and `cluster recover` do.
   Task<Status> CreateCluster();
   Task<Result<wire::RecoverControlLog::Response>> RecoverControlLog(bool allows_missing_hosts);

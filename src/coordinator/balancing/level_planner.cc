@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 #include <utility>
+#include "control/handover_transitions.h"
 
 namespace buftree {
 namespace {
@@ -35,6 +36,8 @@ ByteBounds LevelPlanner::GetLevel(Move::Kind kind, NodeId node) const {
 
 std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Kind kind) const {
   const bool moves_data = kind == Move::Kind::kReplica;
+  // During a rolling restart, stored bytes differ mostly by unmerged replays.
+  if (moves_data && state_.cluster.has_query_handover()) return std::nullopt;
   Thresholds fractions = {kFineImbalance,
                           moves_data ? kCoarseStoredImbalance : kCoarseQueriedImbalance};
   double total_bytes = 0;
@@ -126,7 +129,7 @@ std::vector<Move> LevelPlanner::PlanMoves(Move::Kind kind, size_t max_count,
     const NodeLoad& load = loads_.at(node);
     if (!level.is_current || (moves_data && load.incoming_count > 0)) continue;
     if (!excluded_sources.contains(node)) sources.emplace(GetLevel(kind, node).lower, node);
-    if (!load.is_target || level.is_lagging) continue;
+    if (!load.is_target || level.is_lagging || IsHandingOverQueries(state_, node)) continue;
     targets.emplace(GetLevel(kind, node).upper, node);
     targets_by_group[GetGroupId(state_, node)].emplace(GetLevel(kind, node).upper, node);
   }

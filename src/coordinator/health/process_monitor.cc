@@ -182,16 +182,26 @@ uint64_t ProcessMonitor::GetAppliedRound(NodeId node) const {
 }
 
 uint64_t ProcessMonitor::GetDeliveredRound(NodeId node) const {
-  const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
-  if (report == nullptr) return 0;
-  uint64_t round = report->answered_round();
-  for (const wire::StreamFloor& floor : report->stream_floors()) {
+  const wire::DeliveredRounds delivered = GetDeliveredRounds(node);
+  uint64_t round = delivered.round();
+  for (const wire::StreamFloor& floor : delivered.stream_floors()) {
     round = std::min(round, floor.round());
   }
-  for (const wire::BlockedQueries& queries : report->blocked_queries()) {
-    round = std::min(round, queries.watermark_round());
-  }
   return round;
+}
+
+wire::DeliveredRounds ProcessMonitor::GetDeliveredRounds(NodeId node) const {
+  wire::DeliveredRounds delivered;
+  const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+  if (report == nullptr) return delivered;
+  delivered.set_round(report->answered_round());
+  *delivered.mutable_stream_floors() = report->stream_floors();
+  for (const wire::BlockedQueries& queries : report->blocked_queries()) {
+    wire::StreamFloor& floor = *delivered.add_stream_floors();
+    floor.set_stream_id(queries.stream_id());
+    floor.set_round(queries.watermark_round());
+  }
+  return delivered;
 }
 
 uint64_t ProcessMonitor::GetLagBytes(uint64_t applied_round) const {
@@ -283,6 +293,11 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   progress.set_min_fragment_bytes(options_.min_fragment_bytes);
   progress.set_state_limit_bytes(view_limit_bytes_);
   progress.set_coordinator_limit_bytes(control_state_limit_bytes_);
+
+  if (const auto& nodes = state_.cluster.query_handover().nodes(); !nodes.empty()) {
+    progress.set_handover_delivered_round(std::ranges::min(
+        nodes | std::views::transform([this](NodeId node) { return GetDeliveredRound(node); })));
+  }
 
   uint64_t answered_round = state_.cluster.planned_round();
   std::map<uint64_t, uint64_t> watermark_rounds;
@@ -515,6 +530,7 @@ std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {
     command->set_node(node);
     command->set_incarnation(record.incarnation());
     command->set_state(new_state);
+    if (state_.IsUp(node)) *command->mutable_delivered() = GetDeliveredRounds(node);
   }
   for (const uint32_t id : failures.gateways) {
     wire::ExpireGateway* command = commands.emplace_back().mutable_expire_gateway();

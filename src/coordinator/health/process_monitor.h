@@ -58,6 +58,8 @@ class ProcessMonitor {
 
   // Returns the round through which `node` has answered its queries and delivered the results.
   uint64_t GetDeliveredRound(NodeId node) const;
+  // The same for each stream.
+  wire::DeliveredRounds GetDeliveredRounds(NodeId node) const;
 
   // Omits the fields that change too often to warrant an entry: the time and the insert limit.
   wire::RecordProgress ComputeProgress() const;

@@ -16,6 +16,7 @@
 
 #include "base/work_counters.h"
 #include "control/copies.h"
+#include "control/handover_transitions.h"
 #include "control/holder_set.h"
 #include "coordinator/status/table_status.h"
 
@@ -100,6 +101,11 @@ Json DescribeProcess(std::string_view role, const wire::ProcessInfo& process,
   };
 }
 
+std::string_view DescribeHandover(const ControlState& state, NodeId node) {
+  if (!IsHandingOverQueries(state, node)) return "none";
+  return HasHandedOverQueries(state, node) ? "complete" : "pending";
+}
+
 Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
                        const CoordinatorOptions& options, Time now) {
   Json processes = Json::array();
@@ -115,6 +121,7 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     process["disk_fault"] = kDiskFaultNames.at(monitor.GetDiskFault(id));
     process["stall"] = kStallNames.at(std::to_underlying(monitor.GetStall(id)));
     process["is_port_closed"] = monitor.HasClosedPort(id);
+    process["handover"] = DescribeHandover(state, id);
     process["mode"] = "active";
     if (node.mode() == wire::NODE_MODE_ACTIVE) continue;
     if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
