@@ -24,21 +24,6 @@ Result<TableDescription> ParseTableDescription(const json& reply) {
   return table;
 }
 
-// Opens a result stream and closes it at once.
-Status ProbeResults(GatewayPool& gateways, const json& ticket) {
-  RetryPolicy retry_policy = gateways.MakeRetryPolicy();
-  while (true) {
-    auto& gateway = gateways.SelectGateway(GatewayPool::Rotation::kActions, retry_policy);
-    const auto reader = gateway.TranslateError(gateway.flight_client().DoGet(
-        GetUnaryCallOptions(), arrow::flight::Ticket(SerializeJson(ticket))));
-    if (reader.ok()) {
-      (*reader)->Cancel();
-      return Status::OK();
-    }
-    if (!retry_policy.WaitForRetry(reader.status())) return MarkAsNotApplied(reader.status());
-  }
-}
-
 }  // namespace
 
 Result<Client> Client::Connect(const std::vector<std::string>& gateway_addresses,
@@ -95,17 +80,9 @@ Result<bool> Client::CheckLineage(const std::string& table, uint64_t sequence,
 }
 
 Result<TableDescription> Client::FindResultTable(uint64_t sequence) const {
-  // A result stream does not name its table, but a ticket that names another table is invalid.
-  json ticket = {{"type", "results"}, {"sequences", json::array({sequence})}};
-  ARROW_RETURN_NOT_OK(ProbeResults(*gateways_, ticket));
-  ARROW_ASSIGN_OR_RAISE(const auto tables, ListTables());
-  for (const TableDescription& table : tables) {
-    ticket["table"] = table.name;
-    const Status status = ProbeResults(*gateways_, ticket);
-    if (status.ok()) return table;
-    if (!status.IsInvalid()) return status;
-  }
-  return Status::Invalid("the results of sequence ", sequence, " are no longer available");
+  ARROW_ASSIGN_OR_RAISE(const json reply, CallReadOnlyAction(*gateways_, "describe_result",
+                                                             {{"sequence", sequence}}));
+  return ParseTableDescription(reply);
 }
 
 Status Client::ConfirmResults(const std::vector<uint64_t>& sequences) const {

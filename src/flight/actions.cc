@@ -57,6 +57,13 @@ Reply DescribeTable(ServerContext& context, const Caller&, const JsonRequest& re
   co_return DescribeTableInfo(table);
 }
 
+Reply DescribeResult(ServerContext& context, const Caller&, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const uint64_t sequence, request.GetInteger("sequence"));
+  BUFTREE_CO_ASSIGN(const TableInfo table,
+                    co_await context.CallGateway(&Gateway::GetResultTable, sequence));
+  co_return DescribeTableInfo(table);
+}
+
 Reply ListTables(ServerContext& context, const Caller&, const JsonRequest&) {
   BUFTREE_CO_ASSIGN(const auto tables, co_await context.CallGateway(&Gateway::ListTables));
   Json descriptions = Json::array();
@@ -226,6 +233,7 @@ const std::map<std::string, Action>& GetActions() {
       {"get_revision", {GetRevision, {}, Access::kReadOnly}},
       {"create_table", {CreateTable, {"table", "schema", "revision"}}},
       {"describe_table", {DescribeTable, {"table"}, Access::kReadOnly}},
+      {"describe_result", {DescribeResult, {"sequence"}, Access::kReadOnly}},
       {"list_tables", {ListTables, {}, Access::kReadOnly}},
       {"drop_table", {DropTable, {"table", "revision"}}},
       {"open_session", {OpenSession, {"session"}, Access::kReadOnly}},
