@@ -15,6 +15,7 @@ using Seconds = std::chrono::duration<double>;
 // src/node/memory_plan.h.
 constexpr uint64_t kMaxPendingBatchCount = 32;
 constexpr double kBacklogBytes = 8 * 4 * kMiB;
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr double kSegmentCacheFraction = 8.0 / 55;
 constexpr double kPackedPutBytes = 148;
 constexpr double kPackedKeyBytes = 44;
@@ -49,6 +50,9 @@ FloodModel::FloodModel(const ModelOptions& options)
     loads.push_back(nodes_.back()->LoadRecords());
   }
   simulator_.RunTask(scope_, AwaitAll(runtime_, std::move(loads)), std::chrono::hours(24));
+  for (const auto& node : nodes_) {
+    loaded_update_counts_.push_back(node->tree().GetStatistics().pacing.update_count);
+  }
   scope_.Spawn(AdvanceHorizon());
   simulator_.RunFor(kDrainDuration);
   scope_.Spawn(CommitBatches());
@@ -96,11 +100,12 @@ Task<> FloodModel::CommitBatches() {
   while (true) {
     co_await changed_.WaitUntil([this] {
       return committed_count_ < batches_.size() && batches_[committed_count_].is_logged &&
-             (committed_count_ - GetAppliedCount()) * packed_bytes_ <= GetBacklogLimit();
+             (committed_count_ - GetAppliedCount()) * packed_bytes_ <= kBacklogBytes;
     });
+    for (UpdatePacer(); !pacer_.HasCredit(); UpdatePacer()) co_await Sleep(runtime_, kPollInterval);
+    pacer_.ConsumeCredit(1);
     Batch& batch = batches_[committed_count_++];
     batch.commit_time = runtime_.GetTime();
-    is_backlogged_ = batch.commit_time - batch.scheduled_time > std::chrono::milliseconds(500);
     acknowledgement_delays_.push_back(batch.commit_time - batch.scheduled_time);
     changed_.NotifyAll();
   }
@@ -158,11 +163,17 @@ Task<> FloodModel::AnswerSmallBatch(ModelNode& node, size_t lookup_count) {
   small_batch_delays_.push_back(Seconds(runtime_.GetTime() - start_time).count());
 }
 
-double FloodModel::GetBacklogLimit() const {
-  const bool is_late =
-      answered_count_ < committed_count_ &&
-      runtime_.GetTime() - batches_[answered_count_].commit_time > options_.GetResultDeadline();
-  return is_late && is_backlogged_ ? kBacklogBytes / 2 : kBacklogBytes;
+// All batches are alike, so the pacer's unit is one batch.
+void FloodModel::UpdatePacer() {
+  std::vector<SustainableRate> rates;
+  for (uint32_t index = 0; index < nodes_.size(); ++index) {
+    ModelNode& node = *nodes_[index];
+    const PacingStatistics pacing = node.tree().GetStatistics().pacing;
+    if (!pacing.sweep_limit) continue;
+    const uint64_t update_count = pacing.update_count - loaded_update_counts_[index];
+    rates.push_back({index, *pacing.sweep_limit * node.applied_count() / update_count});
+  }
+  pacer_.Update(rates, options_.GetResultDeadline(), runtime_.GetTime());
 }
 
 uint64_t FloodModel::GetAppliedCount() const {

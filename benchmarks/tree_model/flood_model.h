@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "coordinator/admission/commit_pacer.h"
 #include "tree_model/model_node.h"
 
 namespace buftree::tree_model {
@@ -39,8 +40,8 @@ struct PhaseReport {
   uint64_t height = 0;
 };
 
-// A cluster under the flood, in virtual time. The trees are the production code. The client, the
-// log, the segment cache, the backlog limit and the horizon are modelled.
+// A cluster under the flood, in virtual time. The trees and the pacer are the production code. The
+// client, the log, the segment cache, the backlog limit and the horizon are modelled.
 class FloodModel {
  public:
   // Loads the table.
@@ -71,7 +72,7 @@ class FloodModel {
   Task<> AdvanceHorizon();
   Task<> SubmitSmallBatches();
   Task<> AnswerSmallBatch(ModelNode& node, size_t lookup_count);
-  double GetBacklogLimit() const;
+  void UpdatePacer();
   uint64_t GetAppliedCount() const;
   IoCounters SumCounters();
 
@@ -87,8 +88,9 @@ class FloodModel {
   double rate_ = 0;
   uint64_t committed_count_ = 0;
   uint64_t answered_count_ = 0;
-  // Whether the latest commit had to wait.
-  bool is_backlogged_ = false;
+  CommitPacer pacer_;
+  // By node, before the flood.
+  std::vector<uint64_t> loaded_update_counts_;
   // Since the phase began.
   uint64_t dropped_count_ = 0;
   uint64_t loaded_count_ = 0;

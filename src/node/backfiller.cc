@@ -162,7 +162,7 @@ Task<bool> Backfiller::WaitForSpace(uint64_t byte_count) {
 
 Task<> Backfiller::YieldToRounds(const Job& job, size_t byte_count) {
   // While the tree has room, a repair is not what delays the rounds.
-  if (job.is_repair && local_.tree().CanAddCopies()) co_return;
+  if (job.is_repair && local_.tree().CanAddUpdates()) co_return;
   const uint64_t turn_bytes = applier_.applied_bytes() + kYieldingShareDivisor * byte_count;
   co_await local_.changed().WaitUntil(
       [&] {
@@ -177,7 +177,7 @@ Task<> Backfiller::AddVersions(const Job& job, std::string_view packed,
   while (!packed.empty()) {
     co_await YieldToRounds(job, std::min(packed.size(), local_.memory().credit_bytes));
     co_await local_.changed().WaitUntil(
-        [&] { return local_.tree().CanAddCopies() || !IsCurrent(job); });
+        [&] { return local_.tree().CanAddUpdates() || !IsCurrent(job); });
     if (!IsCurrent(job)) co_return;
     std::string versions;
     while (!packed.empty()) {

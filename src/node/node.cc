@@ -31,6 +31,7 @@
 #include "node/segment_holder.h"
 #include "node/set_aside_copies.h"
 #include "node/table_usage.h"
+#include "node/update_share_meter.h"
 #include "node/uplink.h"
 #include "round/slice_server.h"
 
@@ -51,9 +52,9 @@ void AddIoVolumes(wire::ProcessReport& report, const IoVolumes& volumes,
 }
 
 void AddPacingCounters(wire::ProcessReport& report, const PacingStatistics& pacing) {
-  if (pacing.update_rate) {
-    AddCounter(report, pacing.is_limited_by_merges ? "merge_update_limit" : "sweep_update_limit",
-               static_cast<uint64_t>(*pacing.update_rate));
+  for (const auto& [name, limit] : {std::pair("merge_update_limit", pacing.merge_limit),
+                                    std::pair("sweep_update_limit", pacing.sweep_limit)}) {
+    if (limit) AddCounter(report, name, static_cast<uint64_t>(*limit));
   }
   AddCounter(report, "sweep_cycle_microseconds", pacing.cycle_duration.count());
   AddCounter(report, "swept_bytes", pacing.swept_bytes);
@@ -269,7 +270,12 @@ class NodeProcess final : public Node {
     usage_.set_queried_bytes(EstimateBytes(Directory::ReplicaRole::kQueryNode));
     const BufferTree& tree = local_->tree();
     const uint64_t total_bytes = tree.EstimateBytes({});
-    usage_.set_buffered_bytes(total_bytes - std::min(total_bytes, tree.GetStatistics().leaf_bytes));
+    const TreeStatistics statistics = tree.GetStatistics();
+    usage_.set_buffered_bytes(total_bytes - std::min(total_bytes, statistics.leaf_bytes));
+    update_share_.AddSample({state_.GetPlannedBytes(local_->applied().round()),
+                             statistics.pacing.update_count, rpc_.runtime().GetTime()});
+    const std::optional<double> limit = statistics.pacing.sweep_limit;
+    usage_.set_sustainable_bytes_per_second(limit ? update_share_.ComputeClusterRate(*limit) : 0);
     usage_.set_unrepaired_bytes(local_->EstimateUnrepairedBytes());
     usage_.set_backfilled_bytes(backfiller_.backfilled_bytes());
     usage_.set_cpu_microseconds(options_.measure_usage().cpu_microseconds);
@@ -400,6 +406,7 @@ class NodeProcess final : public Node {
   DiskSpeedMeter write_meter_;
   const uint64_t nonce_;
   // Measured with the counters.
+  UpdateShareMeter update_share_;
   wire::NodeUsage usage_;
   wire::MissingSegments missing_segments_;
   uint64_t insert_limit_bytes_ = 0;

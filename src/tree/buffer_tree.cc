@@ -71,10 +71,8 @@ class BufferTreeImpl final : public BufferTree {
     return checkpointer_.HasMemoryForUpdates() && dispatcher_.HasCredit();
   }
 
-  void AddUpdates(std::string_view packed) override {
-    AddEntries(packed);
-    dispatcher_.ConsumeCredit(packed);
-  }
+  void AddUpdates(std::string_view packed) override { sweeper_.RecordUpdates(AddEntries(packed)); }
+  void AddCopies(std::string_view packed) override { AddEntries(packed); }
 
   void AddRangeTombstones(TombstoneList tombstones) override {
     store_.AddRangeTombstones(std::move(tombstones));
@@ -85,16 +83,6 @@ class BufferTreeImpl final : public BufferTree {
     return std::ranges::any_of(
         store_.tombstones().Select(range),
         [&](const RangeTombstone& tombstone) { return tombstone.stamp < end_stamp; });
-  }
-
-  bool CanAddCopies() const override {
-    return checkpointer_.HasMemoryForUpdates() &&
-           (!dispatcher_.HasMergeDebt() || dispatcher_.HasCredit());
-  }
-
-  void AddCopies(std::string_view packed) override {
-    AddEntries(packed);
-    if (dispatcher_.HasMergeDebt()) dispatcher_.ConsumeCredit(packed);
   }
 
   void DropRange(const KeyRange& range) override {
@@ -248,11 +236,16 @@ class BufferTreeImpl final : public BufferTree {
     repair_scanner_.DropRange(range);
   }
 
-  void AddEntries(std::string_view packed) {
-    if (packed.empty()) return;
+  // Returns the number of entries.
+  size_t AddEntries(std::string_view packed) {
+    if (packed.empty()) return 0;
     store_.AddEntries(packed);
     checkpointer_.RecordUpdates();
     recent_update_bytes_ += packed.size();
+    size_t entry_count = 0;
+    for ([[maybe_unused]] const Entry entry : EntryRange(packed)) ++entry_count;
+    dispatcher_.ConsumeCredit(entry_count);
+    return entry_count;
   }
 
   // Drives everything that depends on time alone.

@@ -119,9 +119,13 @@ struct GenerationCounts {
 
 // What sets the pace of updates and of the sweep. The waits are totals since the tree was opened.
 struct PacingStatistics {
-  // The updates per second that the tree admits, if it limits them.
-  std::optional<double> update_rate;
-  bool is_limited_by_merges = false;
+  // The updates per second that the tree takes, if it has a merge debt.
+  std::optional<double> merge_limit;
+  // The updates per second at which the sweep keeps its deadline, if it is near that. The tree
+  // takes more, because holding updates back would also delay the queries that follow them.
+  std::optional<double> sweep_limit;
+  // Since the tree was opened, without copies.
+  uint64_t update_count = 0;
   // The time in which passes ran during the sweep's latest cycle.
   Duration cycle_duration{0};
   // The stored bytes of the keys that the sweep reads.
@@ -170,7 +174,7 @@ class BufferTree {
 
   // Updates.
 
-  // False is backpressure: memory is full, or merges or results are too far behind.
+  // False is backpressure: memory is full, or merges are too far behind.
   virtual bool CanAddUpdates() const = 0;
 
   // Copies packed kInsert and kDelete entries, which are in entry order.
@@ -184,9 +188,7 @@ class BufferTree {
   // Returns whether `range` has one below `end_stamp`.
   virtual bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const = 0;
 
-  // As AddUpdates for a backfill, which late results do not hold back: no sweep reads its range
-  // yet.
-  virtual bool CanAddCopies() const = 0;
+  // As AddUpdates for a backfill, whose entries do not count toward the rates of PacingStatistics.
   virtual void AddCopies(std::string_view packed) = 0;
 
   // Removes every version and every waiting query in `range`, as a metadata edit. Versions that

@@ -84,6 +84,8 @@ struct TreeState {
   // In [0, 1). It shortens the pauses of a first cycle, so that the nodes deliver results in turn.
   double phase = 0;
   SweepState sweep;
+  // See SustainedRate.
+  double sustained_update_rate = 0;
   std::vector<QueryProgress> batches;
 
   size_t max_pass_count = 2;

@@ -26,6 +26,20 @@ class AdmissionTest : public testing::Test {
     admission_.Update(state_, 0, limits_, now_);
   }
 
+  // Commits batches of 1 MiB as fast as they are admitted, and returns their number.
+  int Flood(int second_count, uint64_t applied_bytes_per_second = kGiB) {
+    wire::ClusterRecord& cluster = state_.cluster;
+    int admitted_count = 0;
+    for (int step = 0; step < 10 * second_count; ++step) {
+      cluster.set_durable_bytes(std::min(
+          cluster.committed_bytes(), cluster.durable_bytes() + (applied_bytes_per_second / 10)));
+      for (Advance(milliseconds(100)); admission_.AdmitBatch(MakeCommit(kMiB)); ++admitted_count) {
+        cluster.set_committed_bytes(cluster.committed_bytes() + kMiB);
+      }
+    }
+    return admitted_count;
+  }
+
   ControlState state_;
   AdmissionLimits limits_{.round_bytes = 4 * kMiB, .control_state_bytes = kGiB};
   Admission admission_;
@@ -53,27 +67,61 @@ TEST_F(AdmissionTest, OthersCommitAtThreeQuartersOfTheRateAtWhichALargeBatchIsAp
   }
 }
 
-TEST_F(AdmissionTest, HalvesTheBacklogOnlyWhileCommitsWaitAndResultsAreLate) {
+TEST_F(AdmissionTest, BacklogHoldsATenthOfTheDeadlineWithinOneToEightRounds) {
   limits_.result_deadline = seconds(30);
-  state_.cluster.set_planned_round(1);
-  state_.cluster.set_durable_round(1);
+  for (const auto& [applied_mebibytes, expected_mebibytes] :
+       {std::pair(5, 15), {2, 6}, {1, 4}, {50, 32}}) {
+    Flood(30, applied_mebibytes * kMiB);
+    EXPECT_NEAR(admission_.limit_bytes(), expected_mebibytes * kMiB, 0.3 * kMiB);
+    EXPECT_NEAR(Flood(10, applied_mebibytes * kMiB), 10 * applied_mebibytes, 1);
+  }
+}
+
+TEST_F(AdmissionTest, IdleTimeDoesNotLowerTheBacklogLimit) {
+  limits_.result_deadline = seconds(30);
+  for (int index = 0; index < 100; ++index) Advance(seconds(1));
+  EXPECT_EQ(admission_.limit_bytes(), 32 * kMiB);
+}
+
+TEST_F(AdmissionTest, RepeatedQueriesDoNotRaiseTheBacklogLimit) {
   Advance({});
+  state_.batches[1].set_was_routed(true);
+  state_.unrouted_sequences.insert(1);
   state_.cluster.set_committed_bytes(33 * kMiB);
   Advance(seconds(1));
-  EXPECT_FALSE(admission_.AdmitBatch(MakeCommit(kMiB)));
-  Advance(seconds(1));
   EXPECT_EQ(admission_.limit_bytes(), 32 * kMiB);
+}
 
-  Advance(seconds(30));
-  EXPECT_FALSE(admission_.AdmitBatch(MakeCommit(kMiB)));
-  Advance(seconds(1));
-  EXPECT_EQ(admission_.limit_bytes(), 32 * kMiB);
-  state_.cluster.set_durable_bytes(32 * kMiB);
-  Advance(seconds(1));
-  EXPECT_EQ(admission_.limit_bytes(), 16 * kMiB);
+TEST_F(AdmissionTest, LowestSustainableRatePacesUpdatesAndNotQueries) {
+  limits_.result_deadline = seconds(30);
+  limits_.sustainable_rates = {{0, 9.0 * kMiB}, {1, 2.0 * kMiB}};
+  EXPECT_NEAR(Flood(100), 2 * (100 + 3), 1);
+  EXPECT_EQ(admission_.GetWaitReason(), "sweep");
+  EXPECT_TRUE(admission_.AdmitBatch(MakeCommit(0, true)));
+  limits_.sustainable_rates.pop_back();
+  Flood(1);
+  EXPECT_NEAR(Flood(10), 90, 1);
+}
 
-  Advance(seconds(10));
-  EXPECT_EQ(admission_.limit_bytes(), 32 * kMiB);
+TEST_F(AdmissionTest, RatesThatDropInTurnAdmitTheirMean) {
+  limits_.result_deadline = seconds(100);
+  int admitted_count = 0;
+  for (uint32_t index = 0; index < 100; ++index) {
+    limits_.sustainable_rates = {{index % 2, 4.0 * kMiB}, {1 - (index % 2), 12.0 * kMiB}};
+    admitted_count += Flood(1);
+  }
+  EXPECT_NEAR(admitted_count, 800, 50);
+}
+
+TEST_F(AdmissionTest, ALargeBatchOverdrawsOnlyTheCreditOfLargeBatches) {
+  limits_.result_deadline = seconds(30);
+  limits_.sustainable_rates = {{0, 2.0 * kMiB}};
+  Advance({});
+  ASSERT_TRUE(admission_.AdmitBatch(MakeCommit(kGiB)));
+  Advance(seconds(1));
+  EXPECT_FALSE(admission_.AdmitBatch(MakeCommit(kGiB)));
+  EXPECT_EQ(admission_.GetWaitReason(), "sweep");
+  EXPECT_TRUE(admission_.AdmitBatch(MakeCommit(kMiB)));
 }
 
 TEST_F(AdmissionTest, ReportsTheAgeOfTheOldestUnansweredRound) {

@@ -4,8 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tree/scheduling/sustained_rate.h"
 #include "tree/scheduling/sweep_meter.h"
-#include "tree/scheduling/update_credit.h"
 
 namespace buftree::tree {
 namespace {
@@ -67,7 +67,7 @@ TEST(SchedulerTest, SweptKeysWaitForTheSweepAndAreMergedAtALowerRatio) {
   ASSERT_EQ(schedule.merges.size(), 1);
   EXPECT_EQ(schedule.merges[0].node_index, kFirstUnsweptIndex);
   EXPECT_FALSE(schedule.merges[0].IsOptional());
-  EXPECT_EQ(schedule.update_rate, kUnlimitedRate);
+  EXPECT_EQ(schedule.merge_limit, kUnlimitedRate);
 }
 
 TEST(SchedulerTest, EqualBuffersAreMergedBeforeAllAreDue) {
@@ -120,11 +120,11 @@ TEST(SchedulerTest, DebtLowersTheRateGraduallyAndAlwaysHasAMerge) {
       SetRatio(state.nodes[index], 0.05 * step);
     }
     const Schedule schedule = PlanJobs(state);
-    EXPECT_LE(schedule.update_rate, previous_rate);
-    previous_rate = schedule.update_rate;
-    if (schedule.update_rate == kUnlimitedRate) continue;
+    EXPECT_LE(schedule.merge_limit, previous_rate);
+    previous_rate = schedule.merge_limit;
+    if (schedule.merge_limit == kUnlimitedRate) continue;
     EXPECT_FALSE(schedule.merges.empty());
-    limited_count += schedule.update_rate > 0 ? 1 : 0;
+    limited_count += schedule.merge_limit > 0 ? 1 : 0;
   }
   EXPECT_GT(limited_count, 5);
   EXPECT_EQ(previous_rate, 0);
@@ -133,26 +133,35 @@ TEST(SchedulerTest, DebtLowersTheRateGraduallyAndAlwaysHasAMerge) {
 TEST(SchedulerTest, SweepLimitCorrectsTheLatestRateInProportionToTheError) {
   TreeState state = MakeState();
   SetCycle(state, 50);
-  EXPECT_EQ(PlanJobs(state).update_rate, kUnlimitedRate);
+  EXPECT_EQ(PlanJobs(state).sweep_limit, kUnlimitedRate);
   SetCycle(state, 95);
-  EXPECT_NEAR(PlanJobs(state).update_rate, 200e3, 1);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 200e3, 1);
   // Buffers that have grown by 5% count before any pass is slower.
   state.cycle_bytes *= 1.05;
   state.stored_bytes *= 1.05;
-  EXPECT_NEAR(PlanJobs(state).update_rate, 176e3, 1e3);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 176e3, 1e3);
+}
+
+TEST(SchedulerTest, LateSweepReportsAtLeastTheSustainedRateAndHoldsNoUpdateBack) {
+  TreeState state = MakeState();
+  SetCycle(state, 120);
+  EXPECT_LT(PlanJobs(state).sweep_limit, 180e3);
+  state.sustained_update_rate = 180e3;
+  EXPECT_EQ(PlanJobs(state).sweep_limit, 180e3);
+  EXPECT_EQ(PlanJobs(state).merge_limit, kUnlimitedRate);
 }
 
 TEST(SchedulerTest, KeysThatAreNoLongerQueriedDoNotLimitUpdates) {
   TreeState state = MakeState();
   SetCycle(state, 95);
   state.swept_bytes = state.stored_bytes;
-  EXPECT_NEAR(PlanJobs(state).update_rate, 200e3, 1);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 200e3, 1);
 }
 
 TEST(SchedulerTest, UnreachableDeadlineDoesNotStopUpdates) {
   TreeState state = MakeState();
   SetCycle(state, 1000);
-  EXPECT_DOUBLE_EQ(PlanJobs(state).update_rate, 0.25 * state.record_count / 1000);
+  EXPECT_DOUBLE_EQ(PlanJobs(state).sweep_limit, 0.25 * state.record_count / 1000);
 }
 
 TEST(SchedulerTest, SweepSpreadsItsSlackOverItsPasses) {
@@ -244,17 +253,37 @@ TEST(SweepMeterTest, PassesThatEndOutOfOrderCoverEachKeyOnce) {
   EXPECT_EQ(meter.CollectDenseRanges(), RangeSet(KeyRange{"a", "c"}));
 }
 
-TEST(UpdateCreditTest, OverdraftIsRepaidAtTheRate) {
-  UpdateCredit credit;
-  credit.SetRate(100, seconds(2), seconds(10));
-  EXPECT_TRUE(credit.IsAvailable(seconds(10)));
-  credit.Consume(300, seconds(50));
-  EXPECT_FALSE(credit.IsAvailable(seconds(51)));
-  EXPECT_TRUE(credit.IsAvailable(seconds(50) + credit.GetWaitTime(seconds(50))));
-  credit.SetRate(0, seconds(2), seconds(60));
-  EXPECT_FALSE(credit.IsAvailable(seconds(70)));
-  credit.SetRate(kUnlimitedRate, seconds(2), seconds(70));
-  EXPECT_TRUE(credit.IsAvailable(seconds(70)));
+class SustainedRateTest : public testing::Test {
+ protected:
+  void AddSamples(double update_rate, double cycle_load, int second_count) {
+    for (int index = 0; index < second_count; ++index) {
+      sustained_.AddSample(update_rate, cycle_load, now_ += seconds(1));
+    }
+  }
+
+  SustainedRate sustained_{seconds(100)};
+  Time now_{};
+};
+
+TEST_F(SustainedRateTest, RateCountsOnlyAfterADeadlineOnTime) {
+  AddSamples(1000, 0.9, 90);
+  EXPECT_EQ(sustained_.rate(), 0);
+  AddSamples(1500, 0.9, 90);
+  EXPECT_EQ(sustained_.rate(), 1000);
+  AddSamples(10, 0.1, 500);
+  EXPECT_EQ(sustained_.rate(), 1000);
+}
+
+TEST_F(SustainedRateTest, OverloadDoesNotLowerTheRate) {
+  AddSamples(1000, 0.9, 150);
+  AddSamples(1500, 2, 500);
+  EXPECT_EQ(sustained_.rate(), 1000);
+}
+
+TEST_F(SustainedRateTest, LostCapacityLowersTheRateGradually) {
+  AddSamples(1000, 0.9, 150);
+  for (int index = 0; index < 100; ++index) AddSamples(sustained_.rate(), 1.25, 1);
+  EXPECT_NEAR(sustained_.rate(), 800, 1);
 }
 
 }  // namespace

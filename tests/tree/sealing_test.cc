@@ -26,7 +26,7 @@ void CopyDeletedRecords(TreeHarness& harness) {
       }
       AppendEntry({MakeKey(number), "", 2, EntryKind::kDelete}, packed);
     }
-    harness.WaitUntil([&] { return harness.tree().CanAddCopies(); });
+    harness.WaitUntil([&] { return harness.tree().CanAddUpdates(); });
     if (!harness.IsAlive()) return;
     harness.tree().AddCopies(packed);
     if (harness.DrawBelow(8) == 0) harness.tree().RequestCheckpoint();

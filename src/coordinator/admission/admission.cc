@@ -4,20 +4,22 @@
 #include <chrono>
 #include <ranges>
 
+#include "control/control_timeouts.h"
 #include "control/state_size.h"
 #include "control/transitions.h"
 
 namespace buftree {
 namespace {
 
-constexpr uint64_t kBacklogRounds = 8;
-// This many rounds fit in the holders' segment caches.
-constexpr uint64_t kOverloadedBacklogRounds = 4;
+// The backlog may take this fraction of the result deadline, and at least this many control
+// intervals, which is several times the latency from a commit to the report of its round.
+constexpr int kBacklogDeadlineDivisor = 10;
+constexpr int kMinBacklogControlIntervals = 25;
+constexpr Duration kMinBacklogDuration = std::chrono::milliseconds(500);
 constexpr Duration kOverloadLifetime = std::chrono::seconds(10);
 // The allowance for a large batch shrinks by this fraction of the applied bytes. Other clients may
 // commit the rest, so a flood at most of the cluster's rate goes on without waiting.
 constexpr uint64_t kBurstDecayDivisor = 8;
-constexpr uint64_t kRepeatAllowanceFactor = 3;
 constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
 constexpr Duration kWaitReasonLifetime = std::chrono::seconds(2);
 constexpr double kQueryStateFraction = 0.9;
@@ -25,6 +27,11 @@ constexpr double kQueryStateFraction = 0.9;
 constexpr uint64_t kQueriedRangeStateDivisor = 16;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+Duration GetBacklogDuration(const ControlState& state, Duration result_deadline) {
+  return std::max({result_deadline / kBacklogDeadlineDivisor,
+                   kMinBacklogControlIntervals * GetControlInterval(state), kMinBacklogDuration});
+}
 
 }  // namespace
 
@@ -34,6 +41,9 @@ void Admission::Update(const ControlState& state, uint64_t closed_round,
   committed_bytes_ = state.cluster.committed_bytes();
   insert_limit_bytes_ = limits.insert_limit_bytes;
   UpdateBacklog(state, closed_round, limits);
+  for (CommitPacer* pacer : {&pacer_, &large_batch_pacer_}) {
+    pacer->Update(limits.sustainable_rates, limits.result_deadline, now);
+  }
   UpdateResultDelay(state);
   control_state_limit_bytes_ = limits.control_state_bytes;
   view_limit_bytes_ = limits.view_bytes;
@@ -54,30 +64,23 @@ void Admission::Update(const ControlState& state, uint64_t closed_round,
 
 void Admission::UpdateBacklog(const ControlState& state, uint64_t closed_round,
                               const AdmissionLimits& limits) {
-  const bool is_first_update = base_limit_bytes_ == 0;
+  const bool is_first_update = backlog_limit_.GetLimitBytes() == 0;
   const bool is_overloaded = backlog_wait_time_ && now_ - *backlog_wait_time_ < kOverloadLifetime &&
                              result_delay_ > limits.result_deadline;
   const uint64_t applied_bytes = state.GetPlannedBytes(
       is_overloaded ? std::min(closed_round, limits.slowest_round) : closed_round);
-  const uint64_t limit_bytes =
-      (is_overloaded ? kOverloadedBacklogRounds : kBacklogRounds) * limits.round_bytes;
-  const uint64_t drained_bytes = SubtractOrZero(applied_bytes, applied_bytes_);
+  const uint64_t drained_bytes =
+      is_first_update ? 0 : SubtractOrZero(applied_bytes, applied_bytes_);
   allowance_bytes_ = SubtractOrZero(allowance_bytes_, drained_bytes / 2);
   burst_allowance_bytes_ =
       SubtractOrZero(burst_allowance_bytes_, drained_bytes / kBurstDecayDivisor);
   // A stricter rule takes effect gradually, so that the acknowledgements do not pause.
-  allowance_bytes_ += SubtractOrZero(applied_bytes_, applied_bytes) +
-                      SubtractOrZero(base_limit_bytes_, limit_bytes);
+  allowance_bytes_ += SubtractOrZero(applied_bytes_, applied_bytes);
   applied_bytes_ = applied_bytes;
-  base_limit_bytes_ = limit_bytes;
+  backlog_limit_.Update(drained_bytes, backlog_bytes_, limits.round_bytes,
+                        GetBacklogDuration(state, limits.result_deadline), now_);
   backlog_bytes_ = state.cluster.committed_bytes() - applied_bytes + CountNewQueryBytes(state);
   if (is_first_update) allowance_bytes_ = backlog_bytes_;
-  // Repeated queries slow the rounds down for a while, which should not stop the acknowledgements.
-  if (std::ranges::any_of(state.unrouted_sequences, [&](uint64_t sequence) {
-        return state.FindBatch(sequence)->was_routed();
-      })) {
-    allowance_bytes_ = std::max(allowance_bytes_, kRepeatAllowanceFactor * base_limit_bytes_);
-  }
   allowance_bytes_ = std::min(allowance_bytes_, backlog_bytes_);
   burst_allowance_bytes_ = std::min(burst_allowance_bytes_, backlog_bytes_ - allowance_bytes_);
 }
@@ -95,13 +98,16 @@ void Admission::UpdateResultDelay(const ControlState& state) {
 
 bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
   const uint64_t update_bytes = CountUpdateBytes(commit.segments());
-  const bool is_large = update_bytes > base_limit_bytes_ / 2;
+  const bool is_large = update_bytes > backlog_limit_.GetLargeBatchBytes();
   // A few queries add next to nothing to the backlog. The control state limits their number.
   const bool is_negligible = update_bytes == 0 && !commit.urgency().queried_ranges().empty();
-  if (!is_negligible && backlog_bytes_ > (is_large ? base_limit_bytes_ : limit_bytes())) {
+  if (!is_negligible &&
+      backlog_bytes_ > (is_large ? backlog_limit_.GetLimitBytes() : limit_bytes())) {
     backlog_wait_time_ = now_;
     return Defer("backlog");
   }
+  CommitPacer& pacer = is_large ? large_batch_pacer_ : pacer_;
+  if (update_bytes > 0 && !pacer.HasCredit()) return Defer("sweep");
   const auto exceeds_limit = [&](uint64_t bytes, uint64_t limit_bytes) {
     return static_cast<double>(bytes) >
            (commit.has_queries() ? kQueryStateFraction : 1) * static_cast<double>(limit_bytes);
@@ -111,6 +117,7 @@ bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
     return Defer("control_state");
   }
   if (commit.has_inserts() && WaitsForRepair(update_bytes)) return Defer("repair");
+  pacer.ConsumeCredit(update_bytes);
   committed_bytes_ += update_bytes;
   backlog_bytes_ += update_bytes;
   if (is_large) burst_allowance_bytes_ += update_bytes;

@@ -5,10 +5,13 @@
 #include <optional>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/runtime.h"
 #include "control/commands.pb.h"
 #include "control/control_state.h"
+#include "coordinator/admission/backlog_limit.h"
+#include "coordinator/admission/commit_pacer.h"
 #include "coordinator/admission/repair_pacer.h"
 
 namespace buftree {
@@ -25,16 +28,20 @@ struct AdmissionLimits {
   Duration result_deadline = Duration::max();
   // As in the entry that is being built.
   uint64_t insert_limit_bytes = UINT64_MAX;
+  // Of the nodes that are up and report one.
+  std::vector<SustainableRate> sustainable_rates;
 };
 
-// Holds commits back for three reasons.
+// Holds commits back for four reasons.
 //
-// The backlog, the committed operations that no closed round includes, is over its limit. A batch
-// that is large next to the limit does not shut the other clients out. It raises the limit by its
-// own size, and that allowance shrinks at an eighth of the pace at which the backlog drains.
-// While commits wait and results are late, the limit is halved and the backlog begins at the
-// slowest node. A longer queue would have segments read from disk, once per lagging node, and so
-// slow the sweeps that cause it.
+// The batch has updates, and they would exceed the rate at which some node's sweep keeps its
+// deadline; see CommitPacer.
+//
+// The backlog, the committed operations that no closed round includes, is over its limit: the bytes
+// that the nodes apply in a tenth of the result deadline; see BacklogLimit. While commits
+// wait and results are late, the backlog begins at the slowest node. A batch that is large next to
+// the limit does not shut the other clients out. It raises the limit by its own size, and that
+// allowance shrinks at an eighth of the pace at which the backlog drains.
 //
 // The control state, or some process's view of it, is near its limit. Batches with queries wait
 // first, so that unconfirmed results alone do not stop updates.
@@ -57,7 +64,7 @@ class Admission {
 
   uint64_t backlog_bytes() const { return backlog_bytes_; }
   uint64_t limit_bytes() const {
-    return base_limit_bytes_ + allowance_bytes_ + burst_allowance_bytes_;
+    return backlog_limit_.GetLimitBytes() + allowance_bytes_ + burst_allowance_bytes_;
   }
   uint64_t control_state_bytes() const { return control_state_bytes_; }
   uint64_t view_bytes() const { return view_bytes_; }
@@ -68,8 +75,8 @@ class Admission {
 
   // Records that a commit waits for `reason`, and returns false.
   bool Defer(std::string_view reason);
-  // Returns "backlog", "control_state", "repair" or "disk_space" if a commit has recently waited
-  // for that reason, and else "none".
+  // Returns "sweep", "backlog", "control_state", "repair" or "disk_space" if a commit has recently
+  // waited for that reason, and else "none".
   std::string_view GetWaitReason() const;
 
  private:
@@ -83,10 +90,14 @@ class Admission {
   // The planned bytes of the round at which the backlog begins.
   uint64_t applied_bytes_ = 0;
   uint64_t backlog_bytes_ = 0;
-  uint64_t base_limit_bytes_ = 0;
-  // These raise the limit for a while: after a change of rule or a failure, and for large batches.
+  BacklogLimit backlog_limit_;
+  // These raise the limit for a while: after a takeover or a change of rule, and for large batches.
   uint64_t allowance_bytes_ = 0;
   uint64_t burst_allowance_bytes_ = 0;
+
+  // Large batches have credit of their own, so that their overdraft delays no other batch.
+  CommitPacer pacer_;
+  CommitPacer large_batch_pacer_;
 
   // Some rounds that are not answered, each with the time by which it was planned.
   std::deque<std::pair<uint64_t, Time>> plan_times_;

@@ -499,16 +499,21 @@ bool ProcessMonitor::HasAvailableReplicas(
 
 AdmissionLimits ProcessMonitor::GetAdmissionLimits() const {
   uint64_t slowest_round = state_.cluster.planned_round();
+  std::vector<SustainableRate> rates;
   for (const auto& [node, record] : state_.nodes) {
     if (record.state() != wire::NODE_STATE_UP) continue;
-    slowest_round = std::min(slowest_round, GetAppliedRound(node));
+    const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+    slowest_round = std::min(slowest_round, report != nullptr ? report->applied_round() : 0);
+    if (report == nullptr || report->usage().sustainable_bytes_per_second() == 0) continue;
+    rates.push_back({node, static_cast<double>(report->usage().sustainable_bytes_per_second())});
   }
   return {.round_bytes = GetRoundBytes(),
           .control_state_bytes = control_state_limit_bytes_,
           .view_bytes = view_limit_bytes_,
           .slowest_round = slowest_round,
           .result_deadline = result_deadline_,
-          .insert_limit_bytes = ComputeInsertLimit(state_, *this)};
+          .insert_limit_bytes = ComputeInsertLimit(state_, *this),
+          .sustainable_rates = std::move(rates)};
 }
 
 std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {

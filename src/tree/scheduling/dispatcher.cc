@@ -1,12 +1,16 @@
 #include "tree/scheduling/dispatcher.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "tree/scheduling/deletion_estimate.h"
 
 namespace buftree::tree {
 namespace {
+
+// Updates arrive in rounds, so unused credit lasts this long.
+constexpr Duration kBurstTime = std::chrono::seconds(2);
 
 // Returns the fraction of the leaves that a merge would drop. Their last merge had `merged_stamp`.
 double EstimatePurgedFraction(const TreeNode& node, Stamp merged_stamp, Stamp purge_stamp) {
@@ -71,16 +75,14 @@ Dispatcher::Dispatcher(TreeContext& context, VersionStore& store, Merger& merger
              .cheap_query_rate = context.limits.cheap_query_rate,
              .phase = static_cast<double>(context.runtime.GenerateRandom() >> 11) * 0x1p-53,
              .max_pass_count = context.limits.pass_count},
+      sustained_rate_(context.options.result_deadline),
       scope_(context.runtime) {
   scope_.Spawn(RunJobs());
 }
 
-void Dispatcher::ConsumeCredit(std::string_view packed) {
-  size_t count = 0;
-  for ([[maybe_unused]] const Entry entry : EntryRange(packed)) ++count;
-  sweeper_.RecordUpdates(count);
+void Dispatcher::ConsumeCredit(size_t entry_count) {
   if (!credit_.IsLimited()) return;
-  credit_.Consume(count, context_.runtime.GetTime());
+  credit_.Consume(entry_count, context_.runtime.GetTime());
   WatchCredit();
 }
 
@@ -103,8 +105,12 @@ PacingStatistics Dispatcher::GetStatistics() const {
   const Time now = context_.runtime.GetTime();
   double tombstone_bytes = 0;
   for (const NodeState& node : state_.nodes) tombstone_bytes += node.tombstone_bytes;
-  return {.update_rate = credit_.IsLimited() ? std::optional(schedule_.update_rate) : std::nullopt,
-          .is_limited_by_merges = schedule_.is_limited_by_merges,
+  const auto to_limit = [](double rate) {
+    return rate != kUnlimitedRate ? std::optional(rate) : std::nullopt;
+  };
+  return {.merge_limit = to_limit(schedule_.merge_limit),
+          .sweep_limit = to_limit(schedule_.sweep_limit),
+          .update_count = sweeper_.meter().update_count(),
           .cycle_duration = state_.sweep.cycle_duration,
           .swept_bytes = static_cast<uint64_t>(state_.swept_bytes),
           .tombstone_bytes = static_cast<uint64_t>(tombstone_bytes),
@@ -208,7 +214,10 @@ void Dispatcher::UpdateSchedule() {
   schedule_ = PlanJobs(state_);
   next_merge_ = PlanMerge();
   context_.is_sweep_late = schedule_.is_sweep_late;
-  credit_.SetRate(schedule_.update_rate, schedule_.burst_time, context_.runtime.GetTime());
+  const Time now = context_.runtime.GetTime();
+  sustained_rate_.AddSample(state_.sweep.update_rate, schedule_.cycle_load, now);
+  state_.sustained_update_rate = sustained_rate_.rate();
+  credit_.SetRate(schedule_.merge_limit, kBurstTime, now);
   WatchCredit();
   if (std::pair(HasCredit(), HasMergeDebt()) != previous_admission) context_.NotifyChange();
 }

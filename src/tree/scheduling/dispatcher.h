@@ -3,17 +3,17 @@
 #include <cstdint>
 #include <map>
 #include <string>
-#include <string_view>
 #include <tuple>
 #include <vector>
 
 #include "base/busy_timer.h"
 #include "base/task.h"
+#include "base/token_bucket.h"
 #include "tree/passes/merger.h"
 #include "tree/passes/sweeper.h"
 #include "tree/queries/query_buffer.h"
 #include "tree/scheduling/scheduler.h"
-#include "tree/scheduling/update_credit.h"
+#include "tree/scheduling/sustained_rate.h"
 
 namespace buftree::tree {
 
@@ -24,8 +24,9 @@ class Dispatcher {
   Dispatcher(TreeContext& context, VersionStore& store, Merger& merger, const QueryBuffer& queries,
              Sweeper& sweeper);
 
+  // The credit limits updates and copies while there is a merge debt.
   bool HasCredit() const { return credit_.IsAvailable(context_.runtime.GetTime()); }
-  void ConsumeCredit(std::string_view packed);
+  void ConsumeCredit(size_t entry_count);
   double GetMergeDebt() const { return schedule_.merge_debt; }
   bool HasMergeDebt() const { return GetMergeDebt() >= 1; }
   PacingStatistics GetStatistics() const;
@@ -75,7 +76,8 @@ class Dispatcher {
   // By the lower key of a leaf-parent. They are renewed with each tick and each merge.
   std::map<std::string, double> range_deleted_bytes_;
   std::tuple<uint64_t, size_t> range_deletion_inputs_;
-  UpdateCredit credit_;
+  SustainedRate sustained_rate_;
+  TokenBucket credit_;
   bool is_waiting_for_credit_ = false;
   BusyTimer credit_wait_timer_;
   TaskScope scope_;

@@ -61,10 +61,6 @@ constexpr double kMaxCycleFraction = 0.95;
 constexpr double kLimitExponent = 3;
 // Below this fraction of the deadline, updates are not limited.
 constexpr double kUnlimitedCycleFraction = 0.6;
-// Updates arrive in rounds, so unused credit lasts at least this long. The sweep depends only on
-// the updates of a whole cycle, so its credit lasts for a fraction of the deadline.
-constexpr Duration kMinBurstTime = std::chrono::seconds(2);
-constexpr int kSweepBurstDivisor = 20;
 // Even if no limit on updates can meet the deadline, a cycle admits this many per record.
 constexpr double kMinTurnover = 0.25;
 
@@ -205,12 +201,11 @@ Seconds PredictCycle(const TreeState& state) {
 }
 
 // Corrects the rate of the latest cycle by the margin that the next one leaves.
-double ComputeSweepLimit(const TreeState& state) {
-  const double cycle_fraction = PredictCycle(state) / state.result_deadline;
-  if (cycle_fraction < kUnlimitedCycleFraction) return kUnlimitedRate;
+double ComputeSweepLimit(const TreeState& state, double cycle_load) {
+  if (cycle_load < kUnlimitedCycleFraction / kMaxCycleFraction) return kUnlimitedRate;
   return std::max(
-      state.sweep.update_rate * std::pow(kMaxCycleFraction / cycle_fraction, kLimitExponent),
-      kMinTurnover * state.record_count / Seconds(state.sweep.cycle_duration).count());
+      {state.sweep.update_rate / std::pow(cycle_load, kLimitExponent), state.sustained_update_rate,
+       kMinTurnover * state.record_count / Seconds(state.sweep.cycle_duration).count()});
 }
 
 struct Pace {
@@ -263,6 +258,7 @@ Schedule PlanJobs(const TreeState& state) {
   const Pace pace = ComputePace(state);
   Schedule schedule{.merge_debt = ComputeDebt(state),
                     .is_sweep_late = pace.result_delay > state.result_deadline};
+<<<<<<< HEAD
   const double merge_limit = ComputeMergeLimit(state, schedule.merge_debt);
   const double sweep_limit = ComputeSweepLimit(state);
   schedule.update_rate = std::min(merge_limit, sweep_limit);
@@ -272,6 +268,13 @@ Schedule PlanJobs(const TreeState& state) {
                             : std::max(kMinBurstTime, state.result_deadline / kSweepBurstDivisor);
   if (state.merge_pass_count < GetMaxMergePassCount(state, schedule.merge_debt) &&
       !MustLeavePassToReads(state, pace)) {
+=======
+  schedule.merge_limit = ComputeMergeLimit(state, schedule.merge_debt);
+  schedule.cycle_load = PredictCycle(state) / state.result_deadline / kMaxCycleFraction;
+  schedule.sweep_limit = ComputeSweepLimit(state, schedule.cycle_load);
+  // One pass is reserved for the sweep.
+  if (state.merge_pass_count + 1 < state.max_pass_count && !MustLeavePassToReads(state, pace)) {
+>>>>>>> cb6df05 (Pace commits by the nodes' sustainable rates)
     schedule.merges = ListMerges(state, schedule.merge_debt >= 1);
   }
   if (!state.is_idle && !pace.IsBehind() && !state.is_query_memory_full &&

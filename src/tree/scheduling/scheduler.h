@@ -2,9 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <limits>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "tree/tree_state.h"
 
 // Decides what the tree does next, as pure functions. docs/internals/tree.md explains the rules.
@@ -22,20 +22,18 @@ struct MergeJob {
   bool IsOptional() const { return urgency < 1; }
 };
 
-constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
-
 struct Schedule {
   // The merges that are due, most urgent first, if merges may take another pass. They precede
   // further passes of the sweep, unless they are optional.
   std::vector<MergeJob> merges;
   // When the sweep may start another pass; Time::max() if not before a running one has ended.
   Time pass_time{0};
-  // The updates per second that the tree admits.
-  double update_rate = kUnlimitedRate;
-  // The time for which unused credit lasts.
-  Duration burst_time{0};
-  // Whether that rate is the limit for merge debt, and not that for the sweep.
-  bool is_limited_by_merges = false;
+  // The updates per second that the tree takes while it has a merge debt.
+  double merge_limit = kUnlimitedRate;
+  // The updates per second at which the sweep keeps the deadline. The tree does not enforce it.
+  double sweep_limit = kUnlimitedRate;
+  // The predicted duration of the sweep's next cycle, over the longest that keeps the deadline.
+  double cycle_load = 0;
   // The outstanding merge work. From 1 on, it limits the updates.
   double merge_debt = 0;
   // Whether the sweep expects to miss the deadline.

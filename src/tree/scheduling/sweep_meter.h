@@ -25,6 +25,7 @@ class SweepMeter {
 
   size_t running_count() const { return running_count_; }
   uint64_t finished_count() const { return finished_count_; }
+  uint64_t update_count() const { return update_count_; }
 
   // Returns the record to complete and to pass to EndPass.
   PassRecord BeginPass(std::string lower, Time now);

@@ -2,21 +2,26 @@
 
 #include <algorithm>
 #include <chrono>
-#include <cmath>
-#include <utility>
+#include <limits>
 
 #include "base/runtime.h"
-#include "tree/scheduling/scheduler.h"
 
-namespace buftree::tree {
+namespace buftree {
 
-// Admits updates at the scheduler's rate: a token bucket that may be overdrawn. Time is an input.
-class UpdateCredit {
+constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+
+// A token bucket that may be overdrawn. It is full when it becomes limited. Time is an input.
+class TokenBucket {
  public:
   static constexpr std::chrono::seconds kMaxWaitTime{2};
 
   bool IsLimited() const { return rate_ != kUnlimitedRate; }
   bool IsAvailable(Time now) const { return !IsLimited() || GetCount(now) > 0; }
+
+  // Negative while the bucket is overdrawn. REQUIRES: IsLimited().
+  double GetCount(Time now) const {
+    return std::min(count_ + (rate_ * Seconds(now - time_).count()), max_count_);
+  }
 
   // Returns the time until IsAvailable holds, at most kMaxWaitTime. REQUIRES: !IsAvailable(now).
   Duration GetWaitTime(Time now) const {
@@ -25,7 +30,7 @@ class UpdateCredit {
            std::chrono::ceil<Duration>(std::min<Seconds>(Seconds(seconds), kMaxWaitTime));
   }
 
-  // Unused credit lasts for `burst_time`.
+  // `rate` is in tokens per second. The bucket holds the tokens of `burst_time`.
   void SetRate(double rate, Duration burst_time, Time now) {
     const double max_count = rate * Seconds(burst_time).count();
     count_ = IsLimited() ? GetCount(now) : max_count;
@@ -35,17 +40,13 @@ class UpdateCredit {
   }
 
   // REQUIRES: IsLimited().
-  void Consume(size_t update_count, Time now) {
-    count_ = GetCount(now) - static_cast<double>(update_count);
+  void Consume(size_t token_count, Time now) {
+    count_ = GetCount(now) - static_cast<double>(token_count);
     time_ = now;
   }
 
  private:
   using Seconds = std::chrono::duration<double>;
-
-  double GetCount(Time now) const {
-    return std::min(count_ + (rate_ * Seconds(now - time_).count()), max_count_);
-  }
 
   double rate_ = kUnlimitedRate;
   double max_count_ = 0;
@@ -53,4 +54,4 @@ class UpdateCredit {
   Time time_{0};
 };
 
-}  // namespace buftree::tree
+}  // namespace buftree
