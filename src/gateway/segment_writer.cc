@@ -21,7 +21,7 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMinHedgeTimeout = milliseconds(250);
 constexpr Duration kMaxHedgeTimeout = milliseconds(1000);
-constexpr Duration kStoreTimeout = milliseconds(5000);
+constexpr CallTimeouts kStoreTimeouts = {.hedge = kMaxHedgeTimeout, .call = milliseconds(5000)};
 constexpr Duration kRetryDelay = milliseconds(25);
 constexpr Duration kReserveRetryDelay = milliseconds(500);
 // An abandoned copy occupies memory until its call ends, so a stalled node gets no more than this.
@@ -165,7 +165,7 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteCopies(wire::StoreSegme
                : ClusterLink::kUnavailableTimeout;
   };
   const uint32_t copy_count = link_.state().cluster.replication_factor();
-  while (runtime.GetTime() - start_time < get_timeout()) {
+  while (true) {
     if (IsPartitioned()) {
       co_return AttachReason(ErrorReason::kGatewayCutOff,
                              MakeRefusal(kCutOffFromNodesMessage, "cannot save the batch on ",
@@ -173,11 +173,15 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteCopies(wire::StoreSegme
     }
     std::erase_if(write->copies, [&](const auto& copy) {
       const bool has_failed = copy->result && !copy->result->ok();
-      if (has_failed) last_error = copy->result->status();
+      if (has_failed) {
+        last_error = copy->result->status();
+        write->failed_nodes.insert(copy->node);
+      }
       // The commit would be refused.
       return has_failed || (copy->result && !link_.state().IsActiveAndNotDown(copy->node));
     });
     StartCopies(write);
+    if (runtime.GetTime() - start_time >= get_timeout() && !IsWaitingForSlowNode(*write)) break;
     co_await write->changed.Wait(kRetryDelay);
     Holders holders = GetSyncedHolders(*write);
     if (holders.size() == copy_count) co_return holders;
@@ -200,6 +204,18 @@ bool SegmentWriter::IsPartitioned() const {
     if (holders.size() == state.cluster.replication_factor()) return false;
   }
   return has_unreachable_node;
+}
+
+bool SegmentWriter::IsWaitingForSlowNode(const Write& write) const {
+  const std::vector<NodeId> holders(
+      std::from_range,
+      GetSyncedHolders(write) | std::views::transform(&wire::StoreSegment::Response::node));
+  return std::ranges::any_of(loads_, [&](const auto& entry) {
+    const auto& [node, load] = entry;
+    return load.pending_bytes > 0 && !load.has_last_copy_failed &&
+           !write.failed_nodes.contains(node) && link_.state().IsActiveAndNotDown(node) &&
+           !link_.state().SharesHost(node, holders);
+  });
 }
 
 void SegmentWriter::StartCopies(const std::shared_ptr<Write>& write) {
@@ -342,12 +358,13 @@ Task<> SegmentWriter::RunCopy(std::shared_ptr<Write> write, std::shared_ptr<Copy
                             max_written_bytes_ - std::min(max_written_bytes_, max_deficit_bytes));
   max_written_bytes_ = std::max(max_written_bytes_, load.written_bytes);
   std::vector<Bytes> payloads = {std::move(payload)};
-  const auto response = co_await rpc_.Call(link_.state().nodes.at(copy->node).process().address(),
-                                           request, kStoreTimeout, std::move(payloads));
+  const auto response = co_await rpc_.CallAny(link_.state().GetAddresses({&copy->node, 1}), request,
+                                              kStoreTimeouts, std::move(payloads));
   load.pending_bytes -= byte_count;
 
   const Time now = rpc_.runtime().GetTime();
-  if (response.ok() && response->body.node() == copy->node) {
+  load.has_last_copy_failed = !response.ok() || response->body.node() != copy->node;
+  if (!load.has_last_copy_failed) {
     copy->result = response->body;
     load.progress_time = now;
     RecordLatency(load, copy->start_time);

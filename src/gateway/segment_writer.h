@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -52,6 +53,7 @@ class SegmentWriter {
     std::map<NodeId, Time> retry_times;
     // The holders beyond replication_factor.
     uint32_t extra_holder_count = 0;
+    std::set<NodeId> failed_nodes;
   };
 
   struct NodeLoad {
@@ -61,6 +63,7 @@ class SegmentWriter {
     Time progress_time{};
     // The node is not chosen before this time, because it has just refused.
     Time retry_time{};
+    bool has_last_copy_failed = false;
     // Rises with each copy that took far longer than the mean, and falls with each other one.
     int slowness = 0;
     // Until this time the node is chosen only if no other one is left.
@@ -82,6 +85,8 @@ class SegmentWriter {
   bool IsAvoided(NodeId node, const NodeLoad& load) const;
   // Returns whether the nodes that this gateway cannot reach leave too few hosts for a segment.
   bool IsPartitioned() const;
+  // Returns whether a node that could take a missing copy is busy with copies, and fails none.
+  bool IsWaitingForSlowNode(const Write& write) const;
   // Starts copies until enough have succeeded or are still within the hedge timeout.
   void StartCopies(const std::shared_ptr<Write>& write);
   // Returns whether the copy that follows those on `holders` may stay in memory.

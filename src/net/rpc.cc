@@ -139,7 +139,7 @@ Time Rpc::CheckAttempt(uint64_t call_id, bool has_substitute) {
     return Time::max();
   }
   // The reply to a probe would change nothing.
-  if (!has_substitute && timeouts.stall <= timeouts.call) return deadline;
+  if (!has_substitute && timeouts.stall <= timeouts.call && attempt.small_request) return deadline;
 
   const Time quiet_time = std::max(attempt.start_time, contact.probe_time);
   const Duration max_interval = kMaxProbeIntervalFactor * probe_delay + kLagFactor * lag;
@@ -202,6 +202,16 @@ void Rpc::CancelAttempt(uint64_t call_id) {
                   BuildFrame(Envelope::KIND_CANCEL, std::move(envelope)));
 }
 
+void Rpc::RecordTransferProgress(const std::string& peer, std::optional<uint64_t> answered_id) {
+  const auto call_ids = call_ids_by_peer_.find(peer);
+  if (call_ids == call_ids_by_peer_.end()) return;
+  for (const uint64_t call_id : call_ids->second) {
+    Attempt& attempt = attempts_.at(call_id);
+    attempt.is_overtaken |= answered_id && call_id < *answered_id;
+    if (!attempt.small_request && !attempt.is_overtaken) attempt.start_time = runtime_.GetTime();
+  }
+}
+
 void Rpc::SendProbe(const std::string& peer) {
   Envelope probe;
   // A process that ignores this cluster's calls must appear silent.
@@ -235,6 +245,7 @@ void Rpc::HandleFrame(const std::string& peer, Frame frame) {
     case Envelope::KIND_PROBE_REPLY:
       // A HeartbeatSender has connections of its own, so it names its process.
       health_.RecordFrame(envelope.body().empty() ? peer : envelope.body());
+      if (envelope.is_receiving_frame()) RecordTransferProgress(peer, std::nullopt);
       // A small response would have arrived before this reply, so it or its request was lost.
       for (const uint64_t call_id : envelope.call_ids()) {
         const auto attempt = attempts_.find(call_id);
@@ -263,6 +274,8 @@ void Rpc::HandleResponse(Envelope envelope, std::vector<Bytes> payloads) {
                        envelope.error_message());
     FinishAttempt(envelope.call_id(), AttachReason(ParseReason(envelope.body()), error));
   } else {
+    if (!attempt->second.small_request)
+      RecordTransferProgress(attempt->second.peer, attempt->first);
     FinishAttempt(envelope.call_id(),
                   RawMessage{std::move(*envelope.mutable_body()), std::move(payloads)});
   }
@@ -270,6 +283,7 @@ void Rpc::HandleResponse(Envelope envelope, std::vector<Bytes> payloads) {
 
 void Rpc::HandleProbe(const std::string& peer, const Envelope& probe) {
   Envelope reply;
+  reply.set_is_receiving_frame(transport_.IsReceivingFrame(peer));
   for (const uint64_t call_id : probe.call_ids()) {
     if (!held_requests_.HasRequest(call_id)) reply.add_call_ids(call_id);
   }

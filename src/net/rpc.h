@@ -42,7 +42,8 @@ struct CallTimeouts {
   // After this much silence an attempt fails.
   Duration call;
   // The next peer is tried when one that is not silent has held the request for this long. An
-  // attempt lasts no longer than the larger of `call` and `stall`.
+  // attempt lasts no longer than the larger of `call` and `stall`. The timeouts of a large request
+  // restart while the peer is still receiving it, or answers earlier large requests.
   Duration stall = call;
 };
 
@@ -136,6 +137,8 @@ class Rpc {
     Time start_time{};
     // Only a small request is sent again: a probe may overtake a large one.
     std::optional<Frame> small_request;
+    // A later large request has been answered, so this one may be lost.
+    bool is_overtaken = false;
     // When the event loop has caught up with the frames that arrived during the peer's silence.
     std::optional<Time> recheck_time;
   };
@@ -178,6 +181,8 @@ class Rpc {
   void FinishAttempt(uint64_t call_id, Result<RawMessage> result);
   void FailAttempt(uint64_t call_id, const Status& reason);
   void CancelAttempt(uint64_t call_id);
+  // Restarts the timeouts of the large requests to `peer` that follow `answered_id`, or of all.
+  void RecordTransferProgress(const std::string& peer, std::optional<uint64_t> answered_id);
   void SendProbe(const std::string& peer);
   bool IsFromOtherCluster(const wire::RpcEnvelope& envelope) const;
   void HandleFrame(const std::string& peer, Frame frame);

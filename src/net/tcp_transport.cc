@@ -46,6 +46,12 @@ class TcpTransport final : public Transport {
   const std::string& GetAddress() const override { return address_; }
   NetworkCounters GetCounters() const override { return counters_; }
 
+  bool IsReceivingFrame(const std::string& name) const override {
+    const auto peer = peers_.find(name);
+    return peer != peers_.end() &&
+           peer->second[std::to_underlying(Channel::kBulk)]->IsReceivingBody();
+  }
+
   void Send(const std::string& name, Frame frame) override {
     if (!IsWithinFrameLimits(frame)) {
       LogWarning(std::format("dropped an oversized frame of {} bytes and {} payloads for {}",

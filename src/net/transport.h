@@ -56,6 +56,9 @@ class Transport {
   // Connects if necessary. Drops the frame if too many bytes are queued for `peer`.
   virtual void Send(const std::string& peer, Frame frame) = 0;
 
+  // A hint that a part of a large frame from `peer` has arrived.
+  virtual bool IsReceivingFrame(const std::string& /*peer*/) const { return false; }
+
   // Returns the address at which other processes reach this one.
   virtual const std::string& GetAddress() const = 0;
 

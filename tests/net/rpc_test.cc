@@ -63,12 +63,21 @@ class RpcTest : public testing::Test {
     }
   }
 
-  Task<> RunCall(std::vector<std::string> peers, CallTimeouts timeouts = kTimeouts) {
-    const auto response = co_await client_.rpc.CallAny(std::move(peers), Fetch(), timeouts);
+  Task<> RunCall(std::vector<std::string> peers, CallTimeouts timeouts = kTimeouts,
+                 std::vector<Bytes> payloads = {}) {
+    const auto response =
+        co_await client_.rpc.CallAny(std::move(peers), Fetch(), timeouts, std::move(payloads));
     answers_.emplace_back(response.ok() ? ViewBytes(response->payloads.front()) : "error");
   }
 
   void StartCall(std::vector<std::string> peers) { client_.scope.Spawn(RunCall(std::move(peers))); }
+
+  // Server 0 answers the call after `delay`.
+  void StartLargeCall(Duration delay) {
+    servers_[0].delay = delay;
+    client_.scope.Spawn(RunCall({"0"}, kTimeouts, {MakeBytes(std::string(kMiB, 'x'))}));
+    simulator_.RunFor(100ms);
+  }
 
   using Answers = std::vector<std::string>;
 
@@ -153,6 +162,18 @@ TEST_F(RpcTest, PeerWithoutProgressIsSubstitutedAfterTheStallTimeout) {
   EXPECT_EQ(answers_, Answers{"1"});
   EXPECT_TRUE(servers_[0].callers.at(0).HasLeft());
   EXPECT_TRUE(client_.rpc.IsSuspected<Fetch>("0"));
+}
+
+TEST_F(RpcTest, LargeRequestWaitsWhileEarlierOnesAreAnswered) {
+  for (const Duration delay : {8s, 16s, 24s}) StartLargeCall(delay);
+  simulator_.RunFor(30s);
+  EXPECT_EQ(answers_, Answers(3, "0"));
+}
+
+TEST_F(RpcTest, LargeRequestTimesOutWhileOnlyLaterOnesAreAnswered) {
+  for (const Duration delay : {16s, 8s}) StartLargeCall(delay);
+  simulator_.RunFor(11s);
+  EXPECT_EQ(answers_, (Answers{"0", "error"}));
 }
 
 TEST_F(RpcTest, HedgeTimeoutOfZeroAsksAllPeersAtOnce) {

@@ -1,4 +1,4 @@
-"""Open bugs on slow networks."""
+"""Slow links between the servers."""
 
 import contextlib
 import random
@@ -10,7 +10,6 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from bounded_cluster import open_bounded_cluster
 
 _PROXY_BYTES_PER_SECOND = 100_000
@@ -52,10 +51,6 @@ def _insert_proxy(node_arguments: list[str]) -> Iterator[_SlowProxy]:
             proxy.shutdown()
 
 
-@pytest.mark.xfail(
-    reason="a batch is refused if one of its segments takes over 5 s to reach a node",
-    raises=AssertionError,
-)
 def test_batch_is_saved_over_slow_links(tmp_path: Path) -> None:
     generator = random.Random(1)
     rows = "".join(f"{generator.getrandbits(63)}\n" for _ in range(300_000))
