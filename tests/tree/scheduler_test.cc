@@ -139,7 +139,7 @@ TEST(SchedulerTest, SweepLimitCorrectsTheLatestRateInProportionToTheError) {
   // Buffers that have grown by 5% count before any pass is slower.
   state.cycle_bytes *= 1.05;
   state.stored_bytes *= 1.05;
-  EXPECT_NEAR(PlanJobs(state).sweep_limit, 176e3, 1e3);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 187.6e3, 1e3);
 }
 
 TEST(SchedulerTest, LateSweepReportsAtLeastTheSustainedRateAndHoldsNoUpdateBack) {
@@ -149,6 +149,14 @@ TEST(SchedulerTest, LateSweepReportsAtLeastTheSustainedRateAndHoldsNoUpdateBack)
   state.sustained_update_rate = 180e3;
   EXPECT_EQ(PlanJobs(state).sweep_limit, 180e3);
   EXPECT_EQ(PlanJobs(state).merge_limit, kUnlimitedRate);
+}
+
+TEST(SchedulerTest, LateQueriesLowerTheLimitBeforeACycleIsLate) {
+  TreeState state = MakeState();
+  SetCycle(state, 80);
+  EXPECT_GT(PlanJobs(state).sweep_limit, 200e3);
+  state.batches = {{state.sweep.pass_end_time - seconds(85), 0.5}};
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 160e3, 1);
 }
 
 TEST(SchedulerTest, KeysThatAreNoLongerQueriedDoNotLimitUpdates) {
@@ -257,7 +265,7 @@ class SustainedRateTest : public testing::Test {
  protected:
   void AddSamples(double update_rate, double cycle_load, int second_count) {
     for (int index = 0; index < second_count; ++index) {
-      sustained_.AddSample(update_rate, cycle_load, now_ += seconds(1));
+      sustained_.AddSample(update_rate, cycle_load, /*has_late_queries=*/false, now_ += seconds(1));
     }
   }
 

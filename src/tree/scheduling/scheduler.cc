@@ -58,7 +58,7 @@ constexpr double kWorkMargin = 0.3;
 // for one pass.
 constexpr double kMaxCycleFraction = 0.95;
 // The limit changes by this many percent for each percent by which the cycle misses that.
-constexpr double kLimitExponent = 3;
+constexpr double kLimitExponent = 1.5;
 // Below this fraction of the deadline, updates are not limited.
 constexpr double kUnlimitedCycleFraction = 0.6;
 // Even if no limit on updates can meet the deadline, a cycle admits this many per record.
@@ -200,11 +200,15 @@ Seconds PredictCycle(const TreeState& state) {
   return cycle + (sweep.dense_duration * ((next_bytes / sweep.dense_bytes) - 1));
 }
 
-// Corrects the rate of the latest cycle by the margin that the next one leaves.
-double ComputeSweepLimit(const TreeState& state, double cycle_load) {
+// Corrects the rate of the latest cycle by the margin that the next one leaves. Waiting queries
+// that will be late show an overload before a whole cycle does.
+double ComputeSweepLimit(const TreeState& state, double cycle_load, Seconds result_delay) {
   if (cycle_load < kUnlimitedCycleFraction / kMaxCycleFraction) return kUnlimitedRate;
+  double load = std::pow(cycle_load, kLimitExponent);
+  if (result_delay > state.result_deadline)
+    load = std::max(load, result_delay / state.result_deadline);
   return std::max(
-      {state.sweep.update_rate / std::pow(cycle_load, kLimitExponent), state.sustained_update_rate,
+      {state.sweep.update_rate / load, state.sustained_update_rate,
        kMinTurnover * state.record_count / Seconds(state.sweep.cycle_duration).count()});
 }
 
@@ -271,7 +275,7 @@ Schedule PlanJobs(const TreeState& state) {
 =======
   schedule.merge_limit = ComputeMergeLimit(state, schedule.merge_debt);
   schedule.cycle_load = PredictCycle(state) / state.result_deadline / kMaxCycleFraction;
-  schedule.sweep_limit = ComputeSweepLimit(state, schedule.cycle_load);
+  schedule.sweep_limit = ComputeSweepLimit(state, schedule.cycle_load, pace.result_delay);
   // One pass is reserved for the sweep.
   if (state.merge_pass_count + 1 < state.max_pass_count && !MustLeavePassToReads(state, pace)) {
 >>>>>>> cb6df05 (Pace commits by the nodes' sustainable rates)

@@ -14,7 +14,8 @@ constexpr double kDecayExponent = 1;
 
 }  // namespace
 
-void SustainedRate::AddSample(double update_rate, double cycle_load, Time now) {
+void SustainedRate::AddSample(double update_rate, double cycle_load, bool has_late_queries,
+                              Time now) {
   const bool is_late = cycle_load > 1;
   if (is_late && update_rate <= kOverloadFactor * rate_) {
     const std::chrono::duration<double> elapsed = now - sample_time_.value_or(now);
@@ -22,7 +23,7 @@ void SustainedRate::AddSample(double update_rate, double cycle_load, Time now) {
             std::pow(cycle_load, kDecayExponent * (elapsed / result_deadline_));
   }
   min_window_rate_ = std::min(min_window_rate_, update_rate);
-  const bool is_on_time = !is_late && sample_time_.has_value();
+  const bool is_on_time = !is_late && !has_late_queries && sample_time_.has_value();
   sample_time_ = now;
   if (is_on_time && now - window_start_time_ < result_deadline_) return;
   if (is_on_time) rate_ = std::max(rate_, min_window_rate_);

@@ -15,7 +15,7 @@ class SustainedRate {
   explicit SustainedRate(Duration result_deadline) : result_deadline_(result_deadline) {}
 
   // `update_rate` is the mean of the latest cycle. `cycle_load` is above 1 if the next is late.
-  void AddSample(double update_rate, double cycle_load, Time now);
+  void AddSample(double update_rate, double cycle_load, bool has_late_queries, Time now);
 
   // In updates per second. 0 until a rate has been held for `result_deadline`.
   double rate() const { return rate_; }
