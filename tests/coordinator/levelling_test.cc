@@ -96,6 +96,20 @@ class LevellingTest : public PlacementFixture {
   TrafficMonitor traffic_{state_, options_};
 };
 
+TEST_F(LevellingTest, SlowDiskLosesAllQueriesAndGetsNoneBack) {
+  StartCluster();
+  loads_.at(2).has_slow_disk = true;
+  for (const wire::Command& command : MoveQueriesOffSlowDisks(state_, loads_))
+    ApplyCommand(command);
+  EXPECT_TRUE(state_.directory->GetRanges(Directory::ReplicaRole::kQueryNode, {2}).IsEmpty());
+  EXPECT_THAT(MoveQueriesOffSlowDisks(state_, loads_), IsEmpty());
+  SetBytes(2, 1, 0);
+  AdvanceRound();
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+  loads_.at(2).has_slow_disk = false;
+  EXPECT_THAT(PlanMoves(), testing::Contains(testing::Field(&Move::to, 2)));
+}
+
 TEST_F(LevellingTest, KeysThatAStripingHasReplacedAreNoExcess) {
   StartCluster();
   const std::string prefix = GetTableRange(1).lower;

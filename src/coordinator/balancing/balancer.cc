@@ -38,6 +38,10 @@ Task<> Balancer::Run() {
     std::vector<wire::Command> commands;
     RemoveRetiredReplicas(commands);
     ReplaceHolders(commands);
+    if (std::ranges::any_of(std::views::keys(state_.nodes),
+                            [this](NodeId node) { return monitor_.GetDiskCapacity(node) < 1; })) {
+      commands.append_range(MoveQueriesOffSlowDisks(state_, ComputeNodeLoads(state_, monitor_)));
+    }
     co_await sequencer_.ProposeAll(std::move(commands));
     std::vector<Task<>> tasks;
     for (Move& move : PlanMoves()) {

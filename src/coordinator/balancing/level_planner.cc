@@ -127,7 +127,7 @@ std::vector<Move> LevelPlanner::PlanMoves(Move::Kind kind, size_t max_count,
   std::map<NodeId, RankedNodes> targets_by_group;
   for (const auto& [node, level] : levels_) {
     const NodeLoad& load = loads_.at(node);
-    if (!level.is_current || (moves_data && load.incoming_count > 0)) continue;
+    if (!level.is_current || (moves_data ? load.incoming_count > 0 : load.has_slow_disk)) continue;
     if (!excluded_sources.contains(node)) sources.emplace(GetLevel(kind, node).lower, node);
     if (!load.is_target || level.is_lagging || IsHandingOverQueries(state_, node)) continue;
     targets.emplace(GetLevel(kind, node).upper, node);

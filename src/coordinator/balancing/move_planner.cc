@@ -51,6 +51,25 @@ wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& 
   return command;
 }
 
+std::vector<wire::Command> MoveQueriesOffSlowDisks(const ControlState& state,
+                                                   const NodeLoads& loads) {
+  std::vector<wire::Command> commands;
+  for (const auto& [slow_node, load] : loads) {
+    if (!load.has_slow_disk) continue;
+    for (const size_t index : load.shard_indexes) {
+      const wire::Shard& shard = state.directory->GetShard(index);
+      std::vector<NodeId> nodes = GetLastingNodes(shard);
+      const auto substitute = std::ranges::find_if(nodes, [&](NodeId node) {
+        return !loads.at(node).has_slow_disk && loads.at(node).is_target;
+      });
+      if (substitute == nodes.end() || nodes.front() != slow_node) continue;
+      std::iter_swap(nodes.begin(), substitute);
+      commands.push_back(MakeSetReplicas(state.directory->GetRange(index), nodes));
+    }
+  }
+  return commands;
+}
+
 uint64_t GetMaxMoveBytes(const NodeLoad& source, const CoordinatorOptions& options) {
   return std::max(options.min_move_bytes, source.usage.stored_bytes() / kMoveDivisor);
 }

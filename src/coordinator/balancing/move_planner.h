@@ -38,6 +38,10 @@ std::optional<std::vector<NodeId>> ApplyMove(const ControlState& state, const wi
 
 wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& nodes);
 
+// Returns the commands that move all queries of the nodes with slow disks to other replicas.
+std::vector<wire::Command> MoveQueriesOffSlowDisks(const ControlState& state,
+                                                   const NodeLoads& loads);
+
 uint64_t GetMaxMoveBytes(const NodeLoad& source, const CoordinatorOptions& options);
 
 // Returns whether `node` has been in its current state for the repair delay.

@@ -18,6 +18,8 @@ struct NodeLoad {
   // Its speed or its disk space, whichever is less, as a fraction of an unconstrained node's. Its
   // shares of data and queries follow this.
   double capacity = 1;
+  // Such a node gets no queries that another replica can answer.
+  bool has_slow_disk = false;
   // Whether it has reported, is up and active, and has disk space.
   bool is_target = false;
   bool is_disk_space_low = false;
