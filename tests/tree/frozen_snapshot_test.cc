@@ -120,7 +120,7 @@ class FrozenSnapshotTest : public testing::Test {
       }
       end_bytes += GetPackedSize(entry);
       if (packed.size() < 8 * kKiB && end_bytes < history.size()) continue;
-      harness.WaitUntil([&] { return harness.tree().CanAddCopies(); });
+      harness.WaitUntil([&] { return harness.tree().CanAddUpdates(); });
       harness.tree().AddCopies(std::exchange(packed, {}));
       if (std::exchange(copied_bytes, end_bytes) <= history.size() / 2 &&
           end_bytes > history.size() / 2) {

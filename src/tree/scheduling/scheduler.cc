@@ -262,23 +262,11 @@ Schedule PlanJobs(const TreeState& state) {
   const Pace pace = ComputePace(state);
   Schedule schedule{.merge_debt = ComputeDebt(state),
                     .is_sweep_late = pace.result_delay > state.result_deadline};
-<<<<<<< HEAD
-  const double merge_limit = ComputeMergeLimit(state, schedule.merge_debt);
-  const double sweep_limit = ComputeSweepLimit(state);
-  schedule.update_rate = std::min(merge_limit, sweep_limit);
-  schedule.is_limited_by_merges = merge_limit < sweep_limit;
-  schedule.burst_time = schedule.is_limited_by_merges
-                            ? kMinBurstTime
-                            : std::max(kMinBurstTime, state.result_deadline / kSweepBurstDivisor);
-  if (state.merge_pass_count < GetMaxMergePassCount(state, schedule.merge_debt) &&
-      !MustLeavePassToReads(state, pace)) {
-=======
   schedule.merge_limit = ComputeMergeLimit(state, schedule.merge_debt);
   schedule.cycle_load = PredictCycle(state) / state.result_deadline / kMaxCycleFraction;
   schedule.sweep_limit = ComputeSweepLimit(state, schedule.cycle_load, pace.result_delay);
-  // One pass is reserved for the sweep.
-  if (state.merge_pass_count + 1 < state.max_pass_count && !MustLeavePassToReads(state, pace)) {
->>>>>>> cb6df05 (Pace commits by the nodes' sustainable rates)
+  if (state.merge_pass_count < GetMaxMergePassCount(state, schedule.merge_debt) &&
+      !MustLeavePassToReads(state, pace)) {
     schedule.merges = ListMerges(state, schedule.merge_debt >= 1);
   }
   if (!state.is_idle && !pace.IsBehind() && !state.is_query_memory_full &&
