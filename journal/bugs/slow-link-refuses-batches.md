@@ -3,8 +3,11 @@
 - **Found** from a report that batches were refused on a slow link while `status` said healthy.
 - **Symptom.** With 100 KB/s towards the nodes, one row is saved, but a batch of 300,000 is refused.
 - **Cause.** A `StoreSegment` call has a fixed timeout of 5 s, also while its node answers probes.
-- **Open. A fix was reverted** (7704023). The gateway probed the node of a pending segment, and its timeouts counted from when that node had last received bytes.
+- **A first fix was reverted** (7704023). The gateway probed the node of a pending segment, and its timeouts counted from when that node had last received bytes.
   Such batches were then saved. But an independent test limited only one gateway's links to 100 KB/s: the refusal had been what moved clients to the other gateway.
   Of 6 batches of 20 MB, the command line saved 1 and Python none in 100 s, without an error, where all had taken 31 s and 40 s.
-- **What a fix needs.** A client must tell a gateway that it has no faster one left, which the protocol cannot express.
-- **Test.** `tests/cluster/test_known_issues_network.py`, expected to fail.
+- **Fix.** A call's timeouts restart while its peer is receiving a large frame, or answers earlier ones. Every 10 s a slow write asks up to three other gateways
+  whether their writes are slow too. If one says no, the batch is refused as before, and the client moves on. Otherwise the write continues. So the last gateway
+  that a client tries waits, and the protocol is unchanged.
+- **Limit.** With more than four gateways, all slow and some idle, a batch can still be refused until each has been tried once.
+- **Tests.** `tests/cluster/test_slow_network.py`, with all links slow and with those of one gateway.

@@ -157,7 +157,9 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteCopies(wire::StoreSegme
   Runtime& runtime = rpc_.runtime();
   const auto write =
       std::make_shared<Write>(std::move(request), std::move(contents), Notifier(runtime));
-  const Time start_time = runtime.GetTime();
+  const auto byte_count = static_cast<uint64_t>(write->contents->size());
+  Time start_time = runtime.GetTime();
+  bool is_slow = false;
   Status last_error = Status::IOError("too few hosts have a node that is up and not draining");
   const auto get_timeout = [&] {
     return IsReserveUsed(last_error) && !write->request.holds_queries()
@@ -181,10 +183,20 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteCopies(wire::StoreSegme
       return has_failed || (copy->result && !link_.state().IsActiveAndNotDown(copy->node));
     });
     StartCopies(write);
-    if (runtime.GetTime() - start_time >= get_timeout() && !IsWaitingForSlowNode(*write)) break;
+    if (runtime.GetTime() - start_time >= get_timeout()) {
+      if (!IsWaitingForSlowNode(*write)) break;
+      is_slow = true;
+      if (!co_await slow_write_policy_.ShouldContinueWrite(byte_count)) {
+        last_error = Status::IOError("this gateway's writes are slower than another one's");
+        break;
+      }
+      start_time = runtime.GetTime();
+    }
     co_await write->changed.Wait(kRetryDelay);
     Holders holders = GetSyncedHolders(*write);
-    if (holders.size() == copy_count) co_return holders;
+    if (holders.size() != copy_count) continue;
+    if (!is_slow) slow_write_policy_.RecordFastWrite(byte_count);
+    co_return holders;
   }
   co_return MakeRefusal("cannot save the batch on ", copy_count, " hosts: ", last_error.message());
 }

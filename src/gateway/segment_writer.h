@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "control/calls.pb.h"
 #include "gateway/cluster_link.h"
+#include "gateway/slow_write_policy.h"
 #include "net/rpc.h"
 
 namespace buftree {
@@ -27,7 +28,8 @@ class SegmentWriter {
     uint32_t data_fragment_count = 0;
   };
 
-  SegmentWriter(Rpc& rpc, ClusterLink& link) : rpc_(rpc), link_(link), scope_(rpc.runtime()) {}
+  SegmentWriter(Rpc& rpc, ClusterLink& link)
+      : rpc_(rpc), link_(link), slow_write_policy_(rpc, link.state()), scope_(rpc.runtime()) {}
 
   // Returns once every fragment, or else each of replication_factor copies, is synced. If all other
   // hosts lack disk space, one holder of a query segment may have it only in memory.
@@ -104,6 +106,7 @@ class SegmentWriter {
 
   Rpc& rpc_;
   ClusterLink& link_;
+  SlowWritePolicy slow_write_policy_;
   std::map<NodeId, NodeLoad> loads_;
   uint64_t max_written_bytes_ = 0;
   // The node ids in order, and this gateway's index among the gateways, as of a term and an index
