@@ -151,6 +151,20 @@ TEST_F(LevellingTest, QueriesMoveToTheLeastLoadedOtherReplica) {
   EXPECT_EQ(moves[0].to, 4);
 }
 
+TEST_F(LevellingTest, SurvivorsShareQueriesBeforeTheRepairDelayAndCopyNothing) {
+  StartCluster();
+  for (const NodeId node : std::views::keys(loads_)) SetBytes(node, 1, 1, 0.5);
+  SetBytes(2, 1, 1.15, 0.5);
+  ASSERT_THAT(PlanMoves(), IsEmpty());
+
+  state_.nodes.at(1).set_state(wire::NODE_STATE_DOWN);
+  SetBytes(6, 2, 1, 0.5);
+  const std::vector<Move> moves = PlanMoves();
+  ASSERT_THAT(moves, SizeIs(1));
+  EXPECT_EQ(moves[0].kind, Move::Kind::kQueries);
+  EXPECT_EQ(moves[0].from, 2);
+}
+
 TEST_F(LevellingTest, MergesUnderASteadyFloodMoveNothing) {
   StartCluster();
   EXPECT_THAT(RunFlood(10 * kRoundsPerTurnover, 1), IsEmpty());

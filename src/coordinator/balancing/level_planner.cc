@@ -17,7 +17,7 @@ constexpr double kFineImbalance = 0.05;
 constexpr double kCoarseStoredImbalance = 1.0 / 3;
 constexpr double kCoarseQueriedImbalance = 1.0 / 4;
 // After a loss every sweep is late, and the longest one sets the rate.
-constexpr double kCoarseQueriedImbalanceAfterLoss = 1.0 / 8;
+constexpr double kQueriedImbalanceAfterLoss = 1.0 / 12;
 // A node with more than this multiple of its share of the traffic is about to lose shards.
 constexpr double kMaxTargetTrafficLevel = 1.05;
 // Admission keeps the backlog of ordinary batches at half this many full rounds.
@@ -27,11 +27,26 @@ constexpr size_t kMaxTargetsPerSource = 16;
 
 }  // namespace
 
+LevelPlanner::LevelPlanner(const ControlState& state, const NodeLoads& loads,
+                           const NodeLevels& levels, const TrafficMonitor& traffic,
+                           const CoordinatorOptions& options)
+    : state_(state),
+      loads_(loads),
+      levels_(levels),
+      traffic_(traffic),
+      options_(options),
+      has_lost_query_node_(std::ranges::any_of(loads, [&](const auto& entry) {
+        const auto& [node, load] = entry;
+        return !load.shard_indexes.empty() && (state.IsDown(node) || load.has_slow_disk);
+      })) {}
+
 ByteBounds LevelPlanner::GetLevel(Move::Kind kind, NodeId node) const {
   const NodeLevel& level = levels_.at(node);
   const ByteBounds& bytes = kind == Move::Kind::kReplica ? level.stored : level.queried;
   const double capacity = loads_.at(node).capacity;
-  return {bytes.lower / capacity, bytes.upper / capacity};
+  // The noise of merges takes minutes to average out, and the current cycle reads it too.
+  const bool ignores_noise = kind == Move::Kind::kQueries && has_lost_query_node_;
+  return {(ignores_noise ? bytes.upper : bytes.lower) / capacity, bytes.upper / capacity};
 }
 
 std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Kind kind) const {
@@ -40,16 +55,19 @@ std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Ki
   if (moves_data && state_.cluster.has_query_handover()) return std::nullopt;
   Thresholds fractions = {kFineImbalance,
                           moves_data ? kCoarseStoredImbalance : kCoarseQueriedImbalance};
+  if (!moves_data && has_lost_query_node_) {
+    fractions = {kQueriedImbalanceAfterLoss, kQueriedImbalanceAfterLoss};
+  }
   double total_bytes = 0;
   double total_capacity = 0;
   for (const auto& [node, load] : loads_) {
     // A slow node may be joining until it has shed its load.
     if (!state_.IsUp(node) && (load.capacity == 1 || state_.IsDown(node))) {
       if (load.shard_indexes.empty() && HasPassedRepairDelay(state_, options_, node)) continue;
-      if (!IsLost(state_, options_, node)) return std::nullopt;
+      // Moving queries copies nothing, so it does not wait for the repair delay.
+      if (!moves_data && state_.IsDown(node)) continue;
       // The log grows until the repair ends, and every backfill holds the horizon.
-      if (moves_data && !load.is_stable) return std::nullopt;
-      if (!moves_data) fractions.coarse = kCoarseQueriedImbalanceAfterLoss;
+      if (!IsLost(state_, options_, node) || !load.is_stable) return std::nullopt;
     } else if (state_.IsActiveAndNotDown(node)) {
       if (!levels_.contains(node)) return std::nullopt;
       total_bytes +=

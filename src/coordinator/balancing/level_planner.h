@@ -21,8 +21,7 @@ namespace buftree {
 class LevelPlanner {
  public:
   LevelPlanner(const ControlState& state, const NodeLoads& loads, const NodeLevels& levels,
-               const TrafficMonitor& traffic, const CoordinatorOptions& options)
-      : state_(state), loads_(loads), levels_(levels), traffic_(traffic), options_(options) {}
+               const TrafficMonitor& traffic, const CoordinatorOptions& options);
 
   // Returns up to `max_count` moves between distinct nodes, from the fullest nodes that are not in
   // `excluded_sources`. `kind` is kReplica to level stored bytes, or kQueries to level the bytes
@@ -56,6 +55,8 @@ class LevelPlanner {
   const NodeLevels& levels_;
   const TrafficMonitor& traffic_;
   const CoordinatorOptions& options_;
+  // Whether the other replicas answer the queries of a node that is down or has a slow disk.
+  const bool has_lost_query_node_;
 };
 
 }  // namespace buftree
