@@ -276,6 +276,7 @@ class NodeProcess final : public Node {
                              statistics.pacing.update_count, rpc_.runtime().GetTime()});
     const std::optional<double> limit = statistics.pacing.sweep_limit;
     usage_.set_sustainable_bytes_per_second(limit ? update_share_.ComputeClusterRate(*limit) : 0);
+    usage_.set_swept_bytes_per_second(statistics.pacing.swept_bytes_per_second);
     usage_.set_unrepaired_bytes(local_->EstimateUnrepairedBytes());
     usage_.set_backfilled_bytes(backfiller_.backfilled_bytes());
     usage_.set_cpu_microseconds(options_.measure_usage().cpu_microseconds);

@@ -128,6 +128,8 @@ struct PacingStatistics {
   uint64_t update_count = 0;
   // The time in which passes ran during the sweep's latest cycle.
   Duration cycle_duration{0};
+  // The speed of that cycle's dense passes, or 0 if they took a small part of the deadline.
+  uint64_t swept_bytes_per_second = 0;
   // The stored bytes of the keys that the sweep reads.
   uint64_t swept_bytes = 0;
   // The stored bytes of the slices with so many tombstones that merging them frees space.

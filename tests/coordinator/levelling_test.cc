@@ -165,6 +165,23 @@ TEST_F(LevellingTest, SurvivorsShareQueriesBeforeTheRepairDelayAndCopyNothing) {
   EXPECT_EQ(moves[0].from, 2);
 }
 
+TEST_F(LevellingTest, SlowSweepShedsQueriesAndNoData) {
+  StartCluster();
+  for (NodeLoad& load : std::views::values(loads_)) load.usage.set_swept_bytes_per_second(1000);
+  loads_.at(2).usage.set_swept_bytes_per_second(860);
+  CompareSweepSpeeds(state_, loads_);
+  ASSERT_THAT(PlanMoves(), IsEmpty());
+
+  loads_.at(2).usage.set_swept_bytes_per_second(425);
+  CompareSweepSpeeds(state_, loads_);
+  const std::vector<Move> moves = PlanMoves();
+  ASSERT_THAT(moves, SizeIs(1));
+  EXPECT_EQ(moves[0].kind, Move::Kind::kQueries);
+  EXPECT_EQ(moves[0].from, 2);
+  // That leaves it half as many bytes as its target.
+  EXPECT_NEAR(moves[0].byte_count, kNodeBytes / 2 / 3, 0.01 * kNodeBytes);
+}
+
 TEST_F(LevellingTest, MergesUnderASteadyFloodMoveNothing) {
   StartCluster();
   EXPECT_THAT(RunFlood(10 * kRoundsPerTurnover, 1), IsEmpty());

@@ -25,6 +25,11 @@ constexpr uint64_t kBurstRounds = 16;
 // Keeps a plan linear in the number of nodes.
 constexpr size_t kMaxTargetsPerSource = 16;
 
+double GetCapacity(Move::Kind kind, const NodeLoad& load) {
+  return kind == Move::Kind::kQueries ? std::min(load.capacity, load.sweep_capacity)
+                                      : load.capacity;
+}
+
 }  // namespace
 
 LevelPlanner::LevelPlanner(const ControlState& state, const NodeLoads& loads,
@@ -43,7 +48,7 @@ LevelPlanner::LevelPlanner(const ControlState& state, const NodeLoads& loads,
 ByteBounds LevelPlanner::GetLevel(Move::Kind kind, NodeId node) const {
   const NodeLevel& level = levels_.at(node);
   const ByteBounds& bytes = kind == Move::Kind::kReplica ? level.stored : level.queried;
-  const double capacity = loads_.at(node).capacity;
+  const double capacity = GetCapacity(kind, loads_.at(node));
   // The noise of merges takes minutes to average out, and the current cycle reads it too.
   const bool ignores_noise = kind == Move::Kind::kQueries && has_lost_query_node_;
   return {(ignores_noise ? bytes.upper : bytes.lower) / capacity, bytes.upper / capacity};
@@ -72,7 +77,7 @@ std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Ki
       if (!levels_.contains(node)) return std::nullopt;
       total_bytes +=
           static_cast<double>(moves_data ? load.usage.stored_bytes() : load.usage.queried_bytes());
-      total_capacity += load.capacity;
+      total_capacity += GetCapacity(kind, load);
     }
   }
   if (total_capacity == 0) return std::nullopt;
@@ -103,8 +108,8 @@ std::optional<Move> LevelPlanner::PlanMove(Move::Kind kind, NodeId source, NodeI
   Move move{kind, source, target, source};
   move.candidates = FindCandidates(state_, load, move, IsStable);
   if (move.candidates.empty()) return std::nullopt;
-  move.byte_count =
-      static_cast<uint64_t>(difference / (1 / load.capacity + 1 / loads_.at(target).capacity));
+  move.byte_count = static_cast<uint64_t>(
+      difference / (1 / GetCapacity(kind, load) + 1 / GetCapacity(kind, loads_.at(target))));
   if (kind == Move::Kind::kReplica) {
     move.byte_count = std::min(move.byte_count, GetMaxMoveBytes(load, options_));
   }

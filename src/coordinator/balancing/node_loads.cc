@@ -11,6 +11,9 @@ namespace {
 
 // A disk of this multiple of a node's stored bytes has ample space for its log and its merges.
 constexpr uint64_t kAmpleSpaceFactor = 4;
+// Merges take the sweeps of equal nodes down to this fraction of the median speed.
+constexpr double kOrdinarySweepSpeedRatio = 0.85;
+constexpr double kMinSweepCapacity = 0.25;
 
 }  // namespace
 
@@ -47,6 +50,21 @@ void LimitCapacitiesByDiskSize(const ControlState& state, NodeLoads& loads) {
   }
 }
 
+void CompareSweepSpeeds(const ControlState& state, NodeLoads& loads) {
+  std::vector<std::pair<double, NodeId>> speeds;
+  for (const auto& [node, load] : loads) {
+    if (!state.IsUp(node) || load.usage.swept_bytes_per_second() == 0) continue;
+    speeds.emplace_back(static_cast<double>(load.usage.swept_bytes_per_second()), node);
+  }
+  if (speeds.empty()) return;
+  const auto median = speeds.begin() + std::ssize(speeds) / 2;
+  std::ranges::nth_element(speeds, median);
+  for (const auto& [speed, node] : speeds) {
+    loads.at(node).sweep_capacity =
+        std::clamp(speed / (kOrdinarySweepSpeedRatio * median->first), kMinSweepCapacity, 1.0);
+  }
+}
+
 NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& monitor) {
   NodeLoads loads;
   for (const auto& [node, record] : state.nodes) {
@@ -62,6 +80,7 @@ NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& moni
     load.durable_round = report->durable_round();
   }
   LimitCapacitiesByDiskSize(state, loads);
+  CompareSweepSpeeds(state, loads);
   for (const size_t index : state.directory->FindShards()) {
     const wire::Shard& shard = state.directory->GetShard(index);
     const bool is_stable = IsStable(shard);

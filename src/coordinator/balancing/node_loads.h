@@ -18,6 +18,9 @@ struct NodeLoad {
   // Its speed or its disk space, whichever is less, as a fraction of an unconstrained node's. Its
   // shares of data and queries follow this.
   double capacity = 1;
+  // The speed of its sweep as a fraction of an ordinary node's, at most 1. It limits only its share
+  // of queries.
+  double sweep_capacity = 1;
   // Such a node gets no queries that another replica can answer.
   bool has_slow_disk = false;
   // Whether it has reported, is up and active, and has disk space.
@@ -43,6 +46,9 @@ struct NodeLoad {
 
 // Has an element for every node.
 using NodeLoads = std::map<NodeId, NodeLoad>;
+
+// Sets `sweep_capacity` from the speeds in `usage`.
+void CompareSweepSpeeds(const ControlState& state, NodeLoads& loads);
 
 NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& monitor);
 

@@ -11,6 +11,14 @@ namespace {
 
 // Updates arrive in rounds, so unused credit lasts this long.
 constexpr Duration kBurstTime = std::chrono::seconds(2);
+// The speed of a sweep that takes less of the deadline delays no result.
+constexpr int kMinMeasuredCycleDivisor = 4;
+
+uint64_t ComputeSweepSpeed(const TreeState& state) {
+  const std::chrono::duration<double> duration = state.sweep.dense_duration;
+  if (kMinMeasuredCycleDivisor * duration <= state.result_deadline) return 0;
+  return static_cast<uint64_t>(state.sweep.dense_bytes / duration.count());
+}
 
 // Returns the fraction of the leaves that a merge would drop. Their last merge had `merged_stamp`.
 double EstimatePurgedFraction(const TreeNode& node, Stamp merged_stamp, Stamp purge_stamp) {
@@ -112,6 +120,7 @@ PacingStatistics Dispatcher::GetStatistics() const {
           .sweep_limit = to_limit(schedule_.sweep_limit),
           .update_count = sweeper_.meter().update_count(),
           .cycle_duration = state_.sweep.cycle_duration,
+          .swept_bytes_per_second = ComputeSweepSpeed(state_),
           .swept_bytes = static_cast<uint64_t>(state_.swept_bytes),
           .tombstone_bytes = static_cast<uint64_t>(tombstone_bytes),
           .credit_wait = credit_wait_timer_.GetTotal(now),
