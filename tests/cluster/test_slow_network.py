@@ -1,6 +1,7 @@
 """Slow links between the servers."""
 
 import contextlib
+import json
 import random
 import select
 import socket
@@ -15,18 +16,26 @@ from bounded_cluster import BoundedCluster, open_bounded_cluster
 _PROXY_BYTES_PER_SECOND = 100_000
 
 
-class _SlowProxy(socketserver.ThreadingTCPServer):
-    """Limits the bandwidth towards `target` of the connections that come from `slow_address`.
+def _has_connection(pid: int, local_port: int) -> bool:
+    targets = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(str(path.readlink()))
+    return any(
+        fields[1].endswith(f":{local_port:04X}") and f"socket:[{fields[9]}]" in targets
+        for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    )
 
-    A connection's first bytes name its caller. An empty `slow_address` matches all callers.
-    """
+
+class _SlowProxy(socketserver.ThreadingTCPServer):
+    """Limits the bandwidth towards `target` of each connection from one of `slow_pids`."""
 
     daemon_threads = True
 
-    def __init__(self, target: str, slow_address: str) -> None:
+    def __init__(self, target: str) -> None:
         super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
         self.target = target
-        self.slow_address = slow_address
+        self.slow_pids: list[int] = []
         self.slow_byte_count = 0
 
     def finish_request(self, request, client_address) -> None:
@@ -40,22 +49,19 @@ class _SlowProxy(socketserver.ThreadingTCPServer):
                 if source is server:
                     request.sendall(data)
                     continue
-                if is_slow is None:
-                    is_slow = self.slow_address.encode() in data
+                if is_slow is None and self.slow_pids:
+                    is_slow = any(_has_connection(pid, client_address[1]) for pid in self.slow_pids)
                 if is_slow:
                     self.slow_byte_count += len(data)
                     time.sleep(len(data) / _PROXY_BYTES_PER_SECOND)
                 server.sendall(data)
 
 
-def _get_listen_address(arguments: list[str]) -> str:
-    return dict(argument.split("=") for argument in arguments if "=" in argument)["--listen"]
-
-
 @contextlib.contextmanager
-def _insert_proxy(node_arguments: list[str], slow_address: str) -> Iterator[_SlowProxy]:
+def _insert_proxy(node_arguments: list[str]) -> Iterator[_SlowProxy]:
     """Appends the proxy's address to `node_arguments` as --advertise."""
-    with _SlowProxy(_get_listen_address(node_arguments), slow_address) as proxy:
+    options = dict(argument.split("=") for argument in node_arguments if "=" in argument)
+    with _SlowProxy(options["--listen"]) as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         node_arguments.append(f"--advertise=127.0.0.1:{proxy.server_address[1]}")
         try:
@@ -66,21 +72,25 @@ def _insert_proxy(node_arguments: list[str], slow_address: str) -> Iterator[_Slo
 
 @contextlib.contextmanager
 def _open_slow_cluster(
-    directory: Path, slow_server: str | None = None
+    directory: Path, gateway_id: int | None = None
 ) -> Iterator[tuple[BoundedCluster, list[_SlowProxy]]]:
-    """The links from `slow_server` to the nodes are slow, or those from all servers."""
+    """The links to the nodes are slow from the gateway `gateway_id`, or from all gateways."""
     with open_bounded_cluster(directory) as cluster, contextlib.ExitStack() as stack:
         cluster.run_command("cluster", "start", "--nodes=2")
         cluster.create_table("records")
         command_lines = cluster.read_command_lines()
         cluster.run_command("cluster", "stop")
-        slow_address = _get_listen_address(command_lines[slow_server]) if slow_server else ""
         proxies = [
-            stack.enter_context(_insert_proxy(command_lines[name], slow_address))
-            for name in ("node0", "node1")
+            stack.enter_context(_insert_proxy(command_lines[name])) for name in ("node0", "node1")
         ]
         cluster.launch_servers(command_lines)
-        cluster.run_command("status", "--wait")
+        status = json.loads(cluster.run_command("status", "--wait", "--json"))
+        for proxy in proxies:
+            proxy.slow_pids = [
+                process["pid"]
+                for process in status["processes"]
+                if process["role"] == "gateway" and gateway_id in (None, process["id"])
+            ]
         cluster.run_command("submit", "records", "-", input_text="id\n1\n")
         yield cluster, proxies
 
@@ -101,8 +111,9 @@ def test_batches_leave_the_only_gateway_with_slow_links(tmp_path: Path) -> None:
     row_count = 1_000_000
     path = tmp_path / "batch.csv"
     path.write_text(_make_csv(row_count))
-    with _open_slow_cluster(tmp_path, "gateway0") as (cluster, proxies):
+    with _open_slow_cluster(tmp_path, gateway_id=0) as (cluster, proxies):
         # The uploads of one command alternate between the gateways.
         cluster.run_command("submit", "records", path, path)
         # Each node needs 8 bytes of each row.
-        assert all(500_000 < proxy.slow_byte_count < 4 * row_count for proxy in proxies)
+        for proxy in proxies:
+            assert 500_000 < proxy.slow_byte_count < 4 * row_count

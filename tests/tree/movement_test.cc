@@ -98,23 +98,20 @@ TEST(TreeMovementTest, RangesOverOneHotKeyNeedFewPasses) {
             20 * harness.tree().GetStatistics().disk_bytes);
 }
 
-TEST(TreeMovementTest, LateResultsLimitUpdatesUntilTheyAreTaken) {
+TEST(TreeMovementTest, LateResultsLowerTheReportedLimitUntilTheyAreTaken) {
   constexpr uint64_t kRecordCount = 20000;
   TreeHarness harness(1, MakeOptions(256 * kKiB));
   harness.WriteRecords(0, kRecordCount, 100);
   harness.Settle();
-  // Returns how many of 1,000 offered updates per second the tree admits in 10 s.
-  const auto count_admitted_updates = [&] {
+  // Adds 1,000 updates per second for 10 s, and returns the limit that the tree then reports.
+  const auto measure_limit = [&] {
     harness.simulator.RunFor(std::chrono::seconds(2));
-    uint64_t count = 0;
     for (int step = 0; step < 1000; ++step) {
-      if (harness.tree().CanAddUpdates()) {
-        harness.WriteRecords(0, 10, 1);
-        count += 10;
-      }
+      EXPECT_TRUE(harness.tree().CanAddUpdates());
+      harness.WriteRecords(0, 10, 1);
       harness.simulator.RunFor(std::chrono::milliseconds(10));
     }
-    return count;
+    return harness.tree().GetStatistics().pacing.sweep_limit;
   };
 
   // The first passes return one row each, and the later ones wait for their results to be taken.
@@ -126,16 +123,16 @@ TEST(TreeMovementTest, LateResultsLimitUpdatesUntilTheyAreTaken) {
   }
   harness.tree().AddQueries(1, 0, packed, std::chrono::seconds(100));
   // The age of the queries alone sets no limit.
-  EXPECT_GT(count_admitted_updates(), 9000);
+  EXPECT_EQ(measure_limit(), std::nullopt);
   harness.simulator.RunFor(std::chrono::seconds(100));
-  // The limit is 0.25 updates per record in about 110 s, with unused credit of 2 s.
-  EXPECT_NEAR(count_admitted_updates(), 550, 110);
+  // The limit is 0.25 updates per record in about 120 s.
+  EXPECT_NEAR(measure_limit().value_or(0), 42, 8);
 
   harness.WaitUntil([&] {
     while (harness.tree().TakeResults()) continue;
     return !harness.tree().GetOldestUnansweredRound();
   });
-  EXPECT_GT(count_admitted_updates(), 9000);
+  EXPECT_EQ(measure_limit(), std::nullopt);
 }
 
 }  // namespace

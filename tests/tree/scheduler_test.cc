@@ -139,7 +139,7 @@ TEST(SchedulerTest, SweepLimitCorrectsTheLatestRateInProportionToTheError) {
   // Buffers that have grown by 5% count before any pass is slower.
   state.cycle_bytes *= 1.05;
   state.stored_bytes *= 1.05;
-  EXPECT_NEAR(PlanJobs(state).sweep_limit, 187.6e3, 1e3);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 183.7e3, 1e3);
 }
 
 TEST(SchedulerTest, LateSweepReportsAtLeastTheSustainedRateAndHoldsNoUpdateBack) {
@@ -279,6 +279,12 @@ TEST_F(SustainedRateTest, RateCountsOnlyAfterADeadlineOnTime) {
   AddSamples(1500, 0.9, 90);
   EXPECT_EQ(sustained_.rate(), 1000);
   AddSamples(10, 0.1, 500);
+  EXPECT_EQ(sustained_.rate(), 1000);
+}
+
+TEST_F(SustainedRateTest, DeadlineCountsFromTheStartOfTheFlood) {
+  AddSamples(0, 0, 30);
+  AddSamples(1000, 0.9, 101);
   EXPECT_EQ(sustained_.rate(), 1000);
 }
 

@@ -57,8 +57,9 @@ constexpr double kWorkMargin = 0.3;
 // Updates are limited so that a cycle takes this fraction of the deadline. A result also waits
 // for one pass.
 constexpr double kMaxCycleFraction = 0.95;
-// The limit changes by this many percent for each percent by which the cycle misses that.
-constexpr double kLimitExponent = 1.5;
+// The limit falls by this many percent for each percent by which the cycle exceeds that. It rises
+// only in proportion, because the cost of more updates shows a cycle later.
+constexpr double kLateLimitExponent = 2;
 // Below this fraction of the deadline, updates are not limited.
 constexpr double kUnlimitedCycleFraction = 0.6;
 // Even if no limit on updates can meet the deadline, a cycle admits this many per record.
@@ -204,7 +205,7 @@ Seconds PredictCycle(const TreeState& state) {
 // that will be late show an overload before a whole cycle does.
 double ComputeSweepLimit(const TreeState& state, double cycle_load, Seconds result_delay) {
   if (cycle_load < kUnlimitedCycleFraction / kMaxCycleFraction) return kUnlimitedRate;
-  double load = std::pow(cycle_load, kLimitExponent);
+  double load = cycle_load > 1 ? std::pow(cycle_load, kLateLimitExponent) : cycle_load;
   if (result_delay > state.result_deadline)
     load = std::max(load, result_delay / state.result_deadline);
   return std::max(

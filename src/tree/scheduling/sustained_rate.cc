@@ -25,7 +25,8 @@ void SustainedRate::AddSample(double update_rate, double cycle_load, bool has_la
   min_window_rate_ = std::min(min_window_rate_, update_rate);
   const bool is_on_time = !is_late && !has_late_queries && sample_time_.has_value();
   sample_time_ = now;
-  if (is_on_time && now - window_start_time_ < result_deadline_) return;
+  // A window that cannot raise the rate restarts at once.
+  if (is_on_time && min_window_rate_ > rate_ && now - window_start_time_ < result_deadline_) return;
   if (is_on_time) rate_ = std::max(rate_, min_window_rate_);
   window_start_time_ = now;
   min_window_rate_ = update_rate;
