@@ -9,9 +9,10 @@ The deadline is still missed: two nodes with disks of 8 MiB/s and a deadline of 
 machine, returned results 24 s after their acknowledgement. Every row was right. A [lost host](../host-loss.md) has the same effect
 on a cluster near its peak rate.
 
-**Cause, by reading.** Commits wait for a backlog that is measured in bytes, not in the time that the nodes need for it,
+**Cause, by reading.** Commits waited for a backlog that was measured in bytes, not in the time that the nodes need for it,
 and a result waits for all earlier batches.
 
-**Not fixed, and not attempted:** a change of admission cannot be judged without long runs on idle machines.
+**Reduced, not fixed.** Commits are now [paced by the nodes' rates](../commit-pacing.md), and the backlog is counted in time. A sudden
+overload is still admitted for about one cycle of the sweep before that shows it.
 
 **Test.** `test_overload_delays_commits_and_not_results`, expected to fail.

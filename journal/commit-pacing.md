@@ -1,0 +1,54 @@
+# Pacing commits, and dividing queries
+
+## Problem
+
+A tree whose sweep was late slowed its own updates. Rounds are applied in order, so that also delayed the queries behind those updates,
+small batches included. The coordinator saw only the backlog, and went on acknowledging the full rate until that was full.
+After a lost host, the survivors' queries were levelled only after the repair delay, by bytes, and with a tolerance of about a third.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let queries overtake throttled updates | Wrong results: a query needs every update below its stamp |
+| Pace all commits by the lowest reported rate | Every dip of any node would stop the cluster, and 1,000 nodes always have one |
+| One token bucket per node in the coordinator, with a tenth of the deadline | Kept. A node limits the cluster only by its mean rate |
+| One set of buckets for all batches | A burst's overdraft would stop the other clients. Large batches have their own |
+| A backlog limit in rounds, raised fourfold during repetitions | Removed: on a slow cluster it held a minute of work. The limit is now what the nodes apply in a tenth of the deadline |
+
+A node converts its limit from its own updates to the cluster's bytes, by the ratio of the two in the last 10 s. So skew needs no model in the coordinator.
+
+## The exponents
+
+`tree_model --nodes 1 --records 8000000 --bound 50 --rate 150000 --overload --warmup 2`, in virtual time. The limit is the latest cycle's rate
+over a power of the cycle's load. Each cell has the thousands of operations/s completed and the result delay p99 in seconds, for seeds 1, 2 and 3.
+
+| Exponent below a load of 1, and above | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 1.5, 1.5 | 179, 66 | 164, 64 | 171, 67 |
+| 1, 1.5 | 179, 66 | 164, 64 | 171, 67 |
+| 0.5, 1.5 | 175, 63 | 164, 64 | 169, 67 |
+| **1, 2** | 171, 62 | 173, 62 | 169, 67 |
+| 1, 3 | 176, 58 | | 168, 68 |
+| 1, 2, and late queries cubed | 164, 57 | | 166, 68 |
+
+The exponents matter little. The overload is admitted whole for 75 s, with the writes at their cap and results on time, and then one pass
+waits for its merge. No rule on the sweep's cycle sees that coming. Steeper rules were not kept, because they also cut the rate after a lost host,
+where late queries are no sign of too many updates.
+
+## First comparison on real processes
+
+`python -m benchmarks.failures`, 6 bounds, one run each. Fourteen runs shared 32 cores, **which was too many**: the load average was 270 at one sample, so the figures
+serve only to compare the two sides. "Before" is 0.5.0 with two unrelated fixes. "After" has both exponents at 1.5, and all changes to the division of queries;
+they were not measured apart. Neither side hands over or repeats results selectively. No run had a mismatch.
+
+| Scenario, operations/s | Completed | Longest result delay after the acknowledgement, s | Small batches p99, s |
+|---|---|---|---|
+| `none`, 262,000 | 102%, 99% | 68, 61 | 25.9, 2.0 |
+| `none`, 300,000 | 67%, 84% | 84, 71 | 27.4, 4.9 |
+| `overload` of 262,000 | 100%, 93% | 74, 62 | 19.2, 3.8 |
+| `host_lost`, 230,000 | 76%, 83% | 113, 114 | 35.1, 5.1 |
+| `slow_disk`, 230,000 | 90%, 93% | 96, 99 | 31.2, 4.4 |
+| `hot_key`, 230,000 | 99%, 94% | 88, 108 | 21.1, 5.3 |
+
+Each cell is before, after.
