@@ -28,12 +28,15 @@ over a power of the cycle's load. Each cell has the thousands of operations/s co
 | 1.5, 1.5 | 179, 66 | 164, 64 | 171, 67 |
 | 1, 1.5 | 179, 66 | 164, 64 | 171, 67 |
 | 0.5, 1.5 | 175, 63 | 164, 64 | 169, 67 |
-| **1, 2** | 171, 62 | 173, 62 | 169, 67 |
+| 1, 2 | 171, 62 | 173, 62 | 169, 67 |
 | 1, 3 | 176, 58 | | 168, 68 |
 | 1, 2, and late queries cubed | 164, 57 | | 166, 68 |
+| With the sustained rate counted from the flood's start: 1, 2 | 171, 66 | | |
+| **The same, and late queries squared too** | 164, 61 | 169, 60 | 168, 67 |
+| The same, and late queries cubed | 173, 57 | 169, 58 | 167, 68 |
 
 The exponents matter little. The overload is admitted whole for 75 s, with the writes at their cap and results on time, and then one pass
-waits for its merge. No rule on the sweep's cycle sees that coming. Steeper rules were not kept, because they also cut the rate after a lost host,
+waits for its merge. No rule on the sweep's cycle sees that coming. The token bucket adds to that: a limit 15% below the offer takes 30 s to empty it. Steeper rules were not kept, because they also cut the rate after a lost host,
 where late queries are no sign of too many updates.
 
 ## First comparison on real processes

@@ -156,7 +156,7 @@ TEST(SchedulerTest, LateQueriesLowerTheLimitBeforeACycleIsLate) {
   SetCycle(state, 80);
   EXPECT_GT(PlanJobs(state).sweep_limit, 200e3);
   state.batches = {{state.sweep.pass_end_time - seconds(85), 0.5}};
-  EXPECT_NEAR(PlanJobs(state).sweep_limit, 160e3, 1);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 128e3, 1);
 }
 
 TEST(SchedulerTest, KeysThatAreNoLongerQueriedDoNotLimitUpdates) {

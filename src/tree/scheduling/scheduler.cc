@@ -205,9 +205,11 @@ Seconds PredictCycle(const TreeState& state) {
 // that will be late show an overload before a whole cycle does.
 double ComputeSweepLimit(const TreeState& state, double cycle_load, Seconds result_delay) {
   if (cycle_load < kUnlimitedCycleFraction / kMaxCycleFraction) return kUnlimitedRate;
-  double load = cycle_load > 1 ? std::pow(cycle_load, kLateLimitExponent) : cycle_load;
-  if (result_delay > state.result_deadline)
+  double load = cycle_load;
+  if (result_delay > state.result_deadline) {
     load = std::max(load, result_delay / state.result_deadline);
+  }
+  if (load > 1) load = std::pow(load, kLateLimitExponent);
   return std::max(
       {state.sweep.update_rate / load, state.sustained_update_rate,
        kMinTurnover * state.record_count / Seconds(state.sweep.cycle_duration).count()});
