@@ -10,9 +10,12 @@
 #include <bit>
 #include <bitset>
 #include <numeric>
+#include <ranges>
+#include <utility>
 
 #include "block/entry.h"
 #include "block/field_layout.h"
+#include "block/string_ends.h"
 #include "block/string_length.h"
 #include "block/workspace.h"
 #include "block/zstd_frames.h"
@@ -24,6 +27,8 @@ namespace {
 enum CodeKind : uint8_t { kRepeated, kNew, kEarlier, kCodeKindCount };
 
 constexpr size_t kCodeKindBits = 2;
+// What BitReader::PeekBits returns at least.
+constexpr size_t kPeekedBits = 56;
 // The size of a field that holds a bit width.
 constexpr size_t kWidthBits = 5;
 constexpr size_t kMaxLengthBits = 21;
@@ -98,18 +103,23 @@ bool ReadItemCodes(BitReader& shared_reader, size_t code_count, std::span<uint32
   uint32_t code = codes[0] = 0;
   uint32_t next_code = 1;
   bool is_valid = true;
-  for (uint32_t& output : codes.subspan(1)) {
-    const uint64_t bits = reader.PeekBits();
-    const uint32_t kind = (kinds >> (2 * (bits & 3))) & 3;
-    const uint32_t is_new = kind & 1;
-    const size_t prefix_bits = 1 + (bits & 1);
-    const size_t code_bits = GetIndexWidth(next_code) & -size_t{kind >> 1};
-    code = (code & -uint32_t{kind == kRepeated}) | (next_code & -is_new) |
-           _bzhi_u32(bits >> prefix_bits, code_bits);
-    next_code += is_new;
-    is_valid &= code < next_code;
-    output = code;
-    reader.SkipBits(prefix_bits + code_bits);
+  // One load serves several items, which shortens the chain of dependencies between them.
+  const size_t batch_size = kPeekedBits / (kCodeKindBits + GetIndexWidth(codes.size()));
+  for (size_t item = 1; item < codes.size();) {
+    uint64_t bits = reader.PeekBits();
+    for (const size_t end = std::min(item + batch_size, codes.size()); item < end; ++item) {
+      const uint32_t kind = (kinds >> (2 * (bits & 3))) & 3;
+      const uint32_t is_new = kind & 1;
+      const size_t prefix_bits = 1 + (bits & 1);
+      const size_t code_bits = GetIndexWidth(next_code) & -size_t{kind >> 1};
+      code = (code & -uint32_t{kind == kRepeated}) | (next_code & -is_new) |
+             _bzhi_u32(bits >> prefix_bits, code_bits);
+      next_code += is_new;
+      is_valid &= code < next_code;
+      codes[item] = code;
+      bits >>= prefix_bits + code_bits;
+      reader.SkipBits(prefix_bits + code_bits);
+    }
   }
   shared_reader = reader;
   return is_valid && next_code == code_count;
@@ -133,38 +143,43 @@ void StringColumnEncoder::BuildDictionaries(std::span<const std::string_view> ce
 
 StringColumnEncoder::Column StringColumnEncoder::BuildDictionary(
     size_t index, std::span<const std::string_view> cells) {
-  // A slot is 0, or the high bits of a hash above a code plus 1.
-  const size_t slot_mask = (4 * std::bit_ceil(cells.size())) - 1;
-  const auto code_mask = static_cast<uint32_t>(slot_mask / 2);
-  hash_slots_.assign(slot_mask + 1, 0);
+  // A slot is 0, or a row plus 1. There are enough to make a collision, and its branch, rare.
+  const size_t slot_bits = std::bit_width(cells.size() - 1) + (cells.size() <= 1024 ? 3 : 2);
+  hash_slots_.assign(size_t{1} << slot_bits, 0);
   uint32_t* const slots = hash_slots_.data();
+  const size_t slot_mask = hash_slots_.size() - 1;
   const std::span codes = std::span(codes_).subspan(index * cells.size(), cells.size());
   const std::span first_rows = std::span(first_rows_).subspan(index * cells.size(), cells.size());
-  size_t min_length = SIZE_MAX;
-  size_t max_length = 0;
   uint32_t code_count = 0;
   for (uint32_t row = 0; row < cells.size(); ++row) {
-    const std::string_view cell = cells[row];
-    if (row > 0 && cell == cells[row - 1]) {
-      codes[row] = codes[row - 1];
-      continue;
-    }
-    const uint64_t hash = XXH3_64bits(cell.data(), cell.size());
-    const uint32_t tag = static_cast<uint32_t>(hash >> 32) & ~code_mask;
-    size_t slot = hash & slot_mask;
-    while (slots[slot] != 0 && ((slots[slot] & ~code_mask) != tag ||
-                                cells[first_rows[(slots[slot] & code_mask) - 1]] != cell)) {
+    const StringEnds cell(cells[row]);
+    uint64_t hash = cell.ComputeHash();
+    if (cell.HasMiddle()) hash ^= XXH3_64bits(cell.GetMiddle().data(), cell.GetMiddle().size());
+    // Whether a string is new is unpredictable, so an empty slot stands for this row itself.
+    size_t slot = hash >> (64 - slot_bits);
+    const auto get_first_row = [&] {
+      return (slots[slot] | ((row + 1) & -uint32_t{slots[slot] == 0})) - 1;
+    };
+    while (StringEnds(cells[get_first_row()]) != cell) [[unlikely]]
       slot = (slot + 1) & slot_mask;
-    }
-    if (slots[slot] == 0) {
-      first_rows[code_count++] = row;
-      slots[slot] = tag | code_count;
-      min_length = std::min(min_length, cell.size());
-      max_length = std::max(max_length, cell.size());
-    }
-    codes[row] = (slots[slot] & code_mask) - 1;
+    const uint32_t first_row = get_first_row();
+    slots[slot] = first_row + 1;
+    codes[row] = first_row;
   }
-  return {index, cells, {codes, first_rows.first(code_count)}, min_length, max_length};
+  // A second pass, so that no address in the first depends on the count of codes.
+  for (uint32_t row = 0; row < cells.size(); ++row) {
+    const uint32_t first_row = std::exchange(codes[row], code_count);
+    codes[row] = codes[first_row];
+    first_rows[code_count] = row;
+    code_count += first_row == row ? 1 : 0;
+  }
+  Column column{index, cells, {codes, first_rows.first(code_count)}};
+  for (const uint32_t row : column.dictionary.first_rows) {
+    column.min_length = std::min(column.min_length, cells[row].size());
+    column.max_length = std::max(column.max_length, cells[row].size());
+    column.distinct_bytes += cells[row].size();
+  }
+  return column;
 }
 
 RowDictionary StringColumnEncoder::ChooseMainDictionary(std::span<const char* const> fixed_parts,
@@ -242,24 +257,28 @@ bool StringColumnEncoder::TryPlanes(const Column& column) {
 
 void StringColumnEncoder::EncodeContents() {
   contents_.clear();
-  text_.clear();
   std::vector<size_t> boundaries;
+  size_t text_size = 0;
   for (Column& column : columns_) {
     column.uses_planes = TryPlanes(column);
     if (column.uses_planes) continue;
-    size_t size = 0;
-    for (const uint32_t row : column.dictionary.first_rows) size += column.cells[row].size();
-    const size_t offset = text_.size();
-    const size_t part_size = offset - (boundaries.empty() ? 0 : boundaries.back());
-    if (std::min(size, part_size) >= kMinTextPartBytes) boundaries.push_back(offset);
-    ResizeUninitialized(text_, offset + size);
-    char* position = text_.data() + offset;
-    for (const uint32_t row : column.dictionary.first_rows)
-      position = CopyBytes(column.cells[row], position);
+    const size_t part_size = text_size - (boundaries.empty() ? 0 : boundaries.back());
+    if (std::min(column.distinct_bytes, part_size) >= kMinTextPartBytes) {
+      boundaries.push_back(text_size);
+    }
+    text_size += column.distinct_bytes;
+  }
+  ResizeUninitialized(text_, StringEnds::kWidth + text_size);
+  char* text = text_.data() + text_.size();
+  for (const Column& column : std::views::reverse(columns_)) {
+    if (column.uses_planes) continue;
+    const std::span cells = column.cells;
+    for (const uint32_t row : std::views::reverse(column.dictionary.first_rows))
+      text = StringEnds(cells[row]).CopyBackward(text);
   }
   const size_t size_offset = contents_.size();
   contents_.append(sizeof(uint32_t), '\0');
-  AppendCompressed(text_, boundaries, contents_);
+  AppendCompressed({text, text_size}, boundaries, contents_);
   StoreUnaligned(&contents_[size_offset],
                  static_cast<uint32_t>(contents_.size() - size_offset - sizeof(uint32_t)));
 }
@@ -285,9 +304,14 @@ void StringColumnEncoder::WriteColumn(size_t position, BitWriter& writer) {
   writer.WriteBits(column.min_length, std::bit_width(column.min_length));
   writer.WriteBits(length_bits, kWidthBits);
   if (length_bits == 0) return writer.WriteBits(column.uses_planes ? 1 : 0, 1);
+  // The output cannot overlap local copies, so they stay in registers.
+  BitWriter length_writer = writer;
+  const std::span cells = column.cells;
+  const size_t min_length = column.min_length;
   for (const uint32_t row : column.dictionary.first_rows) {
-    writer.WriteBits(column.cells[row].size() - column.min_length, length_bits);
+    length_writer.WriteBits(cells[row].size() - min_length, length_bits);
   }
+  writer = length_writer;
 }
 
 void StringColumnEncoder::AppendIndex(std::string& output) {

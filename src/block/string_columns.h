@@ -37,8 +37,9 @@ class StringColumnEncoder {
     size_t index;
     std::span<const std::string_view> cells;
     RowDictionary dictionary;
-    size_t min_length;
-    size_t max_length;
+    size_t min_length = SIZE_MAX;
+    size_t max_length = 0;
+    size_t distinct_bytes = 0;  // The total length of the distinct strings.
     bool uses_planes = false;
   };
 

@@ -84,37 +84,68 @@ WordPlanes<uint64_t> GetScaledPlanes(const PlaneMatrix& matrix, const WordTransf
   return {matrix, scaling.column, scaling.kind == WordKind::kKeyInteger};
 }
 
-// A word is this number plus its residual, modulo 2^64.
-uint64_t MultiplyQuotient(const WordTransform& scaling, int64_t quotient) {
-  const int64_t power = kPowersOfTen[scaling.exponent];
-  if (scaling.kind == WordKind::kFloat) {
-    return std::bit_cast<uint64_t>(static_cast<double>(quotient) / static_cast<double>(power));
-  }
-  return (static_cast<uint64_t>(quotient) * power) ^
-         (scaling.kind == WordKind::kKeyInteger ? kSignBit : 0);
+// Adding this to a double below 2^51 rounds it to an integer, which is then in the low bits. Unlike
+// the conversions of the language, that has vector instructions.
+constexpr double kRoundingOffset = 0x1.8p52;
+
+int64_t RoundToInteger(double number) {
+  return static_cast<int64_t>(std::bit_cast<uint64_t>(number + kRoundingOffset) -
+                              std::bit_cast<uint64_t>(kRoundingOffset));
+}
+
+// The result is exact if the magnitude of `integer` is below 2^51.
+double ConvertToDouble(int64_t integer) {
+  return std::bit_cast<double>(static_cast<uint64_t>(integer) +
+                               std::bit_cast<uint64_t>(kRoundingOffset)) -
+         kRoundingOffset;
 }
 
 struct Division {
   int64_t quotient;
   int64_t residual;
+  bool is_valid;  // Whether the residual is small.
 };
 
-// Returns nothing unless the residual is small.
-std::optional<Division> DivideWord(const WordTransform& scaling, uint64_t word) {
-  constexpr double kMaxQuotient = 0x1p44;
-  const int64_t power = kPowersOfTen[scaling.exponent];
-  const auto integer =
-      static_cast<int64_t>(word ^ (scaling.kind == WordKind::kKeyInteger ? kSignBit : 0));
-  const double scaled = scaling.kind == WordKind::kFloat
-                            ? std::bit_cast<double>(word) * static_cast<double>(power)
-                            : static_cast<double>(integer) / static_cast<double>(power);
-  if (std::isnan(scaled) || std::abs(scaled) >= kMaxQuotient) return std::nullopt;
-  const auto quotient = static_cast<int64_t>(std::nearbyint(scaled));
-  const auto residual = static_cast<int64_t>(word - MultiplyQuotient(scaling, quotient));
-  const int64_t max_residual =
-      scaling.kind == WordKind::kFloat ? 8 : std::min(kMaxResidual, power / 1000);
-  if (residual < -max_residual || residual > max_residual) return std::nullopt;
-  return Division{quotient, residual};
+// Multiplies and divides by the power of ten of a scaling, without branches.
+template <bool kIsFloat>
+class WordScaler {
+ public:
+  explicit WordScaler(const WordTransform& scaling)
+      : power_(kPowersOfTen[scaling.exponent]),
+        sign_bit_(scaling.kind == WordKind::kKeyInteger ? kSignBit : 0) {}
+
+  // A word is this number plus its residual, modulo 2^64.
+  uint64_t MultiplyQuotient(int64_t quotient) const {
+    if constexpr (kIsFloat) {
+      return std::bit_cast<uint64_t>(ConvertToDouble(quotient) / static_cast<double>(power_));
+    }
+    return (static_cast<uint64_t>(quotient) * power_) ^ sign_bit_;
+  }
+
+  Division DivideWord(uint64_t word) const {
+    constexpr int64_t kMaxQuotient = int64_t{1} << 44;
+    const auto power = static_cast<double>(power_);
+    const int64_t quotient = RoundToInteger(
+        kIsFloat ? std::bit_cast<double>(word) * power
+                 : static_cast<double>(static_cast<int64_t>(word ^ sign_bit_)) * (1 / power));
+    const auto residual = static_cast<int64_t>(word - MultiplyQuotient(quotient));
+    const auto is_within = [](int64_t value, int64_t limit) {
+      return static_cast<uint64_t>(value) + limit <= static_cast<uint64_t>(2 * limit) ? 1 : 0;
+    };
+    const int64_t max_residual = kIsFloat ? 8 : std::min(kMaxResidual, power_ / 1000);
+    return {quotient, residual,
+            (is_within(quotient, kMaxQuotient - 1) & is_within(residual, max_residual)) != 0};
+  }
+
+ private:
+  int64_t power_;
+  uint64_t sign_bit_;
+};
+
+template <typename Visit>
+auto VisitScaler(const WordTransform& scaling, Visit visit) {
+  return scaling.kind == WordKind::kFloat ? visit(WordScaler<true>(scaling))
+                                          : visit(WordScaler<false>(scaling));
 }
 
 // Replaces each word by its quotient and, in the next byte, its residual, both less their minimum.
@@ -125,13 +156,20 @@ bool ApplyScaling(const PlaneMatrix& matrix, WordTransform& scaling) {
   int64_t min_quotient = INT64_MAX;
   int64_t max_quotient = INT64_MIN;
   int64_t min_residual = kMaxResidual;
-  for (uint64_t& word : words) {
-    const std::optional<Division> division = DivideWord(scaling, word);
-    if (!division) return false;
-    min_quotient = std::min(min_quotient, division->quotient);
-    max_quotient = std::max(max_quotient, division->quotient);
-    min_residual = std::min(min_residual, division->residual);
-    word = static_cast<uint64_t>((division->quotient * 256) + division->residual + kMaxResidual);
+  const size_t valid_count = VisitScaler(scaling, [&](const auto scaler) {
+    size_t count = 0;
+    for (uint64_t& word : words) {
+      const Division division = scaler.DivideWord(word);
+      count += division.is_valid ? 1 : 0;
+      word = (static_cast<uint64_t>(division.quotient) * 256) + division.residual + kMaxResidual;
+    }
+    return count;
+  });
+  if (valid_count != words.size()) return false;
+  for (const uint64_t word : words) {
+    min_quotient = std::min(min_quotient, static_cast<int64_t>(word) >> 8);
+    max_quotient = std::max(max_quotient, static_cast<int64_t>(word) >> 8);
+    min_residual = std::min(min_residual, static_cast<int64_t>(word & 0xff) - kMaxResidual);
   }
   scaling.base = min_quotient;
   scaling.min_residual = static_cast<int8_t>(min_residual);
@@ -149,10 +187,13 @@ void RestoreScaled(const PlaneMatrix& matrix, const WordTransform scaling) {
   const WordPlanes planes = GetScaledPlanes(matrix, scaling);
   const std::span<uint64_t> words = planes.LoadWords();
   const size_t shift = size_t{8} * scaling.quotient_bytes;
-  for (uint64_t& word : words) {
-    const auto quotient = static_cast<int64_t>(_bzhi_u64(word, shift) + scaling.base);
-    word = MultiplyQuotient(scaling, quotient) + (word >> shift) + scaling.min_residual;
-  }
+  const uint64_t quotient_mask = _bzhi_u64(UINT64_MAX, shift);
+  VisitScaler(scaling, [=](const auto scaler) {
+    for (uint64_t& word : words) {
+      const auto quotient = static_cast<int64_t>((word & quotient_mask) + scaling.base);
+      word = scaler.MultiplyQuotient(quotient) + (word >> shift) + scaling.min_residual;
+    }
+  });
   planes.StoreWords(words);
 }
 
@@ -185,7 +226,9 @@ std::optional<WordTransform> FindAndApplyScaling(const PlaneMatrix& matrix, size
   for (size_t step = 0; step <= kMaxExponent; ++step) {
     scaling.exponent = kind == WordKind::kFloat ? step : kMaxExponent - step;
     if (kind != WordKind::kFloat && scaling.exponent < 2) break;
-    const auto is_divisible = [&](uint64_t word) { return DivideWord(scaling, word).has_value(); };
+    const auto is_divisible = [&](uint64_t word) {
+      return VisitScaler(scaling, [&](auto scaler) { return scaler.DivideWord(word).is_valid; });
+    };
     if (std::ranges::all_of(sample, is_divisible) && ApplyScaling(matrix, scaling)) return scaling;
   }
   return std::nullopt;
