@@ -180,7 +180,11 @@ char* AlphabetEncoder::WriteSymbols(const SymbolSet& symbols, char* output) {
 }
 
 char* AlphabetEncoder::PackValues(std::span<uint8_t> values, char* output) const {
-  MapValues(ranks_by_symbol_.data(), high_nibbles_, values);
+  if (avx512::is_enabled) {
+    avx512::MapValues(ranks_by_symbol_.data(), values);
+  } else {
+    MapValues(ranks_by_symbol_.data(), high_nibbles_, values);
+  }
   return UsesTriples(size_) ? PackTriples(values, output)
                             : PackBits(values, GetRankWidth(size_), 0, output);
 }
@@ -198,6 +202,12 @@ bool AlphabetDecoder::ReadSymbols(std::string_view intervals) {
 }
 
 void AlphabetDecoder::UnpackRanks(std::string_view packed, std::span<uint8_t> values) const {
+  if (avx512::is_enabled) {
+    const uint8_t* const symbols = symbols_by_rank_.data();
+    return UsesTriples(size_)
+               ? avx512::UnpackTriples(packed, symbols, values.data())
+               : avx512::UnpackSymbols(packed.data(), GetRankWidth(size_), symbols, values);
+  }
   if (GetRankWidth(size_) == 4)
     return UnpackNibbles(packed.data(), symbols_by_rank_.data(), values);
   if (UsesTriples(size_)) {

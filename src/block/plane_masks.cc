@@ -53,6 +53,17 @@ std::string_view ReadSparseMask(ByteReader& input, size_t size) {
   return {reinterpret_cast<const char*>(words.data()), std::min(size, words.size_bytes())};
 }
 
+// Returns the number of set bits. REQUIRES: the rest of the last word of `mask` is readable.
+size_t CopyMask(std::string_view mask, std::span<uint64_t> words) {
+  size_t count = 0;
+  for (size_t index = 0; index < words.size(); ++index) {
+    const size_t size = std::min(mask.size() - (8 * index), sizeof(uint64_t));
+    words[index] = _bzhi_u64(LoadUnaligned<uint64_t>(&mask[8 * index]), 8 * size);
+    count += std::popcount(words[index]);
+  }
+  return count;
+}
+
 }  // namespace
 
 MaskBuilder::MaskBuilder(size_t row_count)
@@ -119,6 +130,7 @@ std::span<const uint8_t> MaskBuilder::GetMaskBytes(size_t number) const {
 }
 
 void MaskBuilder::CompactPlane(size_t number, uint8_t* plane) const {
+  if (avx512::is_enabled) return avx512::CompactPlane(GetMask(number), plane);
   uint8_t* output = plane;
   for (const uint8_t row_bits : GetMaskBytes(number)) {
     const uint64_t byte_mask = _pdep_u64(row_bits, kLowBitOfEachByte) * 0xff;
@@ -160,16 +172,22 @@ bool MaskExpander::ReadVersion1Masks(ByteReader& input) {
 
 bool MaskExpander::ReadMaskBits(ByteReader& input, size_t mask_count, size_t sparse_flags) {
   static const Scratch<std::vector<Expansion>> scratch;
-  auto& storage = scratch.Get();
+  static const Scratch<std::vector<uint64_t>> word_scratch;
   const size_t row_count = stored_counts_[0];
   const size_t size = DivideRoundingUp(row_count, 8);
   mask_count_ = mask_count;
-  expansions_ = TakeScratch(storage, mask_count * DivideRoundingUp(row_count, kTileHeight));
+  if (avx512::is_enabled) {
+    words_ =
+        TakeScratch(word_scratch.Get(), mask_count * DivideRoundingUp(row_count, kRowsPerMaskWord));
+  } else {
+    expansions_ = TakeScratch(scratch.Get(), mask_count * DivideRoundingUp(row_count, kTileHeight));
+  }
   for (size_t number = 1; number <= mask_count; ++number, sparse_flags >>= 1) {
     const std::string_view mask =
         (sparse_flags & 1) != 0 ? ReadSparseMask(input, size) : input.ReadBytes(size);
     if (input.HasFailed() || (mask[0] & 1) == 0) return false;
-    stored_counts_[number] = PlanExpansions(mask, GetExpansions(number));
+    stored_counts_[number] = avx512::is_enabled ? CopyMask(mask, GetWords(number))
+                                                : PlanExpansions(mask, GetExpansions(number));
   }
   return !input.HasFailed();
 }
@@ -177,6 +195,11 @@ bool MaskExpander::ReadMaskBits(ByteReader& input, size_t mask_count, size_t spa
 std::span<MaskExpander::Expansion> MaskExpander::GetExpansions(size_t number) const {
   const size_t group_count = DivideRoundingUp(stored_counts_[0], kTileHeight);
   return expansions_.subspan((number - 1) * group_count, group_count);
+}
+
+std::span<uint64_t> MaskExpander::GetWords(size_t number) const {
+  const size_t word_count = DivideRoundingUp(stored_counts_[0], kRowsPerMaskWord);
+  return words_.subspan((number - 1) * word_count, word_count);
 }
 
 // Fills `expansions` for `mask`, whose first bit is set, and returns the number of set bits.
@@ -201,6 +224,8 @@ size_t MaskExpander::PlanExpansions(std::string_view mask, std::span<Expansion> 
 }
 
 void MaskExpander::ExpandPlane(size_t number, uint8_t* plane) const {
+  if (avx512::is_enabled)
+    return avx512::ExpandPlane(GetWords(number), stored_counts_[number], plane);
   const std::span<const Expansion> expansions = GetExpansions(number);
   for (size_t index = expansions.size(); index-- > 0;) {
     const Expansion& expansion = expansions[index];

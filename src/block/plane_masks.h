@@ -91,10 +91,14 @@ class MaskExpander {
   bool ReadMaskBits(ByteReader& input, size_t mask_count, size_t sparse_flags);
   static size_t PlanExpansions(std::string_view mask, std::span<Expansion> expansions);
   std::span<Expansion> GetExpansions(size_t number) const;
+  std::span<uint64_t> GetWords(size_t number) const;
 
   std::array<size_t, kMaskNumberCount> stored_counts_;
   size_t mask_count_ = 0;
-  std::span<Expansion> expansions_;  // In scratch memory.
+  // One of these is in scratch memory: the masks themselves with AVX-512, and otherwise their
+  // plans.
+  std::span<uint64_t> words_;
+  std::span<Expansion> expansions_;
 };
 
 }  // namespace buftree

@@ -7,11 +7,12 @@
 #include <cstring>
 #include <span>
 
+#include "block/avx512_kernels.h"
 #include "block/byte_stream.h"
 #include "block/plane_matrix.h"
 
-// Bit-packs the values of one plane. Each span of `values` must be followed by kTileHeight bytes of
-// padding, which functions that change `values` may overwrite.
+// Bit-packs the values of one plane. Each span of `values` must start a plane of a PlaneMatrix.
+// Functions that change `values` may overwrite the rest of that plane.
 
 namespace buftree {
 
@@ -49,6 +50,7 @@ inline char* PackBits(std::span<const uint8_t> values, size_t bit_width, uint8_t
     CopyPlane(values.data(), values.size(), output);
     return output + values.size();
   }
+  if (avx512::is_enabled) return avx512::PackBits(values, bit_width, minimum, output);
   const uint64_t minimums = minimum * kLowBitOfEachByte;
   const uint64_t bit_mask = GetLowBitsOfEachByte(bit_width);
   char* position = output;
@@ -65,6 +67,7 @@ inline char* PackBits(std::span<const uint8_t> values, size_t bit_width, uint8_t
 // REQUIRES: bit_width < 8.
 inline void UnpackNarrowValues(const char* input, size_t bit_width, uint8_t minimum,
                                std::span<uint8_t> values) {
+  if (avx512::is_enabled) return avx512::UnpackBits(input, bit_width, minimum, values);
   const uint64_t minimums = minimum * kLowBitOfEachByte;
   const uint64_t bit_mask = GetLowBitsOfEachByte(bit_width);
   for (size_t index = 0; index < values.size(); index += 8, input += bit_width) {

@@ -12,6 +12,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "block/avx512_kernels.h"
 #include "block/entry_sort.h"
 #include "record/arrow_helpers.h"
 #include "record/batch_encoder.h"
@@ -185,6 +186,32 @@ TEST(BlockTest, RoundTripsTablesOfEveryType) {
     if (iteration % 3 == 1) packed += GenerateTable(2, random);
     if (iteration % 3 == 2) AppendStripedCopies(packed);
     ExpectRoundTrip(packed, encoder, decoder);
+  }
+}
+
+TEST(BlockTest, HasTheSameBytesWithAndWithoutAvx512) {
+  if (!avx512::IsSupported()) GTEST_SKIP() << "the other tests run without AVX-512";
+  SeededRandom random(2);
+  std::mt19937_64 table_random(2);
+  for (size_t iteration = 0; iteration < 600 && !HasFailure(); ++iteration) {
+    std::string alphabet_entries;
+    for (size_t row = 0; row <= iteration; ++row) {
+      std::string value(4, '\0');
+      for (char& symbol : value)
+        symbol = static_cast<char>(3 * (random.Generate() % (2 + (iteration % 63))));
+      AppendEntry({"key", value, 0}, alphabet_entries);
+    }
+    for (const std::string& packed :
+         {MakeEntries(random), GenerateTable(1, table_random), alphabet_entries}) {
+      std::vector<std::string> blocks;
+      for (const bool is_enabled : {false, true}) {
+        avx512::is_enabled = is_enabled;
+        ExpectRoundTrip(packed);
+        BlockEncoder encoder;
+        blocks.push_back(EncodeBlock(packed, encoder));
+      }
+      EXPECT_TRUE(blocks[0] == blocks[1]) << "iteration " << iteration;
+    }
   }
 }
 
