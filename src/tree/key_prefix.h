@@ -20,12 +20,13 @@ class KeyPrefix {
  public:
   KeyPrefix() = default;
   explicit KeyPrefix(std::string_view key) {
+    // Each word is loaded by itself, so that none passes through memory on its way to a comparison.
     if (key.size() >= sizeof words_) {
-      std::memcpy(words_.data(), key.data(), sizeof words_);
+      words_ = {LoadWord(key, 0), LoadWord(key, sizeof(Word)), LoadWord(key, 2 * sizeof(Word))};
     } else {
-      for (size_t i = 0; i < words_.size(); ++i) words_[i] = LoadPaddedWord(key, i * sizeof(Word));
+      words_ = {LoadPaddedWord(key, 0), LoadPaddedWord(key, sizeof(Word)),
+                LoadPaddedWord(key, 2 * sizeof(Word))};
     }
-    for (Word& word : words_) word = std::byteswap(word);
   }
 
   bool operator==(const KeyPrefix& other) const {
@@ -48,16 +49,21 @@ class KeyPrefix {
  private:
   using Word = unsigned long long;  // The type that _subborrow_u64 takes.
 
-  static Word LoadPaddedWord(std::string_view key, size_t offset) {
+  static Word LoadWord(std::string_view key, size_t offset) {
     Word word = 0;
-    if (offset >= key.size()) return word;
-    if (key.size() < sizeof word) {
-      key.copy(reinterpret_cast<char*>(&word), key.size());
-      return word;
+    std::memcpy(&word, key.data() + offset, sizeof word);
+    return std::byteswap(word);
+  }
+
+  static Word LoadPaddedWord(std::string_view key, size_t offset) {
+    if (offset >= key.size()) return 0;
+    if (key.size() < sizeof(Word)) {
+      Word word = 0;
+      for (const char byte : key) word = (word << 8) | static_cast<uint8_t>(byte);
+      return word << (8 * (sizeof word - key.size()));
     }
-    const size_t start = std::min(offset, key.size() - sizeof word);
-    std::memcpy(&word, key.data() + start, sizeof word);
-    return word >> (8 * (offset - start));
+    const size_t start = std::min(offset, key.size() - sizeof(Word));
+    return LoadWord(key, start) << (8 * (offset - start));
   }
 
   std::array<Word, 3> words_;

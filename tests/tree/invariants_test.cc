@@ -12,8 +12,11 @@ namespace {
 TEST(TreeInvariantsDeathTest, RunWriterRejectsAnEntryOutOfOrder) {
   RunWriter writer({.block_bytes = kKiB, .extent_bytes = 4 * kKiB});
   writer.Append({"b", "", 5});
-  EXPECT_DEATH(writer.Append({"a", "", 5}), "");
-  EXPECT_DEATH(writer.Append({"b", "", 6}), "");
+  const std::string next_block_value(2 * kKiB, 'v');
+  for (const Entry entry : {Entry{"a", "", 5}, Entry{"b", "", 6}, Entry{"a", next_block_value, 5},
+                            Entry{"b", next_block_value, 6}}) {
+    EXPECT_DEATH((writer.Append(entry), writer.Finish()), "");
+  }
 }
 
 TEST(TreeInvariantsDeathTest, RunRejectsOverlappingExtents) {

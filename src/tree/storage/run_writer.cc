@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <ranges>
 #include <span>
 
 #include "tree/key_prefix.h"
@@ -13,6 +14,7 @@ namespace {
 
 // Resident extents are small, so that a flush releases memory as it advances.
 constexpr size_t kBlocksPerResidentExtent = 4;
+constexpr size_t kPrefetchDistance = 16;
 
 // The index has one further byte of an oversized entry's key for this many bytes of the entry.
 constexpr size_t kEntryBytesPerKeyByte = 4 * kKiB;
@@ -30,6 +32,12 @@ std::string ChooseSeparator(std::string_view previous_key, const Entry& entry, b
                          std::max(kMinExtraKeyBytes, GetPackedSize(entry) / kEntryBytesPerKeyByte));
   }
   return separator;
+}
+
+void CheckOrder(const Entry& previous, const Entry& entry) {
+  const int order = CompareKeys(previous.key, entry.key);
+  // No branch depends on whether the keys are equal.
+  BUFTREE_CHECK(order < (previous.stamp >= entry.stamp ? 1 : 0));
 }
 
 struct SortItem {
@@ -100,7 +108,7 @@ bool RunWriter::IsOversized(std::string_view key, size_t packed_bytes) const {
          (key.size() <= kMaxShortKeyBytes || packed_bytes > layout_.max_shared_entry_bytes);
 }
 
-void RunWriter::MakeRoom(const Entry& entry) {
+void RunWriter::MakeRoom(Entry entry) {
   // A block may grow to twice its size to keep the versions of a key together. An entry that is
   // larger still may get its own granule, which a cursor loads only when the entry is next.
   const size_t max_block_bytes = 2 * layout_.block_bytes;
@@ -110,6 +118,7 @@ void RunWriter::MakeRoom(const Entry& entry) {
   std::string separator;
   bool continues_key = false;
   if (block_size_ != 0) {
+    CheckOrder(ReadEntry(entries_.back()), entry);
     continues_key = entry.key == GetLastKey();
     if (continues_key && block_size_ + size <= max_block_bytes) return;
     const bool was_oversized = IsOversized(GetLastKey(), block_size_);
@@ -166,6 +175,10 @@ void RunWriter::BuildFilters() {
 }
 
 void RunWriter::FinishBlock() {
+  // In Append, these loads would wait for the stores of the previous entry.
+  for (const auto [previous, entry] : std::views::pairwise(entries_)) {
+    CheckOrder(ReadEntry(previous), ReadEntry(entry));
+  }
   encoder_.EncodeBlock(entries_, extent_.contents);
   extent_.index.granules.back().end_offset = static_cast<uint32_t>(extent_.contents.size());
   block_size_ = 0;
@@ -200,8 +213,10 @@ ExtentList BuildResidentExtents(std::string_view packed, size_t block_bytes, boo
       extents.push_back(std::make_shared<Extent>(std::move(encoded.index), std::move(contents), 0));
     }
   };
-  for (const SortItem& item : SortEntries(packed)) {
-    writer.AppendInPlace(item.entry);
+  const std::vector<SortItem> items = SortEntries(packed);
+  for (size_t index = 0; index < items.size(); ++index) {
+    PrefetchEntry(items[std::min(index + kPrefetchDistance, items.size() - 1)].entry);
+    writer.AppendInPlace(items[index].entry);
     if (writer.HasExtents()) take_extents();
   }
   writer.Finish();

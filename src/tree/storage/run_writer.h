@@ -41,8 +41,9 @@ class RunWriter {
   // REQUIRES: `entry` is not ordered before the previous one.
   void Append(const Entry& entry, bool is_obsolete = false) {
     const size_t offset = ReserveEntry(entry, is_obsolete);
-    WriteEntry(entry, &block_[offset]);
-    entries_.push_back(&block_[offset]);
+    char* const packed = &block_[offset];
+    entries_.push_back(packed);
+    WriteEntry(entry, packed);
   }
 
   // As Append, without a copy. `packed` must stay valid until Finish.
@@ -60,15 +61,8 @@ class RunWriter {
  private:
   std::string_view GetLastKey() const { return ReadEntry(entries_.back()).key; }
 
-  bool FollowsLastEntry(const Entry& entry) const {
-    const Entry last = ReadEntry(entries_.back());
-    const int order = CompareKeys(last.key, entry.key);
-    return order < 0 || (order == 0 && last.stamp >= entry.stamp);
-  }
-
   // Returns the entry's offset in the block.
   size_t ReserveEntry(const Entry& entry, bool is_obsolete) {
-    BUFTREE_CHECK(block_size_ == 0 || FollowsLastEntry(entry));
     const size_t size = GetPackedSize(entry);
     if (block_size_ == 0 || block_size_ + size > layout_.block_bytes) MakeRoom(entry);
     if (layout_.has_filters) RecordKeyHash(entry.key);
@@ -82,7 +76,7 @@ class RunWriter {
 
   // Returns whether an entry, or a block that ends with it, gets its own granule.
   bool IsOversized(std::string_view key, size_t packed_bytes) const;
-  void MakeRoom(const Entry& entry);
+  void MakeRoom(Entry entry);
   void StartGranule(const Entry& entry, bool continues_key, bool is_oversized);
   void RecordKeyHash(std::string_view key);
   void BuildFilters();
