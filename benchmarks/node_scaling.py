@@ -16,10 +16,14 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from benchmarks.export_rate import list_node_counters
+
 _UNREACHABLE_RATE = 100_000_000
 _REPORTED_FIELDS = [
     "load_records_per_second",
+    "load_seconds",
     "acknowledged_ops_per_second",
+    "completed_ops_per_second",
     "bytes_read_per_operation",
     "bytes_written_per_operation",
     "mismatch_count",
@@ -36,11 +40,16 @@ def start_cluster(binary: Path, parent: Path | None, options: list[str]) -> Iter
             subprocess.check_output([binary, "cluster", "stop", "--dir", directory])
 
 
-def pin_node(binary: Path, directory: Path, cores: list[int]) -> Path:
-    """Returns the directory of the node in /proc."""
-    status = json.loads(
+def read_status(binary: Path, directory: Path) -> dict[str, Any]:
+    status: dict[str, Any] = json.loads(
         subprocess.check_output([binary, "status", "--cluster", directory, "--json"])
     )
+    return status
+
+
+def pin_node(binary: Path, directory: Path, cores: list[int]) -> Path:
+    """Returns the directory of the node in /proc."""
+    status = read_status(binary, directory)
     (pid,) = (process["pid"] for process in status["processes"] if process["role"] == "node")
     process = Path(f"/proc/{pid}")
     for thread in (process / "task").iterdir():
@@ -76,6 +85,7 @@ def run_flood(arguments: argparse.Namespace, cores: list[int], memory: str) -> N
         f"--memory={memory}",
         f"--threads={len(cores)}",
         f"--result-deadline={arguments.result_deadline}s",
+        *arguments.cluster_option,
     ]
     flood_options = [
         "--profile=none",
@@ -95,6 +105,11 @@ def run_flood(arguments: argparse.Namespace, cores: list[int], memory: str) -> N
         report = json.loads(subprocess.check_output([*command, "--timeline", timeline_path]))
         timeline = [json.loads(line) for line in timeline_path.read_text().splitlines()]
         event_loop_share = read_cpu_ticks(node / "task" / node.name) / read_cpu_ticks(node)
+        status = read_status(arguments.binary, directory)
+    applier_seconds = {
+        name: sum(list_node_counters(status, f"{name}_microseconds")) / 1e6
+        for name in ("round_busy", "tree_wait")
+    }
     figures = {
         "core_count": len(cores),
         "memory": memory,
@@ -102,6 +117,8 @@ def run_flood(arguments: argparse.Namespace, cores: list[int], memory: str) -> N
         "result_lag_seconds": compute_result_lag(timeline),
         "busy_core_count": round(report["load_by_role"]["node"]["cpu_cores"]["mean"], 2),
         "event_loop_share": round(event_loop_share, 2),
+        "busiest_gateway_cores": round(report["load_by_role"]["gateway"]["cpu_cores"]["max"], 2),
+        **{f"{name}_seconds": round(seconds, 1) for name, seconds in applier_seconds.items()},
         "peak_memory_bytes": report["peak_memory_bytes_by_role"]["node"],
     }
     print(json.dumps(figures), flush=True)
@@ -116,6 +133,7 @@ def main() -> None:
     parser.add_argument("--result-deadline", type=int, default=20, help="in seconds")
     parser.add_argument("--seconds", type=int, default=40, help="the length of a measurement")
     parser.add_argument("--gateways", type=int, default=4)
+    parser.add_argument("--cluster-option", action="append", default=[], help="as --name=value")
     parser.add_argument("--binary", type=Path, default=Path("build/release/buftree"))
     parser.add_argument("--dir", type=Path, help="the parent of the temporary clusters")
     arguments = parser.parse_args()
