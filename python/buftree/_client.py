@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self
 
@@ -27,7 +27,13 @@ from buftree._gateways import GatewayPool, JsonObject
 from buftree._owned_batch import Batch
 from buftree._pipeline import Pipeline
 from buftree._result_stream import ResultStream
-from buftree._schema import TableInfo, format_schema, parse_table_info, remove_pandas_index
+from buftree._schema import (
+    TableInfo,
+    format_schema,
+    format_type,
+    parse_table_info,
+    remove_pandas_index,
+)
 from buftree._selection import (
     KeyRange,
     ResultColumns,
@@ -56,6 +62,19 @@ class Client:
         schema = remove_pandas_index(schema, key)
         self._call_fenced_action("create_table", table=table, schema=format_schema(schema, key))
 
+    def add_column(self, table: str, field: pa.Field) -> int:
+        """Adds a value column that is null in the existing records. Returns its sequence number.
+
+        Succeeds without a change if such a column was added before.
+        """
+        if not field.nullable:
+            raise InvalidInputError(f"column {field.name!r} must be nullable")
+        type_name = format_type(field.name, field.type)
+        reply = self._call_fenced_action(
+            "add_column", table=table, column=field.name, type=type_name
+        )
+        return int(reply["sequence"])
+
     def describe_table(self, table: str) -> TableInfo:
         return parse_table_info(self._gateways.call_action("describe_table", table=table))
 
@@ -79,6 +98,11 @@ class Client:
         """Returns once `batch` is saved."""
         with self._open_temporary_session() as committer:
             return Session(committer).submit(table, batch, result_deadline=result_deadline)
+
+    def submit_atomic(self, batches: Mapping[str, Batch]) -> Acknowledgement:
+        """Saves the updates of several tables, by name, under one sequence number, or none."""
+        with self._open_temporary_session() as committer:
+            return Session(committer).submit_atomic(batches)
 
     def submit_many(
         self,
@@ -264,7 +288,7 @@ class Client:
         self._gateways.release_results("cancel", sequences)
 
     def list_pins(self) -> list[JsonObject]:
-        """Returns the oldest 1,000 exports and groups of results that keep old versions."""
+        """Returns the oldest 1,000 exports, snapshots and groups of unconfirmed results."""
         pins: list[JsonObject] = self._gateways.call_action("list_pins")["pins"]
         return pins
 
@@ -276,6 +300,26 @@ class Client:
         reply = self._call_fenced_action("release_pins", table=table, session=session)
         return int(reply["released_count"])
 
+    def create_snapshot(self, table: str, name: str, *, sequence: int | None = None) -> int:
+        """Keeps `table` as of `sequence`, by default the latest, until `drop_snapshot`.
+
+        Returns the sequence number, which exports accept meanwhile.
+        """
+        reply = self._call_fenced_action(
+            "create_snapshot", table=table, snapshot=name, sequence=sequence
+        )
+        return int(reply["sequence"])
+
+    def list_snapshots(self, table: str) -> dict[str, int]:
+        """Returns the sequence number of each snapshot of `table`, by name."""
+        return dict(self._gateways.call_action("describe_table", table=table).get("snapshots", {}))
+
+    def drop_snapshot(self, table: str, name: str) -> None:
+        # The action succeeds without a snapshot, so that it can be retried.
+        if name not in self.list_snapshots(table):
+            raise InvalidInputError(f"table {table!r} has no snapshot {name!r}")
+        self._call_fenced_action("drop_snapshot", table=table, snapshot=name)
+
     def open_export(
         self,
         table: str,
@@ -283,12 +327,16 @@ class Client:
         sequence: int | None = None,
         columns: Sequence[str] | None = None,
         key_range: KeyRange | None = None,
+        since: str | None = None,
     ) -> Export:
         """Pins `table` as of `sequence`, by default the latest acknowledged batch.
 
-        `key_range` has the key columns and `end_` columns of a range operation.
+        `key_range` has the key columns and `end_` columns of a range operation. With `since`, the
+        rows are the changes since that snapshot, with `insert` or `delete` in a last column `op`.
         """
-        return Export(self._gateways, table, sequence, format_export_selection(columns, key_range))
+        return Export(
+            self._gateways, table, sequence, format_export_selection(columns, key_range, since)
+        )
 
     def export_parquet(
         self,
@@ -302,6 +350,7 @@ class Client:
         thread_count: int = 8,
         columns: Sequence[str] | None = None,
         key_range: KeyRange | None = None,
+        since: str | None = None,
     ) -> JsonObject:
         """Does what `buftree export` does, and returns the manifest.
 
@@ -314,7 +363,7 @@ class Client:
             table,
             _export_directory.parse_output_directory(output_directory),
             sequence,
-            format_export_selection(columns, key_range),
+            format_export_selection(columns, key_range, since),
             resume,
             resume_timeout,
             part_bytes,

@@ -12,7 +12,6 @@ from buftree._errors import BuftreeError, InvalidInputError, RefusedError, Unkno
 from buftree._exit import call_gate
 from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
 from buftree._owned_batch import OwnedBatch
-from buftree._schema import format_table_reference
 from buftree._upload import upload_batch
 
 
@@ -46,12 +45,11 @@ class BatchCommitter:
         if resume:
             self.next_counter = self._attempt.first_unsaved_counter
 
-    def start_commits(self, table: str, table_id: str | None, queue: BatchQueue) -> None:
+    def start_commits(self, table_reference: JsonObject, queue: BatchQueue) -> None:
         """Commits the batches of `queue` on another thread, until it is closed or has failed.
 
-        With `table_id`, they are invalid for any other table of that name.
+        `table_reference` has the fields of the descriptor that name their table or tables.
         """
-        table_reference = format_table_reference(table, table_id)
         self._commits = self.gateways.upload_threads.start_call(
             lambda: self._commit_queue(table_reference, queue)
         )

@@ -18,6 +18,7 @@ from buftree._gateways import GatewayPool
 from buftree._owned_batch import Batch, copy_batch
 from buftree._result_stream import ResultStream
 from buftree._results import create_empty_result
+from buftree._schema import format_table_reference
 from buftree._selection import ResultColumns
 from buftree._threads import BoundedPool, ClientThread, create_future
 
@@ -65,7 +66,7 @@ class BatchExecutor:
         self._untaken_sequences: set[int] = set()
         self._has_reported_sequence = False
         self._is_closed = False
-        self._committer.start_commits(table.name, table.id, batch_queue)
+        self._committer.start_commits(format_table_reference(table.name, table.id), batch_queue)
         exit_handlers[self] = functools.partial(self.close, SystemExit())
 
     def submit_batch(self, batch: Batch) -> Future[Outcome]:

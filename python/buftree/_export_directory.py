@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import functools
+import json
 import os
 import re
 import threading
@@ -15,10 +16,10 @@ import pyarrow as pa
 from buftree import _export_files as files
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError
 from buftree._export_pin import ExportPin
-from buftree._export_range import RangeWriter
+from buftree._export_range import RangeWriter, parse_part_columns
 from buftree._gateways import GatewayPool, JsonObject
 from buftree._parts import write_part
-from buftree._schema import format_schema, parse_table_info
+from buftree._schema import format_schema
 from buftree._threads import BoundedPool
 
 DEFAULT_PART_BYTES = 512 << 20
@@ -105,6 +106,8 @@ def _create_plan(
     description = gateways.call_action("describe_table", table=table)
     if not pin.is_of_table(description):
         raise RefusedError(f"table {table!r} was dropped and created again")
+    if "since" in pin.selection:
+        schema = schema.remove(schema.get_field_index("op"))
     plan = {
         "version": files.PLAN_VERSION,
         "id": uuid.uuid4().hex,
@@ -139,7 +142,7 @@ def _open_plan(directory: Path) -> Iterator[JsonObject | None]:
 
 
 def _start_manifest(plan: JsonObject) -> JsonObject:
-    return {
+    manifest = {
         "version": _MANIFEST_VERSION,
         "table": plan["table"],
         "table_id": plan["table_id"],
@@ -148,6 +151,9 @@ def _start_manifest(plan: JsonObject) -> JsonObject:
         "sequence": plan["pin"]["sequence"],
         "selection": plan["selection"],
     }
+    if "since" in plan["selection"]:
+        manifest["since_sequence"] = json.loads(plan["pin"]["tickets"][0])["since_sequence"]
+    return manifest
 
 
 def _check_is_of_cluster(gateways: GatewayPool, manifest: JsonObject) -> None:
@@ -277,7 +283,7 @@ class _ExportWriter:
         if not parts:
             # Readers take the schema from a part.
             path = directory / files.format_part_name(0, 0)
-            parts = [write_part(path, parse_table_info(self._plan), [])]
+            parts = [write_part(path, parse_part_columns(self._plan), [])]
         # Left by killed writers.
         paths = {*directory.glob(".part-*.tmp"), *directory.glob("part-???????-??????.parquet")}
         for path in paths - {directory / part["file"] for part in parts}:

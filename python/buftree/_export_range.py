@@ -1,5 +1,6 @@
 """Writes one key range of an export, and records its parts in the range's log."""
 
+import dataclasses
 import json
 import os
 from collections.abc import Iterator
@@ -12,7 +13,16 @@ from buftree._errors import BuftreeError, InvalidInputError
 from buftree._export_files import MANIFEST_NAME, PLAN_NAME, format_part_name, parse_plan
 from buftree._gateways import JsonObject
 from buftree._parts import write_part
-from buftree._schema import parse_table_info
+from buftree._schema import TableInfo, parse_table_info
+
+
+def parse_part_columns(plan: JsonObject) -> TableInfo:
+    """Returns the table as the parts of `plan` have it."""
+    table = parse_table_info(plan)
+    if "since" not in plan["selection"]:
+        return table
+    op_field = pa.field("op", pa.string(), nullable=False)
+    return dataclasses.replace(table, schema=table.schema.append(op_field))
 
 
 def _split_rows(rows: pa.RecordBatch, max_bytes: int) -> Iterator[pa.RecordBatch]:
@@ -56,7 +66,7 @@ class RangeWriter:
         # A killed writer's unfinished part may take the space that the range needs.
         for path in self._directory.glob(f".part-{self._index:07}-*.tmp"):
             path.unlink(missing_ok=True)
-        table = parse_table_info(self._plan)
+        table = parse_part_columns(self._plan)
         message = next(messages, None)
 
         def take_part_rows() -> Iterator[pa.RecordBatch]:

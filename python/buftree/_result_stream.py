@@ -26,7 +26,7 @@ from buftree._gateways import (
     encode_json,
 )
 from buftree._results import RawResult, RawRows, build_results, take_group
-from buftree._schema import format_table_reference
+from buftree._schema import format_table_reference, get_schema_sequence
 from buftree._selection import ResultColumns
 from buftree._threads import BoundedPool, ClientThread, InterruptSafeCondition, create_future
 
@@ -161,6 +161,7 @@ class ResultStream:
                 "resumable": True,
                 "resume_token": self._handover.token,
                 "resume_sequences": self._handover.sequences,
+                "schema_sequence": get_schema_sequence(self._table),
             }
         )
         with gateway.use_client() as client:

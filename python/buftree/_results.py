@@ -12,7 +12,12 @@ import pyarrow.compute as pc
 from buftree._errors import BuftreeError, ResultExpiredError, UnknownOutcomeError
 from buftree._gateways import Gateway, GatewayPool, RetryPolicy, decode_json, encode_json
 from buftree._result_order import find_run_starts, sort_distinct_rows
-from buftree._schema import TableInfo, format_table_reference
+from buftree._schema import (
+    TableInfo,
+    drop_later_columns,
+    format_table_reference,
+    get_schema_sequence,
+)
 from buftree._selection import ResultColumns
 from buftree._threads import DaemonPool
 
@@ -49,6 +54,13 @@ def _divide_by_sequence(rows: pa.Table, sequences: pa.Array) -> Iterator[tuple[i
 
 def build_results(raw_results: list[RawResult], table: TableInfo) -> dict[int, pa.Table]:
     """Orders, deduplicates and limits the rows of several batches at once, by sequence number."""
+    return {
+        sequence: drop_later_columns(table, result, sequence)
+        for sequence, result in _order_results(raw_results, table).items()
+    }
+
+
+def _order_results(raw_results: list[RawResult], table: TableInfo) -> dict[int, pa.Table]:
     empty_result = create_empty_result(table)
     results = {raw_result.sequence: empty_result for raw_result in raw_results}
     parts = [part for raw_result in raw_results for part in raw_result.parts]
@@ -151,6 +163,7 @@ def _read_result_stream(
             **format_table_reference(table.name, table.id),
             "sequences": sequences,
             "columns": table.requested_names,
+            "schema_sequence": get_schema_sequence(table),
         }
     )
     for message_index, message in enumerate(gateway.read_stream(ticket)):

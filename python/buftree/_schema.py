@@ -3,7 +3,7 @@
 import contextlib
 import dataclasses
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import pyarrow as pa
 
@@ -36,6 +36,25 @@ class TableInfo:
     key: tuple[str, ...]
     # Differs for each table that is created, in any cluster.
     id: str | None = dataclasses.field(default=None, compare=False, repr=False, kw_only=True)
+    # By name, the sequence number of each column that was added after the creation.
+    added_columns: Mapping[str, int] = dataclasses.field(
+        default_factory=dict, compare=False, repr=False, kw_only=True
+    )
+
+
+def get_schema_sequence(table: TableInfo) -> int:
+    """Returns the field of a result ticket that keeps later columns out of the stream."""
+    return max(table.added_columns.values(), default=0)
+
+
+def drop_later_columns(table: TableInfo, result: pa.Table, sequence: int) -> pa.Table:
+    """Removes the columns that were added to `table` after the batch `sequence`."""
+    if sequence >= get_schema_sequence(table):
+        return result
+    added_columns = table.added_columns
+    return result.select(
+        [name for name in result.column_names if added_columns.get(name, 0) < sequence]
+    )
 
 
 def format_table_reference(name: str, table_id: str | None) -> JsonObject:
@@ -43,11 +62,11 @@ def format_table_reference(name: str, table_id: str | None) -> JsonObject:
     return {"table": name} | ({"table_id": table_id} if table_id else {})
 
 
-def _format_type(column_name: str, arrow_type: pa.DataType) -> str:
+def format_type(column_name: str, arrow_type: pa.DataType) -> str:
     if arrow_type in _SIMPLE_TYPE_NAMES:
         return _SIMPLE_TYPE_NAMES[arrow_type]
     if pa.types.is_dictionary(arrow_type):
-        return _format_type(column_name, arrow_type.value_type)
+        return format_type(column_name, arrow_type.value_type)
     if pa.types.is_timestamp(arrow_type):
         return f"timestamp[{arrow_type.unit}]"
     if pa.types.is_decimal(arrow_type):
@@ -72,7 +91,7 @@ def _parse_type(type_name: str) -> pa.DataType:
 
 def format_schema(schema: pa.Schema, key: Sequence[str]) -> JsonObject:
     columns = [
-        {"name": field.name, "type": _format_type(field.name, field.type)} for field in schema
+        {"name": field.name, "type": format_type(field.name, field.type)} for field in schema
     ]
     return {"columns": columns, "key": [key] if isinstance(key, str) else list(key)}
 
@@ -105,6 +124,13 @@ def parse_schema(schema: JsonObject) -> pa.Schema:
 
 def parse_table_info(description: JsonObject) -> TableInfo:
     schema = description["schema"]
+    columns = parse_schema(schema)
+    sequences = description.get("added_column_sequences", [])
+    added_names = columns.names[len(columns) - len(sequences) :]
     return TableInfo(
-        description["table"], parse_schema(schema), tuple(schema["key"]), id=description["table_id"]
+        description["table"],
+        columns,
+        tuple(schema["key"]),
+        id=description["table_id"],
+        added_columns=dict(zip(added_names, sequences, strict=True)),
     )

@@ -32,7 +32,9 @@ def _list_names(columns: Sequence[str]) -> list[str]:
 
 def select_result_columns(table: TableInfo, columns: Sequence[str] | None) -> ResultColumns:
     if columns is None:
-        return ResultColumns(table.name, table.schema, table.key, id=table.id)
+        return ResultColumns(
+            table.name, table.schema, table.key, id=table.id, added_columns=table.added_columns
+        )
     names = _list_names(columns)
     for name in names:
         if name not in table.schema.names:
@@ -40,7 +42,9 @@ def select_result_columns(table: TableInfo, columns: Sequence[str] | None) -> Re
                 f"cannot select column {name!r}; the columns are {', '.join(table.schema.names)}"
             )
     schema = pa.schema(field for field in table.schema if field.name in (*table.key, *names))
-    return ResultColumns(table.name, schema, table.key, names, id=table.id)
+    return ResultColumns(
+        table.name, schema, table.key, names, id=table.id, added_columns=table.added_columns
+    )
 
 
 def _format_bound(name: str, value: object) -> str | JsonObject:
@@ -64,12 +68,14 @@ def _format_bound(name: str, value: object) -> str | JsonObject:
 
 
 def format_export_selection(
-    columns: Sequence[str] | None, key_range: KeyRange | None
+    columns: Sequence[str] | None, key_range: KeyRange | None, since: str | None
 ) -> JsonObject:
     """Returns the fields of the export command, spelled as the command line spells them."""
     selection: JsonObject = {}
     if columns is not None:
         selection["columns"] = _list_names(columns)
+    if since is not None:
+        selection["since"] = since
     bounds = {name: value for name, value in (key_range or {}).items() if value is not None}
     if bounds:
         selection["range"] = {name: _format_bound(name, value) for name, value in bounds.items()}

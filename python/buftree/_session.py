@@ -1,14 +1,17 @@
 """The public interface of a session."""
 
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 
+from buftree._atomic import combine_batches
 from buftree._batch_queue import Acknowledgement, BatchQueue
 from buftree._committer import BatchCommitter
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
 from buftree._fork import fork_detector
+from buftree._gateways import JsonObject
 from buftree._owned_batch import Batch, copy_batch, is_in_memory
+from buftree._schema import format_table_reference
 from buftree._source_loop import SourceLoop
 
 DEFAULT_MAX_IN_FLIGHT = 8
@@ -43,6 +46,13 @@ class Session:
         """Returns once `batch` is saved."""
         return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
 
+    def submit_atomic(self, batches: Mapping[str, Batch]) -> Acknowledgement:
+        """Saves the updates of several tables, by name, under one sequence number, or none."""
+        fork_detector.check_is_not_forked()
+        batch = combine_batches(batches, self._committer.gateways)
+        queue = BatchQueue(max_in_flight=1, result_deadline=None)
+        return self._run_call({"tables": list(batches)}, [batch], queue, None)[0]
+
     def submit_many(
         self,
         table: str,
@@ -65,6 +75,16 @@ class Session:
         """
         fork_detector.check_is_not_forked()
         queue = BatchQueue(max_in_flight, result_deadline)
+        table_reference = format_table_reference(table, self._table_id)
+        return self._run_call(table_reference, batches, queue, on_acknowledgement)
+
+    def _run_call(
+        self,
+        table_reference: JsonObject,
+        batches: Iterable[Batch | None],
+        queue: BatchQueue,
+        on_acknowledgement: Callable[[Acknowledgement], object] | None,
+    ) -> list[Acknowledgement]:
         if not self._call_lock.acquire(blocking=False):
             # A class that states an outcome would be wrong for the outer call, which it may reach.
             raise BuftreeError(
@@ -72,13 +92,13 @@ class Session:
                 "use Client.submit or another session"
             )
         try:
-            return self._commit_batches(table, batches, queue, on_acknowledgement)
+            return self._commit_batches(table_reference, batches, queue, on_acknowledgement)
         finally:
             self._call_lock.release()
 
     def _commit_batches(
         self,
-        table: str,
+        table_reference: JsonObject,
         batches: Iterable[Batch | None],
         queue: BatchQueue,
         on_acknowledgement: Callable[[Acknowledgement], object] | None,
@@ -97,7 +117,7 @@ class Session:
         self._committer.rewind_counter(self._next_counter)
         acknowledgements = []
         with queue, SourceLoop(batches, submit_batch, queue, queue.max_in_flight) as loop:
-            self._committer.start_commits(table, self._table_id, queue)
+            self._committer.start_commits(table_reference, queue)
             for acknowledgement in loop:
                 acknowledgements.append(acknowledgement)
                 self._next_counter += 1

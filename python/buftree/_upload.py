@@ -15,12 +15,14 @@ from buftree._schema import find_range_index_name, parse_table_info
 
 
 def _find_omitted_column(
-    gateway: Gateway, table: str, schema: pa.Schema
+    gateway: Gateway, command: JsonObject, schema: pa.Schema
 ) -> tuple[str | None, set[bytes]]:
     """Returns the name of the pandas RangeIndex of `schema`, and the operations that need it."""
     if (name := find_range_index_name(schema)) is None:
         return None, set()
-    table_info = parse_table_info(gateway.call_action("describe_table", {"table": table}))
+    table_info = parse_table_info(
+        gateway.call_action("describe_table", {"table": command["table"]})
+    )
     op_names = {b"insert"} if name in table_info.schema.names else set()
     if name in (*table_info.key, *(f"end_{key_name}" for key_name in table_info.key), "limit"):
         op_names |= {b"range", b"delete_range", b"expire"}
@@ -50,9 +52,7 @@ def upload_batch(
     check_is_not_cancelled()
     reader = batch() if callable(batch) else open_reader(batch)
     schema = get_message_schema(reader)
-    omitted_column, invalid_op_names = _find_omitted_column(
-        gateway, command["table"], reader.schema
-    )
+    omitted_column, invalid_op_names = _find_omitted_column(gateway, command, reader.schema)
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
     with gateway.use_client() as client:
         writer, metadata_reader = client.do_put(descriptor, schema, gateway.stream_options)

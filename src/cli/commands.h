@@ -8,6 +8,7 @@ namespace buftree {
 void AddTableCommands(CLI::App& app);
 
 void AddSubmitCommand(CLI::App& app);
+void AddSubmitAtomicCommand(CLI::App& app);
 void AddResultsCommand(CLI::App& app);
 void AddSessionCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
@@ -18,6 +19,9 @@ void AddDeployCommands(CLI::App& app);
 
 // Adds `cancel`, `list-pins` and `release-pins`.
 void AddPinCommands(CLI::App& app);
+
+// Adds `create-snapshot` and `drop-snapshot`.
+void AddSnapshotCommands(CLI::App& app);
 
 // Adds `drain-node` and `remove-node`.
 void AddNodeMembershipCommands(CLI::App& app);

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <format>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct ExportCommandOptions {
   ConnectionOptions connection;
   std::string table;
   ColumnNames columns;
+  std::optional<std::string> since;
   std::vector<std::string> bounds;
   ExportOptions output;
 };
@@ -35,6 +37,7 @@ Result<ExportShare> ParseShare(std::string_view text) {
 Result<ExportSelection> MakeSelection(const ExportCommandOptions& options) {
   ExportSelection selection;
   if (options.columns) selection["columns"] = *options.columns;
+  if (options.since) selection["since"] = *options.since;
   for (const std::string& bound : options.bounds) {
     const size_t equals_index = bound.find('=');
     const std::string name = bound.substr(0, equals_index);
@@ -84,6 +87,7 @@ void AddExportCommand(CLI::App& app) {
       AddCommand(app, "export", "Write a table as sorted Parquet files, as of one sequence number",
                  "buftree export payments --output snapshot\n"
                  "buftree export payments --output snapshot --at 42 --overwrite\n"
+                 "buftree export payments --output changes --since monday\n"
                  "buftree export payments --output day --columns amount --range merchant_id=7 \\\n"
                  "    --range ts=2027-01-07 --range end_ts=2027-01-08\n"
                  "buftree export payments --output /shared/snapshot --resume  # on each writer",
@@ -96,7 +100,11 @@ void AddExportCommand(CLI::App& app) {
       command, "--at", ParseSequence, [&output](uint64_t sequence) { output.sequence = sequence; },
       "The last batch to include (default: the latest acknowledged one)")
       ->type_name("SEQUENCE");
-  AddColumnsOption(command, options->columns);
+  command
+      .add_option("--since", options->since,
+                  "Write only the changes since this snapshot, as inserts and deletes")
+      ->type_name("SNAPSHOT")
+      ->excludes(AddColumnsOption(command, options->columns));
   command
       .add_option("--range", options->bounds,
                   "One key column or end_ column of a range operation; only its keys are written")

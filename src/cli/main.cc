@@ -33,9 +33,11 @@ int main(int argument_count, char** arguments) {
   });
   buftree::AddTableCommands(app);
   buftree::AddSubmitCommand(app);
+  buftree::AddSubmitAtomicCommand(app);
   buftree::AddResultsCommand(app);
   buftree::AddSessionCommand(app);
   buftree::AddPinCommands(app);
+  buftree::AddSnapshotCommands(app);
   buftree::AddExportCommand(app);
   buftree::AddSortCommand(app);
   buftree::AddStatusCommand(app);

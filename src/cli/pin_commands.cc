@@ -40,6 +40,11 @@ Status CancelQueries(const PinOptions& options) {
 
 std::vector<std::string> DescribePin(const json& pin) {
   const auto format_field = [&](const char* name) { return pin.at(name).dump(); };
+  if (pin.at("kind") == "snapshot") {
+    return {pin.at("table"), "-", format_field("later_operation_count"),
+            std::format("snapshot {}, of sequence {}", pin.at("snapshot").get<std::string>(),
+                        format_field("sequence"))};
+  }
   if (pin.at("kind") == "export") {
     return {pin.at("table"), "-", format_field("later_operation_count"),
             std::format("export {}, idle for {} s", pin.at("export").get<std::string>(),
@@ -93,9 +98,10 @@ void AddPinCommands(CLI::App& app) {
   cancel.add_option("SEQUENCE", options->sequences, "The batches' sequence numbers")->required();
   AddConnectionOptions(cancel, options->connection);
 
-  CLI::App& list = AddCommand(app, "list-pins",
-                              "List the results and exports that keep old versions, oldest first",
-                              "buftree list-pins --json", [options] { return ListPins(*options); });
+  CLI::App& list =
+      AddCommand(app, "list-pins",
+                 "List the results, exports and snapshots that keep old versions, oldest first",
+                 "buftree list-pins --json", [options] { return ListPins(*options); });
   AddConnectionOptions(list, options->connection);
   list.add_flag("--json", options->prints_json, "Print JSON");
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <string_view>
+#include <utility>
 
 #include "block/entry.h"
 #include "flight/export_range.h"
@@ -80,7 +81,41 @@ Result<bool> HasRecords(const Client& client, const std::string& table,
   return has_records;
 }
 
+// The cluster does not know which export a table was restored from, so only a predecessor in the
+// same command is checked.
+Status CheckContinuesChain(const RestoredExport& changes, const RestoredExport* previous) {
+  if (previous == nullptr ||
+      (previous->table_id == changes.table_id && previous->sequence == changes.since_sequence)) {
+    return Status::OK();
+  }
+  return Status::Invalid("'", changes.directory, "' has the changes since sequence ",
+                         changes.since_sequence.value_or(0), ", but '", previous->directory,
+                         "' is ",
+                         previous->table_id == changes.table_id
+                             ? "as of sequence " + std::to_string(previous->sequence)
+                             : "of another table");
+}
+
 }  // namespace
+
+Result<bool> AddMissingColumns(const Client& client, const TableDescription& table,
+                               const std::vector<RestoredExport>& exports) {
+  nlohmann::json columns = table.schema.at("columns");
+  const size_t original_count = columns.size();
+  for (const RestoredExport& restored : exports) {
+    if (!restored.since_sequence) continue;
+    const nlohmann::json& exported = restored.schema.at("columns");
+    if (exported.size() > columns.size() &&
+        std::equal(columns.begin(), columns.end(), exported.begin())) {
+      columns = exported;
+    }
+  }
+  for (size_t index = original_count; index < columns.size(); ++index) {
+    ARROW_RETURN_NOT_OK(
+        client.AddColumn(table.name, columns[index]["name"], columns[index]["type"]));
+  }
+  return columns.size() > original_count;
+}
 
 Status CheckRestores(const Client& client, const TableDescription& table,
                      const std::vector<RestoredExport>& exports, const InputOptions& options,
@@ -90,8 +125,14 @@ Status CheckRestores(const Client& client, const TableDescription& table,
   std::vector<KeyRange> restored_ranges;
   std::vector<std::string> restored_key_columns;
   size_t restored_part_count = 0;
+  const RestoredExport* previous = nullptr;
   for (const RestoredExport& restored : exports) {
     ARROW_RETURN_NOT_OK(CheckSchemas(restored, table, schema, options));
+    const RestoredExport* predecessor = std::exchange(previous, &restored);
+    if (restored.since_sequence) {
+      ARROW_RETURN_NOT_OK(CheckContinuesChain(restored, predecessor));
+      continue;
+    }
     const bool follows_other_files = restored.first_file_index > restored_part_count;
     restored_part_count += restored.part_count;
     ARROW_ASSIGN_OR_RAISE(const bool is_keyed, IsKeyedByPartition(restored, schema, options));

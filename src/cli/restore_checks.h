@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,16 @@ struct RestoredExport {
   size_t part_count = 0;
   // Whether its path adds columns.
   bool is_partition = false;
+  // As in its Manifest.
+  std::string table_id;
+  uint64_t sequence = 0;
+  std::optional<uint64_t> since_sequence;
 };
+
+// Adds the columns of the exports since a snapshot that `table` lacks, if its own are their first.
+// Returns whether there were any.
+Result<bool> AddMissingColumns(const Client& client, const TableDescription& table,
+                               const std::vector<RestoredExport>& exports);
 
 // Returns Invalid unless restoring `exports` leaves `table` with exactly their records in their key
 // ranges. An earlier run of the command has saved its first `saved_file_count` files.

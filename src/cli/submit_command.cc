@@ -137,7 +137,8 @@ class Submission {
     }
     if (!manifest.table.empty()) {
       exports_.push_back({directory, manifest.schema, manifest.selection, files_.size(),
-                          manifest.parts.size(), is_partition});
+                          manifest.parts.size(), is_partition, manifest.table_id, manifest.sequence,
+                          manifest.since_sequence});
       // An export's parts have no key in common. In key order they would all go to the nodes of one
       // range at a time.
       std::ranges::stable_sort(manifest.parts, {}, &PartDescription::sha256);
@@ -165,14 +166,18 @@ class Submission {
 
   Status PrepareTable(const Client& client, Session& session) {
     Result<TableDescription> table = client.DescribeTable(options_.table);
-    if (table.status().IsInvalid() && !exports_.empty()) {
+    if (table.status().IsInvalid() && !exports_.empty() && !exports_.front().since_sequence) {
       ARROW_RETURN_NOT_OK(client.CreateTable(options_.table, exports_.front().schema));
       table = client.DescribeTable(options_.table);
     }
     ARROW_RETURN_NOT_OK(table);
-    ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
     ARROW_RETURN_NOT_OK(
         CheckRestores(client, *table, exports_, options_.input, session.repeated_batch_count()));
+    ARROW_ASSIGN_OR_RAISE(const bool has_new_columns, AddMissingColumns(client, *table, exports_));
+    if (has_new_columns) {
+      ARROW_ASSIGN_OR_RAISE(table, client.DescribeTable(options_.table));
+    }
+    ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
     // The files are converted with this table's types.
     session.RequireTableId(table->id);
     if (options_.results_directory.empty()) return Status::OK();

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include <arrow/scalar.h>
 #include <arrow/util/string.h>
 
 #include "cli/commands.h"
@@ -33,6 +34,11 @@ struct CreateTableOptions : TableOptions {
   std::vector<std::string> key_names;
   InputOptions input;
   bool is_dry_run = false;
+};
+
+struct AddColumnOptions : TableOptions {
+  std::string column;
+  std::string type;
 };
 
 void PrintColumns(const TableSchema& schema) {
@@ -108,7 +114,7 @@ Status ListTables(const TableOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const auto tables, client.ListTables());
   auto documents = nlohmann::json::array();
   TextTable rows = {{"TABLE", "COLUMNS", "KEY"}};
-  for (const auto& [name, schema, id] : tables) {
+  for (const auto& [name, schema, id, added_column_sequences] : tables) {
     documents.push_back({{"table", name}, {"schema", schema}});
     const auto key_names = schema.at("key").get<std::vector<std::string>>();
     rows.push_back({name, std::to_string(schema.at("columns").size()),
@@ -125,6 +131,21 @@ Status ListTables(const TableOptions& options) {
 Status DropTable(const TableOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
   return client.DropTable(options.table);
+}
+
+Status AddColumn(const AddColumnOptions& options) {
+  if (!arrow::StringScalar(options.column).ValidateFull().ok()) {
+    return Status::Invalid("the column name is not valid UTF-8");
+  }
+  ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t sequence,
+                        client.AddColumn(options.table, options.column, options.type));
+  if (options.prints_json) {
+    std::cout << nlohmann::json{{"sequence", sequence}} << '\n';
+  } else {
+    std::cout << "added as sequence " << sequence << '\n';
+  }
+  return Status::OK();
 }
 
 void AddTableOptions(CLI::App& command, TableOptions& options) {
@@ -155,10 +176,22 @@ void AddCreateTableCommand(CLI::App& app) {
   command.add_flag("--json", options->prints_json, "Print the schema as JSON");
 }
 
+void AddColumnCommand(CLI::App& app) {
+  auto options = std::make_shared<AddColumnOptions>();
+  CLI::App& command = AddCommand(
+      app, "add-column", "Add a value column, which is null in the existing records",
+      "buftree add-column payments score float32", [options] { return AddColumn(*options); });
+  AddTableOptions(command, *options);
+  command.add_option("COLUMN", options->column, "The column's name")->required();
+  command.add_option("TYPE", options->type, "Its type, as in a schema")->required();
+  command.add_flag("--json", options->prints_json, "Print JSON");
+}
+
 }  // namespace
 
 void AddTableCommands(CLI::App& app) {
   AddCreateTableCommand(app);
+  AddColumnCommand(app);
   auto options = std::make_shared<TableOptions>();
 
   CLI::App& describe = AddCommand(app, "describe-table", "Show a table's columns and key",

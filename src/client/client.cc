@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "client/gateway_pool.h"
@@ -21,10 +22,25 @@ Result<TableDescription> ParseTableDescription(const json& reply) {
   ARROW_ASSIGN_OR_RAISE(table.name, GetReplyField<std::string>(reply, "table"));
   ARROW_ASSIGN_OR_RAISE(table.schema, GetReplyField<json>(reply, "schema"));
   ARROW_ASSIGN_OR_RAISE(table.id, GetReplyField<std::string>(reply, "table_id"));
+  if (reply.contains("added_column_sequences")) {
+    ARROW_ASSIGN_OR_RAISE(table.added_column_sequences,
+                          GetReplyField<std::vector<uint64_t>>(reply, "added_column_sequences"));
+  }
   return table;
 }
 
 }  // namespace
+
+size_t TableDescription::CountLaterColumns(uint64_t sequence) const {
+  return added_column_sequences.end() - std::ranges::upper_bound(added_column_sequences, sequence);
+}
+
+void TableDescription::RevertSchemaTo(uint64_t sequence) {
+  for (size_t count = CountLaterColumns(sequence); count > 0; --count) {
+    added_column_sequences.pop_back();
+    schema["columns"].erase(schema["columns"].size() - 1);
+  }
+}
 
 Result<Client> Client::Connect(const std::vector<std::string>& gateway_addresses,
                                const ClientOptions& options) {
@@ -42,6 +58,14 @@ Result<json> Client::CallFencedAction(const std::string& type, json body) const 
 
 Status Client::CreateTable(const std::string& name, const json& schema) const {
   return CallFencedAction("create_table", {{"table", name}, {"schema", schema}}).status();
+}
+
+Result<uint64_t> Client::AddColumn(const std::string& table, const std::string& column,
+                                   const std::string& type) const {
+  ARROW_ASSIGN_OR_RAISE(
+      const json reply,
+      CallFencedAction("add_column", {{"table", table}, {"column", column}, {"type", type}}));
+  return GetReplyField<uint64_t>(reply, "sequence");
 }
 
 Result<TableDescription> Client::DescribeTable(const std::string& name) const {

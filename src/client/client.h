@@ -30,10 +30,17 @@ struct ClientOptions {
 };
 
 struct TableDescription {
+  // Returns how many of the last columns were added after `sequence`.
+  size_t CountLaterColumns(uint64_t sequence) const;
+  // Removes those columns.
+  void RevertSchemaTo(uint64_t sequence);
+
   std::string name;
   nlohmann::json schema;  // {"columns": [{"name", "type"}], "key": [...]}
   // Differs for each table that is created, in any cluster.
   std::string id;
+  // Of the last columns of `schema`, which AddColumn has added.
+  std::vector<uint64_t> added_column_sequences;
 };
 
 // A handle to a cluster; copies share their connections. Requests rotate over the gateways and are
@@ -49,6 +56,9 @@ class Client {
 
   // Succeeds without a change if the table exists with the same schema.
   Status CreateTable(const std::string& name, const nlohmann::json& schema) const;
+  // Returns the sequence number of the change, or of an earlier one with the same arguments.
+  Result<uint64_t> AddColumn(const std::string& table, const std::string& column,
+                             const std::string& type) const;
   Result<TableDescription> DescribeTable(const std::string& name) const;
   Result<std::vector<TableDescription>> ListTables() const;
   Status DropTable(const std::string& name) const;

@@ -300,6 +300,9 @@ std::unique_ptr<ResultStream> ResultStream::Open(const Client& client,
   nlohmann::json ticket = {
       {"type", "results"}, {"table", table.name}, {"table_id", table.id}, {"follow", true}};
   if (columns) ticket["columns"] = *columns;
+  // Every gateway then sends the columns of `table`, whatever is added later.
+  ticket["schema_sequence"] =
+      table.added_column_sequences.empty() ? 0 : table.added_column_sequences.back();
   return std::make_unique<FollowingResultStream>(client, std::move(ticket), std::move(handlers));
 }
 

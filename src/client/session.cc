@@ -54,18 +54,19 @@ class PipelinedSession final : public Session {
 
   Status SubmitBatch(std::string table, BatchSource source,
                      AcknowledgementHandler handle_outcome) override {
-    std::unique_lock lock(mutex_);
-    BUFTREE_CHECK(!is_finished_);
-    state_changed_.wait(lock, [&] {
-      return !error_.ok() || next_counter_ - head_counter_ < options_.max_pending_batch_count;
-    });
-    ARROW_RETURN_NOT_OK(error_);
-    Batch batch{next_counter_++, std::move(table), std::move(source),
-                client_.gateways().MakeRetryPolicy()};
-    return threads_->Spawn(
-        [this, batch = std::move(batch), handler = std::move(handle_outcome)]() mutable {
-          RunBatch(batch, handler);
-        });
+    nlohmann::json table_fields = {{"table", std::move(table)}};
+    if (!table_id_.empty()) table_fields["table_id"] = table_id_;
+    return StartBatch(std::move(table_fields), std::move(source), std::move(handle_outcome));
+  }
+
+  Status SubmitAtomicBatch(const std::vector<TableDescription>& tables, BatchSource source,
+                           AcknowledgementHandler handle_outcome) override {
+    nlohmann::json table_fields;
+    for (const TableDescription& table : tables) {
+      table_fields["tables"].push_back(table.name);
+      table_fields["table_ids"].push_back(table.id);
+    }
+    return StartBatch(std::move(table_fields), std::move(source), std::move(handle_outcome));
   }
 
   void RequireTableId(std::string table_id) override { table_id_ = std::move(table_id); }
@@ -89,7 +90,8 @@ class PipelinedSession final : public Session {
  private:
   struct Batch {
     uint64_t counter = 0;
-    std::string table;
+    // The fields of the descriptor that name its table or tables.
+    nlohmann::json table_fields;
     BatchSource source;
     RetryPolicy retry_policy;
     // Whether any upload so far may have saved it.
@@ -97,6 +99,22 @@ class PipelinedSession final : public Session {
   };
 
   using Lock = std::unique_lock<std::mutex>;
+
+  Status StartBatch(nlohmann::json table_fields, BatchSource source,
+                    AcknowledgementHandler handle_outcome) {
+    std::unique_lock lock(mutex_);
+    BUFTREE_CHECK(!is_finished_);
+    state_changed_.wait(lock, [&] {
+      return !error_.ok() || next_counter_ - head_counter_ < options_.max_pending_batch_count;
+    });
+    ARROW_RETURN_NOT_OK(error_);
+    Batch batch{next_counter_++, std::move(table_fields), std::move(source),
+                client_.gateways().MakeRetryPolicy()};
+    return threads_->Spawn(
+        [this, batch = std::move(batch), handler = std::move(handle_outcome)]() mutable {
+          RunBatch(batch, handler);
+        });
+  }
 
   void RunBatch(Batch& batch, const AcknowledgementHandler& handle_outcome) {
     Lock lock(mutex_);
@@ -140,12 +158,11 @@ class PipelinedSession final : public Session {
 
   UploadOutcome Upload(const Batch& batch, uint64_t attempt_number, Lock& lock) {
     nlohmann::json command = {
-        {"table", batch.table},
         {"session", options_.name},
         {"attempt", attempt_number},
         {"counter", batch.counter},
         {"forget_below", options_.forgets_acknowledged_batches ? head_counter_ : 0}};
-    if (!table_id_.empty()) command["table_id"] = table_id_;
+    command.update(batch.table_fields);
     if (options_.result_deadline) {
       command["result_deadline_milliseconds"] =
           std::chrono::ceil<std::chrono::milliseconds>(*options_.result_deadline).count();

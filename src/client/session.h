@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "client/batch.h"
@@ -45,6 +46,10 @@ class Session {
   // error instead and calls nothing.
   virtual Status SubmitBatch(std::string table, BatchSource source,
                              AcknowledgementHandler handle_outcome) = 0;
+
+  // The same for updates of several `tables`. `source` is a result of MakeAtomicSource.
+  virtual Status SubmitAtomicBatch(const std::vector<TableDescription>& tables, BatchSource source,
+                                   AcknowledgementHandler handle_outcome) = 0;
 
   // Makes every batch invalid whose table has another TableDescription::id.
   // REQUIRES: no batch has been submitted.

@@ -1,9 +1,11 @@
 // The order and the numbering of batches.
 
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "base/error_reason.h"
+#include "control/batch_tables.h"
 #include "control/copies.h"
 #include "control/holder_set.h"
 #include "control/recovery_transitions.h"
@@ -42,14 +44,18 @@ std::optional<wire::Outcome> CheckSessionOrder(const wire::SessionRecord& sessio
 
 Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   ARROW_RETURN_NOT_OK(CheckTermIsFenced(state));
-  if (state.FindTable(command.table_id()) == nullptr) {
-    return MakeRefusal("the table was dropped during the upload");
+  const auto shares = GetTableShares(command);
+  for (const uint32_t table_id : std::views::keys(shares)) {
+    if (state.FindTable(table_id) == nullptr) {
+      return MakeRefusal("the table was dropped during the upload");
+    }
   }
   ARROW_RETURN_NOT_OK(CheckHolders(state, command.holders(), command.segments()));
-  if (!state.GetUnreachableKeys(command.table_id())
-           .Subtract(FromWire(command.avoided_ranges()))
-           .IsEmpty()) {
-    return MakeRefusal("the batch touches a key range whose replicas are all unreachable");
+  const RangeSet avoided_ranges = FromWire(command.avoided_ranges());
+  for (const uint32_t table_id : std::views::keys(shares)) {
+    if (!state.GetUnreachableKeys(table_id).Subtract(avoided_ranges).IsEmpty()) {
+      return MakeRefusal("the batch touches a key range whose replicas are all unreachable");
+    }
   }
   if (command.has_inserts() && !state.HasDiskSpace(CountUpdateBytes(command.segments()))) {
     return MakeRefusal(kLowDiskSpaceMessage);
@@ -74,6 +80,8 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   }
   return Status::OK();
 }
+
+}  // namespace
 
 uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::CommitBatch& command) {
   wire::ClusterRecord& cluster = state.cluster;
@@ -104,10 +112,12 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   cluster.set_last_sequence(sequence);
   cluster.set_next_stamp(cluster.next_stamp() + command.operation_count());
   cluster.set_committed_bytes(cluster.committed_bytes() + update_bytes);
-  wire::TableRecord& table = state.tables.at(state.FindTable(command.table_id())->name());
-  table.set_committed_bytes(table.committed_bytes() + update_bytes);
-  if (state.entry_version >= 3) {
-    table.set_operation_count(table.operation_count() + command.operation_count());
+  for (const auto& [table_id, share] : GetTableShares(command)) {
+    wire::TableRecord& table = state.tables.at(state.FindTable(table_id)->name());
+    table.set_committed_bytes(table.committed_bytes() + share.update_bytes);
+    if (state.entry_version >= 3) {
+      table.set_operation_count(table.operation_count() + share.operation_count);
+    }
   }
 
   wire::HistoryRecord& record = state.history.emplace_back();
@@ -118,8 +128,6 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   if (state.entry_version >= 3) record.set_term(state.GetPosition().term());
   return sequence;
 }
-
-}  // namespace
 
 Status CheckHolders(const ControlState& state, const Holders& holders, const Segments& segments) {
   for (const auto& holder : holders) {

@@ -57,7 +57,8 @@ Status CheckTermIsFenced(const ControlState& state) {
 
 bool NeedsFencedTerm(const wire::ClientRequest& request) {
   return request.has_commit_batch() || request.has_create_table() || request.has_drop_table() ||
-         request.has_open_session() || request.has_begin_export();
+         request.has_open_session() || request.has_begin_export() || request.has_add_column() ||
+         request.has_create_snapshot() || request.has_drop_snapshot();
 }
 
 }  // namespace buftree

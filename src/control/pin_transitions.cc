@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/session_transitions.h"
+#include "control/snapshot_transitions.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -60,8 +61,8 @@ wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command,
   }
   for (const uint64_t sequence : sequences) CloseResults(state, sequence);
   const size_t export_count = std::erase_if(state.exports, [&](const auto& entry) {
-    return command.session().empty() && entry.second.begin_index() <= revision &&
-           matches_table(entry.second.table_id());
+    return command.session().empty() && !IsNamedSnapshot(entry.second) &&
+           entry.second.begin_index() <= revision && matches_table(entry.second.table_id());
   });
   wire::Outcome outcome;
   outcome.set_released_count(sequences.size() + export_count);

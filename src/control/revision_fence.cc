@@ -1,7 +1,9 @@
 #include "control/revision_fence.h"
+#include "control/column_transitions.h"
 
 #include <limits>
 #include <string>
+#include <string_view>
 
 #include <xxhash.h>
 
@@ -10,7 +12,7 @@ namespace {
 
 constexpr size_t kMaxRememberedDrops = 1024;
 
-uint64_t HashBytes(const std::string& bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+uint64_t HashBytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 std::optional<Status> CheckCreation(const ControlState& state, const wire::TableRecord& table,
                                     uint64_t revision) {
@@ -30,14 +32,14 @@ std::optional<Status> CheckCreation(const ControlState& state, const wire::Table
   return std::nullopt;
 }
 
-std::optional<Status> CheckDrop(const ControlState& state, const std::string& name,
-                                uint64_t revision) {
+std::optional<Status> CheckTableChange(const ControlState& state, const std::string& name,
+                                       uint64_t revision, std::string_view change) {
   const auto table = state.tables.find(name);
   if (table == state.tables.end() || table->second.creation_index() <= revision) {
     return std::nullopt;
   }
   return Status::Invalid("table '", name, "' was created after revision ", revision,
-                         ", and is not dropped");
+                         ", and is not ", change);
 }
 
 std::optional<Status> CheckModeChange(const ControlState& state, const wire::SetNodeMode& change,
@@ -75,7 +77,11 @@ std::optional<Status> CheckRevision(const ControlState& state, const wire::Clien
     case wire::ClientRequest::kCreateTable:
       return CheckCreation(state, request.create_table(), revision);
     case wire::ClientRequest::kDropTable:
-      return CheckDrop(state, request.drop_table(), revision);
+      return CheckTableChange(state, request.drop_table(), revision, "dropped");
+    case wire::ClientRequest::kAddColumn:
+      return CheckTableChange(state, request.add_column().table_name(), revision, "changed");
+    case wire::ClientRequest::kCreateSnapshot:
+      return CheckTableChange(state, request.create_snapshot().table_name(), revision, "pinned");
     case wire::ClientRequest::kSetNodeMode:
       return CheckModeChange(state, request.set_node_mode(), revision);
     case wire::ClientRequest::kCloseSession:
@@ -90,7 +96,7 @@ void RememberDrop(ControlState& state, const wire::TableRecord& table) {
   wire::DroppedTable& drop = state.dropped_tables.emplace_back();
   drop.set_drop_index(state.cluster.index());
   drop.set_name_hash(HashBytes(table.name()));
-  drop.set_schema_hash(HashBytes(table.schema()));
+  drop.set_schema_hash(HashBytes(GetCreatedSchema(table)));
 }
 
 }  // namespace buftree

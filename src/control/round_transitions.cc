@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/runtime.h"
+#include "control/batch_tables.h"
 #include "control/handover_transitions.h"
 #include "control/horizon.h"
 #include "control/recovery_transitions.h"
@@ -72,8 +73,9 @@ class QueryRouting {
     for (scanned_sequence_ = std::max(scanned_sequence_, planned_sequence);
          scanned_sequence_ < batch.sequence();) {
       const wire::BatchRecord& other = state_.batches.at(++scanned_sequence_);
-      if (!std::ranges::all_of(other.segments(), &wire::SegmentRecord::holds_queries)) {
-        unplanned_sequences_.try_emplace(other.table_id(), scanned_sequence_);
+      for (const wire::SegmentRecord& segment : other.segments()) {
+        if (segment.holds_queries()) continue;
+        unplanned_sequences_.try_emplace(GetSegmentTableId(other, segment), scanned_sequence_);
       }
     }
     const auto unplanned = unplanned_sequences_.find(batch.table_id());

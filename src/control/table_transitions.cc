@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <ranges>
 
 #include "base/runtime.h"
 #include "block/entry.h"
+#include "control/column_transitions.h"
 #include "control/copies.h"
 #include "control/revision_fence.h"
 #include "control/sequence_history.h"
+#include "control/snapshot_transitions.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -20,18 +23,11 @@ constexpr Duration kMinExportIdleTimeout = std::chrono::minutes(10);
 constexpr Duration kReadOnlyExportLifetime = std::chrono::days(1);
 constexpr Duration kReadWriteExportLifetime = std::chrono::days(14);
 
-Status CheckSchemaQuota(const ControlState& state, const wire::TableRecord& table) {
-  const uint64_t byte_count = CountSchemaBytes(state) + table.name().size() + table.schema().size();
-  if (byte_count <= GetSchemaQuotaBytes(state)) return Status::OK();
-  return Status::Invalid("with table '", table.name(),
-                         "', the names and schemas of all tables take ", byte_count,
-                         " bytes, but the schema quota is ", GetSchemaQuotaBytes(state));
-}
-
 Status CheckExportQuota(const ControlState& state, uint64_t owner) {
   const uint64_t quota = GetQuotas(state, owner).export_count;
-  const uint64_t count =
-      std::ranges::count(std::views::values(state.exports), owner, &wire::ExportRecord::owner);
+  const uint64_t count = std::ranges::count_if(
+      std::views::values(state.exports),
+      [&](const wire::ExportRecord& pin) { return pin.owner() == owner && !IsNamedSnapshot(pin); });
   if (count < quota) return Status::OK();
   return MakeRefusal("the quota of ", quota, " open exports is used up; call end_export first");
 }
@@ -65,15 +61,27 @@ Status MakeMissingTableError(const std::string& name) {
   return Status::Invalid("table '", name, "' does not exist");
 }
 
+Status CheckSchemaQuota(const ControlState& state, const std::string& table_name,
+                        size_t added_bytes) {
+  const uint64_t byte_count = CountSchemaBytes(state) + added_bytes;
+  if (byte_count <= GetSchemaQuotaBytes(state)) return Status::OK();
+  return Status::Invalid("with table '", table_name, "', the names and schemas of all tables take ",
+                         byte_count, " bytes, but the schema quota is ",
+                         GetSchemaQuotaBytes(state));
+}
+
 Status CreateTable(ControlState& state, const wire::TableRecord& command) {
   if (const auto existing = state.tables.find(command.name()); existing != state.tables.end()) {
-    if (existing->second.schema() == command.schema()) return Status::OK();
+    if (GetCreatedSchema(existing->second) == command.schema()) return Status::OK();
     return Status::Invalid("table '", command.name(), "' already exists with a different schema");
   }
   if (state.tables.size() >= kMaxTables) {
     return Status::Invalid("the cluster already has the maximum of ", kMaxTables, " tables");
   }
-  if (state.entry_version >= 3) ARROW_RETURN_NOT_OK(CheckSchemaQuota(state, command));
+  if (state.entry_version >= 3) {
+    ARROW_RETURN_NOT_OK(
+        CheckSchemaQuota(state, command.name(), command.name().size() + command.schema().size()));
+  }
   const uint32_t table_id = state.cluster.last_table_id() + 1;
   const std::vector<NodeId> nodes = ChooseTableNodes(state, table_id);
   if (nodes.size() < state.cluster.replication_factor()) {
@@ -135,52 +143,75 @@ void DeriveFirstSequences(ControlState& state) {
   }
 }
 
+Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableRecord& table,
+                                   std::optional<uint64_t> requested_sequence) {
+  const uint64_t oldest_sequence = state.history.front().sequence();
+  const uint64_t last_sequence = state.cluster.last_sequence();
+  const uint64_t sequence = requested_sequence.value_or(last_sequence);
+  if (requested_sequence && sequence < table.first_sequence()) {
+    return Status::Invalid(
+        "table '", table.name(), "' can be exported from sequence ", table.first_sequence(),
+        " on; it may have been created, or dropped and created again, after sequence ", sequence);
+  }
+  const auto pins = std::views::values(state.exports);
+  const auto snapshot = std::ranges::find_if(pins, [&](const wire::ExportRecord& other) {
+    return IsNamedSnapshot(other) && other.table_id() == table.id() && other.sequence() == sequence;
+  });
+  wire::ExportRecord pin;
+  if (snapshot != pins.end()) {
+    pin.set_end_stamp((*snapshot).end_stamp());
+    pin.set_term((*snapshot).term());
+  } else if (sequence >= oldest_sequence && sequence <= last_sequence) {
+    pin.set_end_stamp(FindEndStamp(state, sequence));
+    pin.set_term(FindHistoryRecord(state, sequence).term());
+  } else {
+    return Status::Invalid(
+        "sequence ", sequence, sequence > last_sequence ? " does not exist yet" : " is too old",
+        "; sequences ", oldest_sequence, " to ", last_sequence, " can be exported");
+  }
+  if (state.entry_version >= 3) pin.set_begin_index(state.cluster.index());
+  pin.set_sequence(sequence);
+  pin.set_table_id(table.id());
+  pin.set_use_time(state.cluster.time());
+  return pin;
+}
+
 wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
                           const wire::BeginExport& command) {
   const auto table = state.tables.find(command.table_name());
   if (table == state.tables.end()) return MakeOutcome(MakeMissingTableError(command.table_name()));
-  const uint64_t oldest_sequence = state.history.front().sequence();
-  const uint64_t last_sequence = state.cluster.last_sequence();
-  const uint64_t sequence = command.has_sequence() ? command.sequence() : last_sequence;
-  if (command.has_sequence() && sequence < table->second.first_sequence()) {
-    return MakeOutcome(Status::Invalid(
-        "table '", command.table_name(), "' can be exported from sequence ",
-        table->second.first_sequence(),
-        " on; it may have been created, or dropped and created again, after sequence ", sequence));
-  }
-  if (sequence < oldest_sequence || sequence > last_sequence) {
-    return MakeOutcome(Status::Invalid(
-        "sequence ", sequence, sequence > last_sequence ? " does not exist yet" : " is too old",
-        "; sequences ", oldest_sequence, " to ", last_sequence, " can be exported"));
-  }
-  uint64_t expiry_time = 0;
+  Result<wire::ExportRecord> pin =
+      MakePin(state, table->second,
+              command.has_sequence() ? std::optional(command.sequence()) : std::nullopt);
+  if (!pin.ok()) return MakeOutcome(pin.status());
   if (state.entry_version >= 3) {
     if (const Status status = CheckExportQuota(state, command.owner()); !status.ok()) {
       return MakeOutcome(status);
     }
     const Duration lifetime =
         IsReadOnlyOwner(command.owner()) ? kReadOnlyExportLifetime : kReadWriteExportLifetime;
-    expiry_time = state.cluster.time() + lifetime.count();
+    pin->set_expiry_time(state.cluster.time() + lifetime.count());
   }
-  wire::ExportRecord& pin = state.exports[export_id];
-  pin.set_expiry_time(expiry_time);
-  if (state.entry_version >= 3) pin.set_begin_index(state.cluster.index());
-  pin.set_id(export_id);
-  pin.set_table_id(table->second.id());
-  pin.set_end_stamp(FindEndStamp(state, sequence));
-  pin.set_term(FindHistoryRecord(state, sequence).term());
-  pin.set_use_time(state.cluster.time());
-  pin.set_idle_timeout(command.idle_timeout());
-  pin.set_owner(command.owner());
   wire::Outcome outcome;
-  outcome.set_sequence(sequence);
+  outcome.set_sequence(pin->sequence());
+  if (state.entry_version < 6) pin->clear_sequence();
+  pin->set_id(export_id);
+  pin->set_idle_timeout(command.idle_timeout());
+  pin->set_owner(command.owner());
+  state.exports[export_id] = *pin;
   return outcome;
+}
+
+void EndExport(ControlState& state, uint64_t export_id) {
+  const auto pin = state.exports.find(export_id);
+  if (pin != state.exports.end() && !IsNamedSnapshot(pin->second)) state.exports.erase(pin);
 }
 
 void ExpireSnapshots(ControlState& state, uint64_t history_retention) {
   const Duration renewal_age = state.entry_version >= 3 ? kExportRenewalAge : Duration::zero();
   std::erase_if(state.exports, [&](const auto& entry) {
     const wire::ExportRecord& pin = entry.second;
+    if (IsNamedSnapshot(pin)) return false;
     return (pin.expiry_time() != 0 && state.cluster.time() >= pin.expiry_time()) ||
            Duration(state.cluster.time() - pin.use_time()) - renewal_age >
                std::max(kMinExportIdleTimeout, Duration(pin.idle_timeout()));

@@ -4,11 +4,13 @@
 
 #include "base/error_reason.h"
 #include "base/work_counters.h"
+#include "control/column_transitions.h"
 #include "control/handover_transitions.h"
 #include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/recovery_transitions.h"
 #include "control/revision_fence.h"
+#include "control/snapshot_transitions.h"
 
 namespace buftree {
 namespace {
@@ -58,6 +60,12 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
       return MakeOutcome(CreateTable(state, request.create_table()));
     case Request::kDropTable:
       return MakeOutcome(DropTable(state, request.drop_table()));
+    case Request::kAddColumn:
+      return AddColumn(state, request.id(), request.add_column());
+    case Request::kCreateSnapshot:
+      return CreateSnapshot(state, request.id(), request.create_snapshot(), GetRevision(request));
+    case Request::kDropSnapshot:
+      return MakeOutcome(DropSnapshot(state, request.drop_snapshot(), GetRevision(request)));
     case Request::kOpenSession:
       return OpenSession(state, request.open_session(), request.owner());
     case Request::kCloseSession:
@@ -101,7 +109,7 @@ wire::Outcome ExecuteRequest(ControlState& state, const wire::ClientRequest& req
       }
       break;
     case Request::kEndExport:
-      state.exports.erase(request.end_export());
+      EndExport(state, request.end_export());
       break;
     case Request::kSetNodeMode: {
       const Status status = SetNodeMode(state, request.set_node_mode());

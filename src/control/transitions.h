@@ -88,6 +88,8 @@ using Segments = google::protobuf::RepeatedPtrField<wire::SegmentRecord>;
 // Returns a refusal unless every holder of `segments` still counts as a copy. Repairs and draining
 // know only committed segments, so this check is all that protects those of an open upload.
 Status CheckHolders(const ControlState& state, const Holders& holders, const Segments& segments);
+// Returns the sequence number of `command`, which has passed all checks.
+uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::CommitBatch& command);
 wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
                           const wire::CommitBatch& command);
 Status AbortBatch(ControlState& state, const wire::BatchId& id);
@@ -104,14 +106,22 @@ void ReleaseRevokedOwners(ControlState& state);
 // A read renews its pin only if the last renewal is older than this, so the expiry adds it.
 inline constexpr Duration kExportRenewalAge = std::chrono::seconds(60);
 
+// Returns Invalid if the table may not take `added_bytes` more for its name and schema.
+Status CheckSchemaQuota(const ControlState& state, const std::string& table_name,
+                        size_t added_bytes);
 Status CreateTable(ControlState& state, const wire::TableRecord& command);
 Status DropTable(ControlState& state, const std::string& name);
 // Entries before version 3 recorded neither creations nor drops. If one of them dropped a table,
 // gives each table the lowest first_sequence that is certain to describe it. Idempotent.
 void DeriveFirstSequences(ControlState& state);
 Status MakeMissingTableError(const std::string& name);
+// Returns a pin of `table`, without an id, by default as of the latest sequence number. One that
+// the history no longer has is available while a named snapshot has it.
+Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableRecord& table,
+                                   std::optional<uint64_t> requested_sequence);
 wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
                           const wire::BeginExport& command);
+void EndExport(ControlState& state, uint64_t export_id);
 // Forgets unused exports and old history.
 void ExpireSnapshots(ControlState& state, uint64_t history_retention);
 

@@ -23,8 +23,10 @@ void ApplyTables(ControlState& view, wire::ViewEntry& entry) {
   }
   for (wire::TableRecord& table : *entry.mutable_tables()) {
     wire::TableRecord& record = view.tables[table.name()];
-    if (!view.table_names_by_id.try_emplace(table.id(), table.name()).second) {
+    if (!view.table_names_by_id.try_emplace(table.id(), table.name()).second &&
+        table.schema().empty()) {
       table.mutable_schema()->swap(*record.mutable_schema());
+      table.mutable_added_columns()->Swap(record.mutable_added_columns());
     }
     record = std::move(table);
   }

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "control/batch_tables.h"
 #include "control/view.h"
 #include "control/view.pb.h"
 
@@ -116,17 +117,27 @@ void ViewEncoder::AddTables(const ControlState& state, wire::ViewEntry& entry) {
   const auto compare_table = [&](const wire::TableRecord& table) {
     wire::TableRecord record = table;
     record.clear_schema();
+    record.clear_added_columns();
     const auto [known, is_new] = tables_.try_emplace(table.id());
     const std::string previous = std::exchange(known->second, record.SerializeAsString());
-    if (previous != known->second) *entry.add_tables() = is_new ? table : record;
+    if (is_new || (!table.added_columns().empty() &&
+                   table.added_columns().rbegin()->sequence() > cluster_.last_sequence())) {
+      *entry.add_tables() = table;
+    } else if (previous != known->second) {
+      *entry.add_tables() = std::move(record);
+    }
   };
-  // Between its creation and its drop, only a commit changes a table's record.
+  // Between its creation and its drop, only a new batch changes a table's record. One without
+  // operations, as that of an added column, may have left the state in the same entry.
+  const std::ranges::subrange new_batches(state.batches.upper_bound(cluster_.last_sequence()),
+                                          state.batches.lower_bound(kCopySequenceBase));
   if (state.cluster.last_table_id() == cluster_.last_table_id() &&
-      state.tables.size() == tables_.size()) {
+      state.tables.size() == tables_.size() &&
+      cluster_.last_sequence() + std::ranges::distance(new_batches) ==
+          state.cluster.last_sequence()) {
     std::set<uint32_t> table_ids;
-    for (auto batch = state.batches.upper_bound(cluster_.last_sequence());
-         batch != state.batches.end() && batch->first < kCopySequenceBase; ++batch) {
-      table_ids.insert(batch->second.table_id());
+    for (const wire::BatchRecord& batch : std::views::values(new_batches)) {
+      table_ids.insert_range(std::views::keys(GetTableShares(batch)));
     }
     for (const uint32_t id : table_ids) {
       if (const wire::TableRecord* table = state.FindTable(id)) compare_table(*table);

@@ -12,7 +12,7 @@
 
 #include "flight/caller_scope.h"
 #include "flight/json_request.h"
-#include "flight/table_id.h"
+#include "flight/table_schemas.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -23,12 +23,6 @@ using Reply = Task<Result<Json>>;
 Result<Json> MakeEmptyReply(const Status& status) {
   ARROW_RETURN_NOT_OK(status);
   return Json::object();
-}
-
-Json DescribeTableInfo(const TableInfo& table) {
-  return {{"table", table.name},
-          {"table_id", FormatTableId(table)},
-          {"schema", Json::parse(table.schema, nullptr, /*allow_exceptions=*/false)}};
 }
 
 Result<std::optional<uint64_t>> ParseRevision(const JsonRequest& request) {
@@ -46,9 +40,25 @@ Reply CreateTable(ServerContext& context, const Caller&, const JsonRequest& requ
   BUFTREE_CO_ASSIGN(const std::string schema_json, request.GetObject("schema"));
   BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(schema_json));
   BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
-  co_return MakeEmptyReply(
+  const Status status =
       (co_await context.CallGateway(&Gateway::CreateTable, name, schema.Serialize(), revision))
-          .status());
+          .status();
+  if (!status.IsInvalid()) co_return MakeEmptyReply(status);
+  // The control log compares only the schema that the table was created with.
+  const Result<TableInfo> table = co_await context.CallGateway(&Gateway::GetTable, name);
+  if (!table.ok()) co_return table.status().IsInvalid() ? status : table.status();
+  const bool is_same_table = !table->added_columns.empty() && HasHadSchema(*table, schema);
+  co_return MakeEmptyReply(is_same_table ? Status::OK() : status);
+}
+
+Reply AddColumn(ServerContext& context, const Caller&, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string table, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const std::string column, request.GetString("column"));
+  BUFTREE_CO_ASSIGN(const std::string type, request.GetString("type"));
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
+  BUFTREE_CO_ASSIGN(const uint64_t sequence,
+                    co_await AddColumnOnce(context, table, column, type, revision));
+  co_return Json{{"sequence", sequence}};
 }
 
 Reply DescribeTable(ServerContext& context, const Caller&, const JsonRequest& request) {
@@ -67,7 +77,9 @@ Reply DescribeResult(ServerContext& context, const Caller&, const JsonRequest& r
 Reply ListTables(ServerContext& context, const Caller&, const JsonRequest&) {
   BUFTREE_CO_ASSIGN(const auto tables, co_await context.CallGateway(&Gateway::ListTables));
   Json descriptions = Json::array();
-  for (const TableInfo& table : tables) descriptions.push_back(DescribeTableInfo(table));
+  for (const TableInfo& table : tables) {
+    BUFTREE_CO_ASSIGN(descriptions.emplace_back(), DescribeTableInfo(table));
+  }
   co_return Json{{"tables", std::move(descriptions)}};
 }
 
@@ -146,6 +158,28 @@ Reply CheckLineage(ServerContext& context, const Caller& caller, const JsonReque
                     co_await context.CallGateway(&Gateway::CheckLineage, table, sequence, lineage,
                                                  GetOwnerId(caller)));
   co_return Json{{"has_batches", has_batches}};
+}
+
+Reply CreateSnapshot(ServerContext& context, const Caller&, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string table, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("snapshot"));
+  std::optional<uint64_t> sequence;
+  if (request.Has("sequence")) {
+    BUFTREE_CO_ASSIGN(sequence, request.GetInteger("sequence"));
+  }
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
+  BUFTREE_CO_ASSIGN(
+      const uint64_t pinned_sequence,
+      co_await context.CallGateway(&Gateway::CreateSnapshot, table, name, sequence, revision));
+  co_return Json{{"sequence", pinned_sequence}};
+}
+
+Reply DropSnapshot(ServerContext& context, const Caller&, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string table, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("snapshot"));
+  BUFTREE_CO_ASSIGN(const auto revision, ParseRevision(request));
+  co_return MakeEmptyReply(
+      co_await context.CallGateway(&Gateway::DropSnapshot, table, name, revision));
 }
 
 Reply ListPins(ServerContext& context, const Caller&, const JsonRequest&) {
@@ -232,6 +266,7 @@ const std::map<std::string, Action>& GetActions() {
   static const std::map<std::string, Action> actions = {
       {"get_revision", {GetRevision, {}, Access::kReadOnly}},
       {"create_table", {CreateTable, {"table", "schema", "revision"}}},
+      {"add_column", {AddColumn, {"table", "column", "type", "revision"}}},
       {"describe_table", {DescribeTable, {"table"}, Access::kReadOnly}},
       {"describe_result", {DescribeResult, {"sequence"}, Access::kReadOnly}},
       {"list_tables", {ListTables, {}, Access::kReadOnly}},
@@ -242,6 +277,8 @@ const std::map<std::string, Action>& GetActions() {
       {"subscribe", {SubscribeToResults, {"stream", "sequences"}, Access::kReadOnly}},
       {"confirm", {ConfirmResults, {"sequences"}, Access::kReadOnly}},
       {"cancel", {CancelQueries, {"sequences", "session"}, Access::kReadOnly}},
+      {"create_snapshot", {CreateSnapshot, {"table", "snapshot", "sequence", "revision"}}},
+      {"drop_snapshot", {DropSnapshot, {"table", "snapshot", "revision"}}},
       {"list_pins", {ListPins, {}}},
       {"release_pins", {ReleasePins, {"table", "session", "revision"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},

@@ -3,9 +3,11 @@
 #include <utility>
 #include <vector>
 
+#include "flight/change_stream.h"
 #include "flight/export_stream.h"
 #include "flight/json_request.h"
 #include "flight/table_id.h"
+#include "record/change_rows.h"
 
 namespace buftree {
 namespace {
@@ -42,10 +44,14 @@ Task<Result<std::string>> GetExportSchema(ServerContext& context, uint64_t owner
   BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
   BUFTREE_CO_ASSIGN(const ColumnNames names, request.GetStrings("columns"));
   BUFTREE_CO_ASSIGN(TableInfo table, co_await context.CallGateway(&Gateway::GetTable, name));
+  BUFTREE_CO_ASSIGN(const uint64_t sequence, request.GetInteger("sequence", UINT64_MAX));
+  table.RevertSchemaTo(sequence);
+  BUFTREE_CO_ASSIGN(const auto base, FindBaseSnapshot(table, request));
   BUFTREE_CO_ASSIGN(const auto output,
                     context.schemas.GetOutputSchema(owner, std::move(table.schema), names));
-  BUFTREE_CO_ASSIGN(const auto result,
-                    arrow::flight::SchemaResult::Make(*output->columns.output().GetArrowSchema()));
+  const TableSchema& columns = output->columns.output();
+  const auto schema = base ? GetChangeSchema(columns) : columns.GetArrowSchema();
+  BUFTREE_CO_ASSIGN(const auto result, arrow::flight::SchemaResult::Make(*schema));
   co_return result->SerializeToString();
 }
 

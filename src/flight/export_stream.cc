@@ -1,5 +1,6 @@
 #include "flight/export_stream.h"
 
+#include <functional>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -7,10 +8,12 @@
 #include <arrow/record_batch.h>
 #include <arrow/util/base64.h>
 
+#include "flight/change_stream.h"
 #include "flight/export_range.h"
 #include "flight/flight_data.h"
 #include "flight/message_size.h"
 #include "flight/table_id.h"
+#include "record/change_rows.h"
 #include "record/column_selection.h"
 
 namespace buftree {
@@ -29,6 +32,7 @@ struct TicketScope {
                    {"upper", arrow::util::base64_encode(range.upper)}};
     if (!snapshot_id.empty()) ticket["snapshot"] = snapshot_id;
     if (column_names) ticket["columns"] = *column_names;
+    if (base) ticket.update({{"since", base->name}, {"since_sequence", base->pin.sequence}});
     return FormatJson(ticket);
   }
 
@@ -36,6 +40,7 @@ struct TicketScope {
   // Empty in the tickets of versions before 0.3.0.
   std::string snapshot_id;
   ColumnNames column_names;
+  std::optional<BaseSnapshot> base;
 };
 
 Result<std::string> ParseBound(const JsonRequest& ticket, const char* name) {
@@ -80,6 +85,11 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
                                          const arrow::flight::FlightDescriptor& descriptor) {
   TicketScope scope{.export_id = pin.id, .snapshot_id = pin.snapshot_id};
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(request));
+  BUFTREE_CO_ASSIGN(scope.base, FindBaseSnapshot(pin.table, request));
+  if (scope.base && scope.base->pin.sequence > pin.sequence) {
+    co_return Status::Invalid("snapshot '", scope.base->name, "' is of sequence ",
+                              scope.base->pin.sequence, ", which follows sequence ", pin.sequence);
+  }
   BUFTREE_CO_ASSIGN(const TableSchema table, TableSchema::Parse(pin.table.schema));
   BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(table, scope.column_names));
   KeyRange keys = GetTableRange(pin.table.id);
@@ -99,9 +109,9 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
     endpoints.emplace_back().ticket.ticket = scope.FormatTicket(part.range);
     endpoints.back().app_metadata = FormatJson({{"stored_bytes", part.stored_bytes}});
   }
+  const auto schema = scope.base ? GetChangeSchema(table) : selection.output().GetArrowSchema();
   BUFTREE_CO_ASSIGN(const auto info, arrow::flight::FlightInfo::Make(
-                                         *selection.output().GetArrowSchema(), descriptor,
-                                         endpoints, /*total_records=*/-1,
+                                         *schema, descriptor, endpoints, /*total_records=*/-1,
                                          /*total_bytes=*/-1,
                                          /*ordered=*/true,
                                          FormatJson({{"export", std::to_string(pin.id)},
@@ -154,7 +164,7 @@ Result<JsonRequest> ParseExportDescriptor(const arrow::flight::FlightDescriptor&
         R"(or a path such as ["payments"])");
   }
   ARROW_RETURN_NOT_OK(request.CheckFields(
-      {"type", "table", "sequence", "idle_timeout_seconds", "columns", "range"}));
+      {"type", "table", "sequence", "idle_timeout_seconds", "columns", "range", "since"}));
   return request;
 }
 
@@ -181,8 +191,8 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
 
 Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
                          Budget::Reservation ticket_memory) {
-  BUFTREE_CO_RETURN_NOT_OK(
-      ticket.CheckFields({"type", "export", "snapshot", "lower", "upper", "columns"}));
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields(
+      {"type", "export", "snapshot", "lower", "upper", "columns", "since", "since_sequence"}));
   BUFTREE_CO_ASSIGN(const uint64_t export_id, ticket.GetId("export"));
   KeyRange range;
   BUFTREE_CO_ASSIGN(range.lower, ParseBound(ticket, "lower"));
@@ -203,8 +213,14 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner,
                               "another sequence number");
   }
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
+  BUFTREE_CO_ASSIGN(scope.base, FindBaseSnapshot(table, ticket));
   ticket.Clear();
   ticket_memory = {};
+  if (scope.base) {
+    co_return co_await StreamChanges(context, call, owner, std::move(table), *scope.base, export_id,
+                                     std::move(range),
+                                     std::bind_front(&TicketScope::FormatTicket, &scope));
+  }
   co_return co_await StreamRecords(context, call, owner, std::move(table), std::move(scope),
                                    std::move(range));
 }

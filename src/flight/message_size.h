@@ -26,6 +26,7 @@ class MessageSizeLimiter {
   }
 
   void AddRow(const Entry& entry) { byte_count_ += GetRowBytes(entry); }
+  void AddBytes(size_t byte_count) { byte_count_ += byte_count; }
   bool IsFull() const { return byte_count_ >= kFullBytes; }
   // Returns an upper bound on what the row takes in a record batch.
   size_t GetRowBytes(const Entry& entry) const {

@@ -1,5 +1,6 @@
 #include "flight/result_stream.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -169,7 +170,7 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
                           JsonRequest ticket, Budget::Reservation memory) {
   BUFTREE_CO_RETURN_NOT_OK(
       ticket.CheckFields({"type", "sequences", "table", "table_id", "follow", "columns",
-                          "resumable", "resume_token", "resume_sequences"}));
+                          "schema_sequence", "resumable", "resume_token", "resume_sequences"}));
   BUFTREE_CO_ASSIGN(const bool is_following, ticket.GetBool("follow", false));
   BUFTREE_CO_ASSIGN(const bool is_resumable, ticket.GetBool("resumable", false));
   if (is_resumable && !is_following) co_return Status::Invalid(R"("resumable" requires "follow")");
@@ -182,6 +183,10 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
   BUFTREE_CO_ASSIGN(TableInfo table, co_await FindTable(context, ticket, sequences));
   BUFTREE_CO_ASSIGN(const std::string table_id, ticket.GetString("table_id", ""));
   BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(table, table_id));
+  BUFTREE_CO_ASSIGN(const uint64_t schema_sequence,
+                    ticket.GetInteger("schema_sequence",
+                                      is_following ? UINT64_MAX : std::ranges::max(sequences)));
+  table.RevertSchemaTo(schema_sequence);
   BUFTREE_CO_ASSIGN(ColumnNames names, ticket.GetStrings("columns"));
   ticket.Clear();
   BUFTREE_CO_ASSIGN(auto output,

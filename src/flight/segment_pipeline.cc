@@ -77,10 +77,17 @@ Task<Status> SegmentPipeline::AddRows(const arrow::RecordBatch& rows) {
   co_return store_status_;
 }
 
+Task<> SegmentPipeline::SwitchTable(uint32_t table_id, std::shared_ptr<const TableSchema> table) {
+  co_await CutSegments(1);
+  table_id_ = table_id;
+  encoder_.SwitchTable(table_id, std::move(table));
+}
+
 Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
   for (std::string* packed : {&buffered_.updates, &buffered_.queries}) {
     if (packed->size() < min_bytes) continue;
     SegmentInput input{.index = cut_count_++,
+                       .table_id = table_id_,
                        .packed = std::exchange(*packed, {}),
                        .first_query_index = first_buffered_query_index_};
     // One encoder stays free, so that a new upload does not wait behind this one's segments.
@@ -106,6 +113,7 @@ Task<> SegmentPipeline::BuildAndStoreSegment(SegmentInput input) {
     return BuildSegment(packed, upload_.sample_count,
                         InterleavedQueries{queries, input.first_query_index});
   });
+  segment.table_id = input.table_id;
   touches_unreachable_ranges_ |= touches_unreachable_ranges;
   // The gateway lists a batch's segments in the order in which their stores start.
   co_await progress_.WaitUntil([&] { return built_count_ == input.index; });

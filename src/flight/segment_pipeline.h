@@ -32,6 +32,9 @@ class SegmentPipeline {
   // REQUIRES: HasEncoder(), and BatchEncoder::EncodeRows accepts `rows`.
   Task<Status> AddRows(const arrow::RecordBatch& rows);
 
+  // Starts to store the buffered rows. Later rows belong to `table_id`. REQUIRES: HasEncoder().
+  Task<> SwitchTable(uint32_t table_id, std::shared_ptr<const TableSchema> table);
+
   // Whether other uploads wait for the encoder, which has produced a whole segment or has been
   // held for long.
   bool ShouldYieldEncoder() const;
@@ -55,6 +58,7 @@ class SegmentPipeline {
  private:
   struct SegmentInput {
     size_t index = 0;
+    uint32_t table_id = 0;
     std::string packed;
     uint64_t first_query_index = 0;
     // With a permit of its own, the segment is built while later rows are encoded, and so needs a
@@ -73,6 +77,7 @@ class SegmentPipeline {
   const Caller caller_;
   const uint64_t owner_;
   const size_t segment_bytes_;
+  uint32_t table_id_ = upload_.table.id;
   BatchEncoder encoder_;
   Budget::Reservation encoder_permit_;
   Time encoder_start_time_;

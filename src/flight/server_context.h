@@ -60,15 +60,16 @@ class ServerContext {
   TokenCounts token_counts;
   std::vector<Caller> token_callers;
 
-  // Only `incoming` and `outgoing` are held while waiting for a client; a holder that delays others
-  // is ended by GrpcCall::CheckTransferTime. A budget has guarantees if an idle client can hold it
-  // and a call has no substitute for it.
+  // Only `incoming`, `outgoing` and `comparisons` are held while waiting for a client; a holder
+  // that delays others is ended by GrpcCall::CheckTransferTime. A budget has guarantees if an idle
+  // client can hold it and a call has no substitute for it.
   Budget incoming;       // Bytes of requests, and of messages of uploads without an encoder.
   Budget encoder_input;  // Bytes of messages of uploads with an encoder. Never waited for.
   Budget dictionaries;   // Bytes that uploads keep between messages. Never waited for.
   Budget encoders;       // Uploads that may hold incomplete segments.
   Budget paused_rows;    // Bytes of the incomplete segments of other uploads. Never waited for.
   Budget stores;         // Bytes of segments that are not yet durable.
+  Budget comparisons;    // Bytes that exports since a snapshot keep between messages.
   Budget outgoing;       // Bytes of results and exports.
 
   SchemaCache schemas;

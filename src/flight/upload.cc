@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include <arrow/flight/types.h>
 #include <arrow/record_batch.h>
 
 #include "base/error_reason.h"
+#include "flight/atomic_batch.h"
 #include "flight/caller_scope.h"
 #include "flight/flight_data.h"
 #include "flight/json_request.h"
@@ -72,7 +75,8 @@ class Upload {
                                  kHeartbeatInterval, kHeartbeatDuration));
     }
     co_await context_.CallGateway(&Gateway::WaitForUploadTurn, batch_id_);
-    auto upload = co_await context_.CallGateway(&Gateway::BeginUpload, table_name_, batch_id_);
+    auto upload =
+        co_await context_.CallGateway(&Gateway::BeginAtomicUpload, table_names_, batch_id_);
     if (upload.status().IsInvalid()) co_return co_await Abort(/*upload_id=*/0, upload.status());
     BUFTREE_CO_RETURN_NOT_OK(upload.status());
 
@@ -80,17 +84,63 @@ class Upload {
     if (pipeline_) status &= co_await pipeline_->WaitForStores();
     dictionary_memory_ = {};
     status = co_await (status.ok() ? Commit(upload->id) : Abort(upload->id, status));
-    if (status.IsInvalid()) BUFTREE_CO_RETURN_NOT_OK(co_await CheckTableId(upload->table.id));
+    if (status.IsInvalid()) BUFTREE_CO_RETURN_NOT_OK(co_await CheckTablesAreCurrent());
     co_return status;
   }
 
  private:
-  // A batch that is invalid for a dropped table may be valid for the one that has its name now.
-  Task<Status> CheckTableId(uint32_t table_id) {
-    BUFTREE_CO_ASSIGN(const TableInfo table,
-                      co_await context_.CallGateway(&Gateway::GetTable, table_name_));
-    if (table.id != table_id) co_return MakeRefusal("the table was replaced during the upload");
+  struct Table {
+    uint32_t id = 0;
+    size_t added_column_count = 0;
+    std::shared_ptr<const TableSchema> schema;
+  };
+
+  // A batch that is invalid for a dropped table may be valid for the one that has its name now, and
+  // one with an unknown column may be valid for the current schema.
+  Task<Status> CheckTablesAreCurrent() {
+    for (size_t index = 0; index < tables_.size(); ++index) {
+      BUFTREE_CO_ASSIGN(const TableInfo table,
+                        co_await context_.CallGateway(&Gateway::GetTable, table_names_[index]));
+      if (table.id != tables_[index].id) {
+        co_return MakeRefusal("the table was replaced during the upload");
+      }
+      if (table.added_columns.size() != tables_[index].added_column_count) {
+        co_return MakeRefusal("a column was added to the table during the upload");
+      }
+    }
     co_return Status::OK();
+  }
+
+  Status ParseTableNames(const JsonRequest& request) {
+    is_atomic_ = request.Has("tables");
+    if (request.Has(is_atomic_ ? "table" : "table_ids") ||
+        (is_atomic_ && request.Has("table_id"))) {
+      return Status::Invalid(
+          R"(the descriptor has either "table" and "table_id", or "tables" and "table_ids")");
+    }
+    if (!is_atomic_) {
+      ARROW_ASSIGN_OR_RAISE(table_names_.emplace_back(), request.GetString("table"));
+      return request.GetString("table_id", "").Value(&expected_table_ids_.emplace_back());
+    }
+    ARROW_ASSIGN_OR_RAISE(const auto names, request.GetStrings("tables"));
+    table_names_ = names.value_or({});
+    ARROW_RETURN_NOT_OK(CheckAtomicTableNames(table_names_));
+    ARROW_ASSIGN_OR_RAISE(const auto ids, request.GetStrings("table_ids"));
+    expected_table_ids_ = ids.value_or(std::vector<std::string>(table_names_.size()));
+    if (expected_table_ids_.size() == table_names_.size()) return Status::OK();
+    return Status::Invalid(R"("table_ids" must have one element for each of "tables")");
+  }
+
+  // Takes the schemas of `upload`.
+  Status ResolveTables(UploadInfo& upload) {
+    Status status;
+    for (size_t index = 0; index < table_names_.size(); ++index) {
+      TableInfo& table = index == 0 ? upload.table : upload.further_tables[index - 1];
+      ARROW_ASSIGN_OR_RAISE(auto schema, context_.schemas.GetTableSchema(std::move(table.schema)));
+      tables_.push_back({table.id, table.added_columns.size(), std::move(schema)});
+      status &= CheckIsExpectedTable(table, expected_table_ids_[index]);
+    }
+    return status;
   }
 
   Status ParseDescriptor(std::string_view serialized) {
@@ -99,10 +149,10 @@ class Upload {
       return Status::Invalid(R"(the descriptor must be a command such as {"table": "payments"})");
     }
     ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(descriptor->cmd));
-    ARROW_RETURN_NOT_OK(request.CheckFields(
-        {"table", "table_id", "session", "attempt", "counter", "forget_below", kDeadlineField}));
-    ARROW_ASSIGN_OR_RAISE(table_name_, request.GetString("table"));
-    ARROW_ASSIGN_OR_RAISE(expected_table_id_, request.GetString("table_id", ""));
+    ARROW_RETURN_NOT_OK(
+        request.CheckFields({"table", "table_id", "tables", "table_ids", "session", "attempt",
+                             "counter", "forget_below", kDeadlineField}));
+    ARROW_RETURN_NOT_OK(ParseTableNames(request));
     ARROW_ASSIGN_OR_RAISE(const std::string session, request.GetString("session", ""));
     if (session.size() > kMaxNameBytes) {
       return Status::Invalid("the session name has more than ", kMaxNameBytes, " bytes");
@@ -192,7 +242,39 @@ class Upload {
     return Status::OK();
   }
 
-  Task<Status> AddIpcMessage(IpcParser& parser, const TableSchema& table, const FlightData& data) {
+  Status PrefixTableName(const Status& status, size_t table_index) const {
+    if (!status.IsInvalid()) return status;
+    return status.WithMessage("table '", table_names_[table_index], "': ", status.message());
+  }
+
+  Status ValidateStreamSchema(const arrow::Schema& stream_schema) const {
+    if (!is_atomic_) return ValidateBatchSchema(*tables_.front().schema, stream_schema);
+    ARROW_ASSIGN_OR_RAISE(const auto schemas, GetAtomicSchemas(stream_schema, table_names_));
+    for (size_t index = 0; index < schemas.size(); ++index) {
+      ARROW_RETURN_NOT_OK(
+          PrefixTableName(ValidateBatchSchema(*tables_[index].schema, *schemas[index]), index));
+    }
+    return Status::OK();
+  }
+
+  // A segment has consecutive operations of one table, so the tables follow each other.
+  Task<Status> AddTableRows(size_t table_index, const arrow::Array& column) {
+    BUFTREE_CO_ASSIGN(const auto rows, GetAtomicRows(column));
+    if (rows->num_rows() == 0) co_return Status::OK();
+    if (table_index < table_index_) {
+      co_return Status::Invalid("its rows must all precede those of table '",
+                                table_names_[table_index_], "'");
+    }
+    if (std::exchange(table_index_, table_index) != table_index) {
+      co_await pipeline_->SwitchTable(tables_[table_index].id, tables_[table_index].schema);
+    }
+    BUFTREE_CO_RETURN_NOT_OK(co_await pipeline_->AddRows(*rows));
+    if (!pipeline_->GetSummary().has_queries) co_return Status::OK();
+    co_return Status::Invalid(
+        "an atomic batch cannot have a lookup or a range; submit queries as a batch of their own");
+  }
+
+  Task<Status> AddIpcMessage(IpcParser& parser, const FlightData& data) {
     const bool is_schema = parser.GetSchema() == nullptr;
     if (!is_schema) co_await pipeline_->AcquireEncoder();
     const auto parse = [&] { return parser.ParseMessage(data); };
@@ -205,10 +287,14 @@ class Upload {
       parsed = parse();
     }
     BUFTREE_CO_ASSIGN(const auto rows, std::move(parsed));
-    if (is_schema) BUFTREE_CO_RETURN_NOT_OK(ValidateBatchSchema(table, *parser.GetSchema()));
+    if (is_schema) BUFTREE_CO_RETURN_NOT_OK(ValidateStreamSchema(*parser.GetSchema()));
     BUFTREE_CO_RETURN_NOT_OK(ReserveParserMemory(parser));
-    if (is_schema) co_return Status::OK();
-    if (rows != nullptr) BUFTREE_CO_RETURN_NOT_OK(co_await pipeline_->AddRows(*rows));
+    if (rows == nullptr) co_return Status::OK();
+    if (!is_atomic_) co_return co_await pipeline_->AddRows(*rows);
+    for (int index = 0; index < rows->num_columns(); ++index) {
+      const std::shared_ptr<arrow::Array> column = rows->column(index);
+      BUFTREE_CO_RETURN_NOT_OK(PrefixTableName(co_await AddTableRows(index, *column), index));
+    }
     co_return Status::OK();
   }
 
@@ -225,17 +311,14 @@ class Upload {
   }
 
   // Starts to store every row, and succeeds if the stream ends with the commit marker.
-  // Takes `upload.table.schema`.
   Task<Status> ReceiveBatch(UploadInfo& upload, std::optional<Message> message) {
-    BUFTREE_CO_RETURN_NOT_OK(CheckIsExpectedTable(upload.table, expected_table_id_));
-    BUFTREE_CO_ASSIGN(const auto table,
-                      context_.schemas.GetTableSchema(std::move(upload.table.schema)));
-    pipeline_.emplace(context_, upload, table, caller_);
+    BUFTREE_CO_RETURN_NOT_OK(ResolveTables(upload));
+    pipeline_.emplace(context_, upload, tables_.front().schema, caller_);
     IpcParser parser;
     while (message) {
       if (pending_token_) co_return Status::Invalid("a message follows the commit marker");
       if (!message->data.ipc_header.empty()) {
-        BUFTREE_CO_RETURN_NOT_OK(co_await AddIpcMessage(parser, *table, message->data));
+        BUFTREE_CO_RETURN_NOT_OK(co_await AddIpcMessage(parser, message->data));
       }
       if (pipeline_->ShouldYieldEncoder()) co_await pipeline_->YieldEncoder();
       BUFTREE_CO_RETURN_NOT_OK(HandleMetadata(message->data.app_metadata));
@@ -283,8 +366,13 @@ class Upload {
   const std::shared_ptr<GrpcCall> call_;
   const Caller caller_;
   const uint64_t owner_ = GetOwnerId(caller_);
-  std::string table_name_;
-  std::string expected_table_id_;
+  bool is_atomic_ = false;
+  // These have one element per table, and only an atomic batch has several.
+  std::vector<std::string> table_names_;
+  std::vector<std::string> expected_table_ids_;
+  std::vector<Table> tables_;
+  // Of the table that the latest rows belong to.
+  size_t table_index_ = 0;
   BatchId batch_id_;
   std::optional<Duration> result_deadline_;
   std::optional<SegmentPipeline> pipeline_;

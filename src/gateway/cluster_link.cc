@@ -1,12 +1,14 @@
 #include "gateway/cluster_link.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
 
 #include "base/error_reason.h"
+#include "control/batch_tables.h"
 #include "control/process_report.h"
 #include "control/proposal_samples.h"
 #include "control/recovery_transitions.h"
@@ -23,9 +25,11 @@ constexpr int kThinnedSampleCount = 256;
 void DropUnneededSamples(const ControlState& state, wire::Propose& proposal) {
   if (!proposal.has_dense_samples()) return;
   ThinSamples(proposal, /*selects_queries=*/true, kThinnedSampleCount);
-  const wire::TableRecord* table =
-      state.FindTable(proposal.command().client_request().commit_batch().table_id());
-  if (table != nullptr && state.IsSmall(*table)) return;
+  const wire::CommitBatch& commit = proposal.command().client_request().commit_batch();
+  for (const uint32_t table_id : std::views::keys(GetTableShares(commit))) {
+    const wire::TableRecord* table = state.FindTable(table_id);
+    if (table != nullptr && state.IsSmall(*table)) return;
+  }
   ThinSamples(proposal, /*selects_queries=*/false, kThinnedSampleCount);
   proposal.set_has_dense_samples(false);
 }

@@ -1,8 +1,11 @@
 #include "gateway/gateway.h"
 
+#include <algorithm>
+#include <ranges>
 #include <string_view>
 #include <utility>
 
+#include "control/snapshot_transitions.h"
 #include "control/transitions.h"
 #include "gateway/cluster_link.h"
 #include "gateway/exporter.h"
@@ -20,6 +23,16 @@ Status CheckName(std::string_view kind, const std::string& name) {
   if (!name.empty() && name.size() <= kMaxNameBytes) return Status::OK();
   return Status::Invalid("the ", kind, " name has ", name.size(), " bytes, but must have 1 to ",
                          kMaxNameBytes);
+}
+
+Result<wire::SnapshotReference> MakeSnapshotReference(const std::string& table_name,
+                                                      const std::string& snapshot_name) {
+  ARROW_RETURN_NOT_OK(CheckName("table", table_name));
+  ARROW_RETURN_NOT_OK(CheckName("snapshot", snapshot_name));
+  wire::SnapshotReference reference;
+  reference.set_table_name(table_name);
+  reference.set_snapshot_name(snapshot_name);
+  return reference;
 }
 
 class GatewayProcess final : public Gateway {
@@ -57,16 +70,32 @@ class GatewayProcess final : public Gateway {
     co_return (co_await ExecuteAtRevision(std::move(request), revision)).status();
   }
 
+  Task<Result<uint64_t>> AddColumn(TableInfo table, std::string definition,
+                                   std::optional<uint64_t> revision) override {
+    wire::ClientRequest request;
+    wire::AddColumn& command = *request.mutable_add_column();
+    command.set_table_name(table.name);
+    command.set_table_id(table.id);
+    command.set_schema_offset(table.schema.size());
+    command.set_definition(std::move(definition));
+    BUFTREE_CO_ASSIGN(const wire::Outcome outcome,
+                      co_await ExecuteAtRevision(std::move(request), revision));
+    co_return outcome.sequence();
+  }
+
   Task<Result<TableInfo>> GetTable(std::string name) override {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
-    co_return FindTable(name);
+    BUFTREE_CO_ASSIGN(TableInfo table, FindTable(name));
+    co_return AddSnapshots(std::move(table));
   }
 
   Task<Result<std::vector<TableInfo>>> ListTables() override {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
     std::vector<TableInfo> tables;
     tables.reserve(state_.tables.size());
-    for (const auto& [name, table] : state_.tables) tables.push_back(ToTableInfo(table));
+    for (const auto& [name, table] : state_.tables) {
+      tables.push_back(AddSnapshots(ToTableInfo(table)));
+    }
     co_return tables;
   }
 
@@ -98,14 +127,19 @@ class GatewayProcess final : public Gateway {
     return uploader_.WaitForTurn(std::move(batch_id));
   }
 
-  Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId batch_id) override {
+  Task<Result<UploadInfo>> BeginAtomicUpload(std::vector<std::string> table_names,
+                                             BatchId batch_id) override {
+    const auto is_known = [this](const std::string& name) { return state_.tables.contains(name); };
     // The commit is checked against the current state, so a busy gateway needs no append here. One
     // that may be cut off refuses now, because its commit would have an unknown outcome.
-    if (!link_.HasRecentState() || !state_.tables.contains(table_name)) {
+    if (!link_.HasRecentState() || !std::ranges::all_of(table_names, is_known)) {
       BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
     }
-    BUFTREE_CO_ASSIGN(TableInfo table, FindTable(table_name));
-    co_return co_await uploader_.BeginUpload(std::move(table), std::move(batch_id));
+    std::vector<TableInfo> tables;
+    for (const std::string& name : table_names) {
+      BUFTREE_CO_ASSIGN(tables.emplace_back(), FindTable(name));
+    }
+    co_return co_await uploader_.BeginUpload(std::move(tables), std::move(batch_id));
   }
 
   Task<Status> StoreSegment(uint64_t upload_id, Segment segment) override {
@@ -176,7 +210,9 @@ class GatewayProcess final : public Gateway {
 
   Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
     BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await exporter_.FindExport(export_id));
-    co_return FindTable(pin.table_id());
+    TableInfo table = FindTable(pin.table_id());
+    table.RevertSchemaTo(pin.sequence());
+    co_return AddSnapshots(std::move(table));
   }
 
   Task<Result<std::string>> GetSnapshotId(uint64_t export_id) override {
@@ -195,6 +231,26 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Status> EndExport(uint64_t export_id) override { return exporter_.EndExport(export_id); }
+
+  Task<Result<uint64_t>> CreateSnapshot(std::string table_name, std::string snapshot_name,
+                                        std::optional<uint64_t> sequence,
+                                        std::optional<uint64_t> revision) override {
+    wire::ClientRequest request;
+    BUFTREE_CO_ASSIGN(*request.mutable_create_snapshot(),
+                      MakeSnapshotReference(table_name, snapshot_name));
+    if (sequence) request.mutable_create_snapshot()->set_sequence(*sequence);
+    BUFTREE_CO_ASSIGN(const wire::Outcome outcome,
+                      co_await ExecuteAtRevision(std::move(request), revision));
+    co_return outcome.sequence();
+  }
+
+  Task<Status> DropSnapshot(std::string table_name, std::string snapshot_name,
+                            std::optional<uint64_t> revision) override {
+    wire::ClientRequest request;
+    BUFTREE_CO_ASSIGN(*request.mutable_drop_snapshot(),
+                      MakeSnapshotReference(table_name, snapshot_name));
+    co_return (co_await ExecuteAtRevision(std::move(request), revision)).status();
+  }
 
   Task<Result<std::string>> ListPins() override { return link_.ListPins(); }
 
@@ -270,7 +326,19 @@ class GatewayProcess final : public Gateway {
 
   // REQUIRES: the table exists. Dropping a table ends its results and exports.
   TableInfo ToTableInfo(const wire::TableRecord& table) const {
-    return {table.id(), table.name(), table.schema(), state_.cluster.cluster_id()};
+    TableInfo info{table.id(), table.name(), table.schema(), state_.cluster.cluster_id()};
+    for (const wire::AddedColumn& column : table.added_columns()) {
+      info.added_columns.push_back({column.sequence(), column.schema_offset()});
+    }
+    return info;
+  }
+
+  TableInfo AddSnapshots(TableInfo table) const {
+    for (const wire::ExportRecord& pin : std::views::values(state_.exports)) {
+      if (pin.table_id() != table.id || !IsNamedSnapshot(pin)) continue;
+      table.snapshots[pin.snapshot_name()] = {pin.sequence(), pin.id()};
+    }
+    return table;
   }
 
   TableInfo FindTable(uint32_t table_id) const { return ToTableInfo(*state_.FindTable(table_id)); }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -34,10 +35,34 @@ struct GatewayOptions {
 };
 
 struct TableInfo {
+  struct AddedColumn {
+    uint64_t sequence = 0;
+    // Where its definition starts in `schema`.
+    size_t schema_offset = 0;
+  };
+
+  struct Snapshot {
+    uint64_t sequence = 0;
+    // For ReadExport.
+    uint64_t export_id = 0;
+  };
+
+  // Removes the columns that were added after `sequence`.
+  void RevertSchemaTo(uint64_t sequence) {
+    for (; !added_columns.empty() && added_columns.back().sequence > sequence;
+         added_columns.pop_back()) {
+      schema.resize(added_columns.back().schema_offset);
+    }
+  }
+
   uint32_t id = 0;
   std::string name;
-  std::string schema;  // Opaque to the cluster.
+  // Opaque to the cluster: the text of CreateTable, then those of AddColumn.
+  std::string schema;
   uint64_t cluster_id = 0;
+  std::vector<AddedColumn> added_columns;
+  // By name. Empty in an UploadInfo.
+  std::map<std::string, Snapshot> snapshots;
 };
 
 enum class NodeMode : uint8_t { kActive, kDraining, kRemoved };
@@ -59,6 +84,8 @@ struct BatchId {
 struct UploadInfo {
   uint64_t id = 0;
   TableInfo table;
+  // Of an atomic batch, after `table`.
+  std::vector<TableInfo> further_tables;
   // The caller checks every operation against these with TouchesRanges.
   RangeSet unreachable_ranges;
   // The number of key samples to take per segment.
@@ -159,11 +186,15 @@ class Gateway {
   // one; see control/revision_fence.h. The default is the revision at the start of the call.
   virtual Task<Result<uint64_t>> GetRevision() = 0;
 
-  // Succeeds without a change if the table exists with the same schema. The result has no id if
-  // another call has dropped the table again.
+  // Succeeds without a change if the table was created with the same schema. The result has no id
+  // if another call has dropped the table again.
   virtual Task<Result<TableInfo>> CreateTable(std::string name, std::string schema,
                                               std::optional<uint64_t> revision) = 0;
   virtual Task<Status> DropTable(std::string name, std::optional<uint64_t> revision) = 0;
+  // Appends `definition` to the schema, and returns the sequence number of that. Is refused if the
+  // table differs from `table`.
+  virtual Task<Result<uint64_t>> AddColumn(TableInfo table, std::string definition,
+                                           std::optional<uint64_t> revision) = 0;
   virtual Task<Result<TableInfo>> GetTable(std::string name) = 0;
   virtual Task<Result<std::vector<TableInfo>>> ListTables() = 0;
 
@@ -183,7 +214,13 @@ class Gateway {
   // is then refused, and a batch counts as invalid only if GetTable confirms the table's id.
   // A batch that is known to be saved under `batch_id` needs no disk space, because only its digest
   // is compared.
-  virtual Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId batch_id = {}) = 0;
+  Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId batch_id = {}) {
+    return BeginAtomicUpload({std::move(table_name)}, std::move(batch_id));
+  }
+  // The same for one or more tables. A batch of several has no queries, and each of its segments
+  // has the updates of the one table that it names.
+  virtual Task<Result<UploadInfo>> BeginAtomicUpload(std::vector<std::string> table_names,
+                                                     BatchId batch_id) = 0;
 
   // Returns once the segment is durable on replication_factor hosts, unless its batch is saved
   // already. Calls may overlap, but update segments must be passed in op_index order.
@@ -229,6 +266,7 @@ class Gateway {
   // Cuts the nonempty `ranges` of the pinned table into endpoints of bounded size, in key order.
   virtual Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
                                                                  std::vector<KeyRange> ranges) = 0;
+  // The schema is that of the pinned sequence number.
   virtual Task<Result<TableInfo>> GetExportTable(uint64_t export_id) = 0;
   // Returns ExportInfo::snapshot_id.
   virtual Task<Result<std::string>> GetSnapshotId(uint64_t export_id) = 0;
@@ -240,6 +278,14 @@ class Gateway {
   // `remaining_range` reuses the replica's read-ahead.
   virtual Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) = 0;
   virtual Task<Status> EndExport(uint64_t export_id) = 0;
+
+  // Pins `sequence`, by default the latest one, until the snapshot or its table is dropped. Returns
+  // that sequence number, which BeginExport accepts meanwhile. See control/snapshot_transitions.h.
+  virtual Task<Result<uint64_t>> CreateSnapshot(std::string table_name, std::string snapshot_name,
+                                                std::optional<uint64_t> sequence,
+                                                std::optional<uint64_t> revision) = 0;
+  virtual Task<Status> DropSnapshot(std::string table_name, std::string snapshot_name,
+                                    std::optional<uint64_t> revision) = 0;
 
   // Returns the JSON document of the `list_pins` action in docs/protocol.md.
   virtual Task<Result<std::string>> ListPins() = 0;

@@ -1,6 +1,7 @@
 #include "gateway/uploader.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/data_scale.h"
@@ -73,18 +74,24 @@ size_t Uploader::GetSegmentBytes() const {
   return segment_bytes;
 }
 
-Task<Result<UploadInfo>> Uploader::BeginUpload(TableInfo table, BatchId batch_id) {
-  UploadInfo info{.table = std::move(table)};
+Task<Result<UploadInfo>> Uploader::BeginUpload(std::vector<TableInfo> tables, BatchId batch_id) {
+  UploadInfo info;
   BUFTREE_CO_ASSIGN(info.id, co_await link_.AllocateId());
   const ControlState& state = link_.state();
-  info.unreachable_ranges = state.GetUnreachableKeys(info.table.id);
   info.segment_bytes = GetSegmentBytes();
   info.sample_count = kSamplesPerSegment;
-  const wire::TableRecord* record = state.FindTable(info.table.id);
-  if (record != nullptr && state.IsSmall(*record)) {
-    uploads_[info.id].has_dense_samples = true;
-    info.sample_count = kDenseSamplesPerSegment;
+  for (const TableInfo& table : tables) {
+    for (const KeyRange& range : state.GetUnreachableKeys(table.id)) {
+      info.unreachable_ranges.Add(range);
+    }
+    const wire::TableRecord* record = state.FindTable(table.id);
+    if (record != nullptr && state.IsSmall(*record)) {
+      uploads_[info.id].has_dense_samples = true;
+      info.sample_count = kDenseSamplesPerSegment;
+    }
   }
+  info.table = std::move(tables.front());
+  info.further_tables.assign_range(tables | std::views::drop(1) | std::views::as_rvalue);
   uploads_[info.id].batch_id = std::move(batch_id);
   wire::CommitBatch& commit = uploads_[info.id].commit;
   commit.set_table_id(info.table.id);
@@ -115,6 +122,7 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   record.set_holds_queries(segment.holds_queries);
   record.set_packed_bytes(segment.packed_bytes);
   record.set_end_op_index(segment.end_op_index);
+  if (segment.table_id != upload.commit.table_id()) record.set_table_id(segment.table_id);
   if (segment.has_inserts) upload.commit.set_has_inserts(true);
   if (segment.holds_queries) {
     upload.urgency.AddSegment(segment);

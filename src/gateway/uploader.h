@@ -27,7 +27,7 @@ class Uploader {
       : link_(link), writer_(rpc, link), window_(rpc.runtime(), link.state(), link.changed()) {}
 
   Task<> WaitForTurn(BatchId batch_id) { return window_.WaitForTurn(std::move(batch_id)); }
-  Task<Result<UploadInfo>> BeginUpload(TableInfo table, BatchId batch_id);
+  Task<Result<UploadInfo>> BeginUpload(std::vector<TableInfo> tables, BatchId batch_id);
   Task<Status> StoreSegment(uint64_t upload_id, Segment segment);
   Task<Result<uint64_t>> CommitBatch(uint64_t upload_id, BatchId batch_id, BatchSummary summary);
   Task<Status> AbortUpload(uint64_t upload_id, BatchId batch_id);

@@ -10,6 +10,7 @@
 
 #include "base/error_reason.h"
 #include "base/work_counters.h"
+#include "control/batch_tables.h"
 #include "round/entry_transfer.h"
 #include "round/stored_entries.h"
 
@@ -204,7 +205,9 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
 bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
   if (!HoldsQueries(item)) {
     const wire::BatchRecord* batch = state_.FindBatch(item.sequence());
-    return batch == nullptr || state_.FindTable(batch->table_id()) != nullptr;
+    if (batch == nullptr) return true;
+    const wire::SegmentRecord& segment = batch->segments(static_cast<int>(item.segment_index()));
+    return state_.FindTable(GetSegmentTableId(*batch, segment)) != nullptr;
   }
   // Each case in which queries are skipped has them repeated, or ends their subscription.
   const wire::Subscription* subscription =

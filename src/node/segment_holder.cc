@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/work_counters.h"
+#include "control/batch_tables.h"
 #include "control/fragments.h"
 #include "round/segment_fetch.h"
 
@@ -176,9 +177,10 @@ bool SegmentHolder::IsPending(SegmentId id) const {
 }
 
 bool SegmentHolder::BelongsToDroppedTable(SegmentId id) const {
-  const auto sequence = state_.sequences_by_upload.find(id.upload_id);
-  return sequence != state_.sequences_by_upload.end() &&
-         state_.FindTable(state_.FindBatch(sequence->second)->table_id()) == nullptr;
+  const wire::SegmentRecord* segment = FindAssignedSegment(id);
+  if (segment == nullptr) return false;
+  const wire::BatchRecord& batch = *state_.FindBatch(state_.sequences_by_upload.at(id.upload_id));
+  return state_.FindTable(GetSegmentTableId(batch, *segment)) == nullptr;
 }
 
 bool SegmentHolder::IsDead(SegmentId id) const {

@@ -8,6 +8,7 @@
 #include <format>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <set>
 #include <utility>
@@ -21,6 +22,7 @@
 #include "output/output_directory.h"
 #include "output/part_writer.h"
 #include "output/range_writer.h"
+#include "record/change_rows.h"
 #include "record/column_selection.h"
 
 namespace buftree {
@@ -32,6 +34,15 @@ ExportSummary SummarizeManifest(const Manifest& manifest) {
   return {manifest.sequence, manifest.CountRows(), manifest.parts.size()};
 }
 
+std::optional<uint64_t> FindSinceSequence(const ExportPlan& plan) {
+  if (!plan.selection.contains("since") || plan.pin.tickets.empty()) return std::nullopt;
+  const auto ticket =
+      nlohmann::json::parse(plan.pin.tickets.front(), nullptr, /*allow_exceptions=*/false);
+  const auto field = ticket.find("since_sequence");
+  if (field == ticket.end() || !field->is_number_unsigned()) return std::nullopt;
+  return field->get<uint64_t>();
+}
+
 Manifest StartManifest(const ExportPlan& plan) {
   return {.table = plan.table,
           .sequence = plan.pin.sequence,
@@ -39,7 +50,8 @@ Manifest StartManifest(const ExportPlan& plan) {
           .selection = plan.selection,
           .table_id = plan.table_id,
           .export_id = plan.id,
-          .lineage = plan.lineage};
+          .lineage = plan.lineage,
+          .since_sequence = FindSinceSequence(plan)};
 }
 
 // Returns whether `manifest` completes `plan`. The manifests of version 1 plans may have no id.
@@ -80,11 +92,12 @@ void EndPlannedExport(const Client& client, const ExportPlan& plan) {
 // One writer's work on one plan.
 class ExportWriter {
  public:
-  ExportWriter(const Client& client, const ExportPlan& plan, TableSchema schema,
+  ExportWriter(const Client& client, const ExportPlan& plan, const TableSchema& table,
                const ExportOptions& options)
       : client_(client),
         plan_(plan),
-        schema_(std::move(schema)),
+        schema_(plan.selection.contains("since") ? GetChangeSchema(table) : table.GetArrowSchema()),
+        key_indices_(table.GetKeyIndices()),
         options_(options),
         share_(options.share.value_or(ExportShare())),
         range_parts_(plan.pin.tickets.size()) {}
@@ -112,9 +125,8 @@ class ExportWriter {
     const fs::path& directory = options_.directory;
     if (manifest.parts.empty()) {
       // Readers take the schema from a part.
-      ARROW_ASSIGN_OR_RAISE(const auto writer,
-                            PartWriter::Create(directory / FormatPartName(0, 0),
-                                               schema_.GetArrowSchema(), schema_.GetKeyIndices()));
+      ARROW_ASSIGN_OR_RAISE(const auto writer, PartWriter::Create(directory / FormatPartName(0, 0),
+                                                                  schema_, key_indices_));
       ARROW_ASSIGN_OR_RAISE(const auto file, writer->Finish());
       ARROW_RETURN_NOT_OK(file->Commit());
       manifest.parts.push_back(writer->description());
@@ -169,11 +181,12 @@ class ExportWriter {
 
   Status WriteRemainingRows(size_t range_index, RangeLog& log) {
     ARROW_ASSIGN_OR_RAISE(const TableExport* table_export, GetExport());
-    RangeWriter writer(options_.directory, range_index, schema_, options_.part_bytes, log);
+    RangeWriter writer(options_.directory, range_index, schema_, key_indices_, options_.part_bytes,
+                       log);
     ARROW_RETURN_NOT_OK(writer.RemoveTemporaryFiles());
     const auto handle_rows = [&](const auto& rows, const std::string& next_ticket) -> Status {
       if (has_failed_) return Status::Cancelled("another range has failed");
-      if (!rows->schema()->Equals(*schema_.GetArrowSchema())) {
+      if (!rows->schema()->Equals(*schema_)) {
         return Status::IOError("the table was replaced by one with other columns");
       }
       ReportProgress(rows->num_rows());
@@ -192,7 +205,9 @@ class ExportWriter {
 
   const Client& client_;
   const ExportPlan& plan_;
-  const TableSchema schema_;
+  // Of the parts.
+  const std::shared_ptr<arrow::Schema> schema_;
+  const std::vector<int> key_indices_;
   const ExportOptions& options_;
   const ExportShare share_;
   std::mutex mutex_;
@@ -243,10 +258,11 @@ Status CheckIsReadable(const Client& client, const TableExport& table_export) {
 // Pins a sequence number and stores the plan, unless another writer is faster.
 Status StartExport(const Client& client, const std::string& table, const ExportOptions& options) {
   const fs::path& directory = options.directory;
-  ARROW_ASSIGN_OR_RAISE(const TableDescription description, client.DescribeTable(table));
   ARROW_ASSIGN_OR_RAISE(const auto table_export,
                         TableExport::Begin(client, table, options.sequence, options.resume_timeout,
                                            options.selection));
+  ARROW_ASSIGN_OR_RAISE(TableDescription description, client.DescribeTable(table));
+  description.RevertSchemaTo(table_export->pin().sequence);
   if (table_export->table_id() != description.id) {
     return MakeRefusal("table '", table, "' was dropped and created again");
   }
@@ -362,8 +378,8 @@ Result<ExportSummary> WritePlan(const Client& client, const ExportPlan& plan,
     return AcceptManifest(plan.table, options, &plan);
   }
   if (options.is_plan_only) return ExportSummary{.sequence = plan.pin.sequence};
-  ARROW_ASSIGN_OR_RAISE(TableSchema schema, TableSchema::Parse(plan.schema.dump()));
-  ExportWriter writer(client, plan, std::move(schema), options);
+  ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(plan.schema.dump()));
+  ExportWriter writer(client, plan, schema, options);
   Result<Manifest> manifest = writer.WriteParts();
   if (!manifest.ok() && PathExists(directory / kManifestName)) {
     return AcceptManifest(plan.table, options, &plan);

@@ -17,6 +17,7 @@ struct StoredManifest {
   std::string export_id;
   std::string lineage;
   uint64_t sequence = 0;
+  uint64_t since_sequence = 0;
   uint64_t row_count = 0;
   nlohmann::ordered_json schema;
   nlohmann::ordered_json selection = nlohmann::ordered_json::object();
@@ -24,8 +25,8 @@ struct StoredManifest {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredManifest, version, table, table_id, export_id,
-                                                lineage, sequence, row_count, schema, selection,
-                                                parts)
+                                                lineage, sequence, since_sequence, row_count,
+                                                schema, selection, parts)
 
 }  // namespace
 
@@ -54,6 +55,7 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
                     std::move(stored.schema),         std::move(stored.parts),
                     nlohmann::json(stored.selection), std::move(stored.table_id),
                     std::move(stored.export_id),      std::move(stored.lineage)};
+  if (manifest.selection.contains("since")) manifest.since_sequence = stored.since_sequence;
   if (manifest.parts.empty() || manifest.CountRows() != stored.row_count) {
     return Status::Invalid("the parts in '", path.string(), "' do not add up to its row_count");
   }
@@ -67,16 +69,18 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
 }
 
 Status WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {
-  const nlohmann::ordered_json document =
+  nlohmann::ordered_json document =
       StoredManifest{.table = manifest.table,
                      .table_id = manifest.table_id,
                      .export_id = manifest.export_id,
                      .lineage = manifest.lineage,
                      .sequence = manifest.sequence,
+                     .since_sequence = manifest.since_sequence.value_or(0),
                      .row_count = manifest.CountRows(),
                      .schema = manifest.schema,
                      .selection = nlohmann::json(manifest.selection),
                      .parts = manifest.parts};
+  if (!manifest.since_sequence) document.erase("since_sequence");
   ARROW_ASSIGN_OR_RAISE(const auto file, AtomicFile::Create(directory / kManifestName));
   ARROW_RETURN_NOT_OK(file->output()->Write(document.dump(2) + '\n'));
   Status status = file->Commit();

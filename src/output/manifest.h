@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,6 +45,8 @@ struct Manifest {
   std::string export_id;
   // See TableExport::lineage.
   std::string lineage;
+  // Of the snapshot, if the parts have the changes since one.
+  std::optional<uint64_t> since_sequence;
 
   uint64_t CountRows() const;
 };

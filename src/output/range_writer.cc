@@ -39,9 +39,9 @@ Status RangeWriter::WriteSlices(const arrow::RecordBatch& rows) {
 Status RangeWriter::AddToPart(const arrow::RecordBatch& rows) {
   if (writer_ == nullptr) {
     const size_t part_index = log_.parts().size() + unlogged_parts_.size();
-    ARROW_ASSIGN_OR_RAISE(writer_,
-                          PartWriter::Create(directory_ / FormatPartName(range_index_, part_index),
-                                             schema_.GetArrowSchema(), schema_.GetKeyIndices()));
+    ARROW_ASSIGN_OR_RAISE(
+        writer_, PartWriter::Create(directory_ / FormatPartName(range_index_, part_index), schema_,
+                                    key_indices_));
   }
   return writer_->WriteRows(rows);
 }

@@ -13,7 +13,6 @@
 #include "base/status.h"
 #include "output/export_plan.h"
 #include "output/part_writer.h"
-#include "record/schema.h"
 
 namespace buftree {
 
@@ -21,11 +20,13 @@ namespace buftree {
 // part has at most `part_bytes` before compression, or one row. Not thread-safe.
 class RangeWriter {
  public:
-  RangeWriter(std::filesystem::path directory, size_t range_index, const TableSchema& schema,
+  RangeWriter(std::filesystem::path directory, size_t range_index,
+              std::shared_ptr<arrow::Schema> schema, std::vector<int> key_indices,
               uint64_t part_bytes, RangeLog& log)
       : directory_(std::move(directory)),
         range_index_(range_index),
-        schema_(schema),
+        schema_(std::move(schema)),
+        key_indices_(std::move(key_indices)),
         part_bytes_(part_bytes),
         log_(log) {}
 
@@ -46,7 +47,8 @@ class RangeWriter {
 
   const std::filesystem::path directory_;
   const size_t range_index_;
-  const TableSchema& schema_;
+  const std::shared_ptr<arrow::Schema> schema_;
+  const std::vector<int> key_indices_;
   const uint64_t part_bytes_;
   RangeLog& log_;
   std::unique_ptr<PartWriter> writer_;

@@ -43,7 +43,7 @@ Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& cli
   const TableSchema& schema = selection.output();
   ARROW_RETURN_NOT_OK(PrepareOutputDirectory(options.directory));
   std::unique_ptr<ResultDirectory> results(new ResultDirectory());
-  results->table_id_ = table.id;
+  results->table_ = table;
   ARROW_ASSIGN_OR_RAISE(results->staging_directory_, StagingDirectory::Create(options.directory));
   const size_t memory_bytes = GetSorterMemoryBytes();
   results->sorter_ = ResultSorter::Make(
@@ -108,6 +108,15 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
   return Status::OK();
 }
 
+std::shared_ptr<arrow::Schema> ResultDirectory::GetFileSchema(uint64_t sequence) const {
+  arrow::FieldVector fields = file_schema_->fields();
+  const nlohmann::json& columns = table_.schema["columns"];
+  for (size_t count = 1; count <= table_.CountLaterColumns(sequence); ++count) {
+    if (columns[columns.size() - count]["name"] == fields.back()->name()) fields.pop_back();
+  }
+  return arrow::schema(std::move(fields));
+}
+
 bool ResultDirectory::HasResultFile(uint64_t sequence) const {
   try {
     const auto footer = parquet::ParquetFileReader::OpenFile(GetPath(sequence))->metadata();
@@ -116,10 +125,10 @@ bool ResultDirectory::HasResultFile(uint64_t sequence) const {
     for (int index = 0; index < footer->num_columns(); ++index) {
       column_names.push_back(footer->schema()->Column(index)->name());
     }
-    if (column_names != file_schema_->field_names()) return false;
+    if (column_names != GetFileSchema(sequence)->field_names()) return false;
     const auto& metadata = footer->key_value_metadata();
     // The files of versions before 0.3.0 have no id.
-    return metadata == nullptr || metadata->Get(kTableIdKey).ValueOr(table_id_) == table_id_;
+    return metadata == nullptr || metadata->Get(kTableIdKey).ValueOr(table_.id) == table_.id;
   } catch (const parquet::ParquetException&) {
     return false;
   }
@@ -127,13 +136,15 @@ bool ResultDirectory::HasResultFile(uint64_t sequence) const {
 
 Status ResultDirectory::WriteResultFile(uint64_t sequence) {
   const std::filesystem::path path = GetPath(sequence);
-  ARROW_ASSIGN_OR_RAISE(
-      const auto writer,
-      PartWriter::Create(staging_directory_->path() / path.filename(), file_schema_, {},
-                         {.metadata = {{kTableIdKey, table_id_}}}));
+  const std::shared_ptr<arrow::Schema> schema = GetFileSchema(sequence);
+  ARROW_ASSIGN_OR_RAISE(const auto writer,
+                        PartWriter::Create(staging_directory_->path() / path.filename(), schema, {},
+                                           {.metadata = {{kTableIdKey, table_.id}}}));
   ARROW_RETURN_NOT_OK(sorter_->FinishBatch(sequence, [&](const auto& rows) {
+    arrow::ArrayDataVector columns = rows->column_data();
+    columns.resize(schema->num_fields());
     return writer->WriteRows(
-        *arrow::RecordBatch::Make(file_schema_, rows->num_rows(), rows->column_data()));
+        *arrow::RecordBatch::Make(schema, rows->num_rows(), std::move(columns)));
   }));
   ARROW_ASSIGN_OR_RAISE(auto file, writer->Finish());
   file->SetPath(path);

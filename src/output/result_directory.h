@@ -54,6 +54,8 @@ class ResultDirectory {
   ResultDirectory() = default;
 
   Status HandleCompletion(uint64_t sequence, const Status& outcome);
+  // Without the columns that were added after `sequence`.
+  std::shared_ptr<arrow::Schema> GetFileSchema(uint64_t sequence) const;
   bool HasResultFile(uint64_t sequence) const;
   Status WriteResultFile(uint64_t sequence);
   // Returns the first error of any writer once at most `max_count` are left.
@@ -61,7 +63,7 @@ class ResultDirectory {
   void ConfirmResult(uint64_t sequence);
 
   Options options_;
-  std::string table_id_;
+  TableDescription table_;
   std::unique_ptr<StagingDirectory> staging_directory_;
   std::shared_ptr<arrow::Schema> file_schema_;
   size_t max_writer_count_ = 0;

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "block/range_tombstone.h"
+#include "block/string_length.h"
 #include "record/key_codec.h"
 #include "record/operation_rows.h"
 #include "record/value_codec.h"
@@ -35,6 +36,13 @@ std::shared_ptr<arrow::ArrayData> EraseValueConstraints(const arrow::ArrayData& 
     copy->dictionary = EraseValueConstraints(*data.dictionary);
     copy->type = arrow::dictionary(
         static_cast<const arrow::DictionaryType&>(*data.type).index_type(), copy->dictionary->type);
+  } else if (id == arrow::Type::LIST || id == arrow::Type::STRUCT) {
+    arrow::FieldVector fields;
+    for (auto& child : copy->child_data) {
+      child = EraseValueConstraints(*child);
+      fields.push_back(arrow::field("", child->type));
+    }
+    copy->type = id == arrow::Type::LIST ? arrow::list(fields.front()) : arrow::struct_(fields);
   } else if (id == arrow::Type::STRING) {
     copy->type = arrow::binary();
   } else if (id == arrow::Type::LARGE_STRING) {
@@ -110,8 +118,10 @@ char* ExtendString(std::string& text, size_t size) {
 // Writes the entries of valid rows: sizes first, then headers, then one column at a time.
 class EntryWriter {
  public:
-  EntryWriter(const OperationRows& rows, const std::string& table_prefix, Stamp first_stamp)
+  EntryWriter(const OperationRows& rows, size_t added_column_count, const std::string& table_prefix,
+              Stamp first_stamp)
       : rows_(rows),
+        added_column_count_(added_column_count),
         table_prefix_(table_prefix),
         first_stamp_(first_stamp),
         keys_(ViewColumns(rows.keys)),
@@ -160,7 +170,9 @@ class EntryWriter {
     group.key_sizes.assign(group.rows.size(), table_prefix_.size());
     group.value_sizes.assign(group.rows.size(), 0);
     for (const ColumnView& key : keys_) AddKeyColumnSizes(key, group.rows, group.key_sizes);
-    if (kind == OpKind::kInsert) AddValueSizes(values_, group.rows, group.value_sizes);
+    if (kind == OpKind::kInsert) {
+      AddValueSizes(values_, added_column_count_, group.rows, group.value_sizes);
+    }
     for (size_t index = 0; index < group.rows.size(); ++index) {
       entry_sizes_[group.rows[index]] =
           sizeof(EntryHeader) + group.key_sizes[index] + group.value_sizes[index];
@@ -254,10 +266,11 @@ class EntryWriter {
       outputs[index] = output + sizeof header + sizeof(uint32_t);
     }
     for (const ColumnView& key : keys_) WriteKeyColumn(key, group.rows, outputs);
-    if (kind == OpKind::kInsert) WriteValues(values_, group.rows, outputs);
+    if (kind == OpKind::kInsert) WriteValues(values_, added_column_count_, group.rows, outputs);
   }
 
   const OperationRows& rows_;
+  const size_t added_column_count_;
   const std::string& table_prefix_;
   const Stamp first_stamp_;
   const std::vector<ColumnView> keys_;
@@ -287,15 +300,20 @@ Status ValidateLayout(const arrow::RecordBatch& rows) {
 
 BatchEncoder::BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table,
                            size_t step_bytes)
-    : table_prefix_(GetTableRange(table_id).lower),
-      table_(std::move(table)),
-      step_bytes_(std::min(step_bytes, kMaxStepBytes)),
-      fixed_row_bytes_(sizeof(EntryHeader) + 2 * table_prefix_.size() + sizeof(uint64_t)) {
+    : step_bytes_(std::min(step_bytes, kMaxStepBytes)) {
+  SwitchTable(table_id, std::move(table));
+}
+
+void BatchEncoder::SwitchTable(uint32_t table_id, std::shared_ptr<const TableSchema> table) {
+  table_prefix_ = GetTableRange(table_id).lower;
+  table_ = std::move(table);
+  table_row_count_ = 0;
+  fixed_row_bytes_ = sizeof(EntryHeader) + 2 * table_prefix_.size() + sizeof(uint64_t);
   // Covers a length or a terminator, and the text of a converted integer.
   constexpr size_t kVariableColumnBytes = 32;
   for (const auto& field : table_->GetArrowSchema()->fields()) {
     const size_t width = GetFixedWidth(*field->type());
-    const size_t column_bytes = width > 0 ? width + 1 : kVariableColumnBytes;
+    const size_t column_bytes = width > 0 ? width + GetLengthBytes(width) : kVariableColumnBytes;
     fixed_row_bytes_ += field->nullable() ? column_bytes : 2 * column_bytes;
   }
 }
@@ -332,7 +350,7 @@ Result<int64_t> BatchEncoder::ChooseRowCount(const arrow::RecordBatch& rows,
     max_bytes = BoundPackedBytes(rows, begin_row, row_count);
   }
   if (max_bytes <= kMaxConvertedRowBytes) return row_count;
-  return Status::Invalid("row ", operation_count_, " far exceeds the limits of ", kMaxKeyBytes,
+  return Status::Invalid("row ", table_row_count_, " far exceeds the limits of ", kMaxKeyBytes,
                          " bytes per key and ", kMaxRecordBytes, " bytes per record");
 }
 
@@ -341,7 +359,7 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
   ARROW_ASSIGN_OR_RAISE(const int64_t row_count, ChooseRowCount(rows, begin_row));
   ARROW_ASSIGN_OR_RAISE(
       const OperationRows operations,
-      ReadOperationRows(*table_, *rows.Slice(begin_row, row_count), operation_count_));
+      ReadOperationRows(*table_, *rows.Slice(begin_row, row_count), table_row_count_));
   range_deletion_count_ +=
       std::ranges::count_if(operations.kinds, [](OpKind kind) { return IsRangeDeletion(kind); });
   if (range_deletion_count_ > kMaxRangeDeletionCount) {
@@ -351,13 +369,15 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
   }
   const size_t update_offset = output.updates.size();
   const size_t query_offset = output.queries.size();
-  EntryWriter(operations, table_prefix_, operation_count_).WriteEntries(output);
+  EntryWriter(operations, table_->GetAddedColumnCount(), table_prefix_, operation_count_)
+      .WriteEntries(output);
 
   XXH3_64bits_update(update_hash_.get(), output.updates.data() + update_offset,
                      output.updates.size() - update_offset);
   XXH3_64bits_update(query_hash_.get(), output.queries.data() + query_offset,
                      output.queries.size() - query_offset);
   operation_count_ += row_count;
+  table_row_count_ += row_count;
   has_queries_ = has_queries_ || std::ranges::count_if(operations.kinds, [](OpKind kind) {
                                    return IsQuery(kind);
                                  }) > 0;

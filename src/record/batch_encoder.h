@@ -47,6 +47,10 @@ class BatchEncoder {
   Result<int64_t> EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row,
                              PackedOperations& output);
 
+  // Later rows are operations of this table. Their op_index values continue, but errors count rows
+  // from 0 again.
+  void SwitchTable(uint32_t table_id, std::shared_ptr<const TableSchema> table);
+
   uint64_t GetOperationCount() const { return operation_count_; }
 
   // Whether a row was a lookup or a range, with or without an entry.
@@ -70,7 +74,8 @@ class BatchEncoder {
   std::shared_ptr<const TableSchema> table_;
   size_t step_bytes_;
   // An upper bound on the size of an entry, apart from its variable-length input.
-  size_t fixed_row_bytes_;
+  size_t fixed_row_bytes_ = 0;
+  uint64_t table_row_count_ = 0;
   uint64_t operation_count_ = 0;
   uint64_t range_deletion_count_ = 0;
   bool has_queries_ = false;

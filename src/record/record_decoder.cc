@@ -25,7 +25,8 @@ Result<arrow::ArrayVector> DecodeRecords(const TableSchema& schema, EncodedRecor
   ARROW_ASSIGN_OR_RAISE(const arrow::ArrayDataVector keys,
                         DecodeKeys(GetTypes(schema, schema.GetKeyIndices()), records.keys));
   ARROW_ASSIGN_OR_RAISE(const arrow::ArrayDataVector values,
-                        DecodeValues(GetTypes(schema, schema.GetValueIndices()), records.values));
+                        DecodeValues(GetTypes(schema, schema.GetValueIndices()),
+                                     schema.GetAddedColumnCount(), records.values));
   arrow::ArrayVector columns(keys.size() + values.size());
   for (size_t index = 0; index < keys.size(); ++index) {
     columns[schema.GetKeyIndices()[index]] = arrow::MakeArray(keys[index]);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <format>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -15,6 +16,9 @@ namespace {
 
 using Json = nlohmann::json;
 using TypePointer = std::shared_ptr<arrow::DataType>;
+
+// Precedes each added column, as in the JSON text sequences of RFC 7464. No JSON text has it.
+constexpr char kRecordSeparator = '\x1e';
 
 const std::vector<std::pair<std::string_view, TypePointer>>& GetPlainTypes() {
   static const std::vector<std::pair<std::string_view, TypePointer>> types = {
@@ -199,16 +203,23 @@ size_t GetFixedWidth(const arrow::DataType& type) {
   return type.byte_width();
 }
 
-Result<TableSchema> TableSchema::Parse(std::string_view json) {
+Result<TableSchema> TableSchema::Parse(std::string_view text) {
+  const size_t creation_size = std::min(text.find(kRecordSeparator), text.size());
   Json document;
+  std::vector<Json> added_columns;
   try {
-    document = Json::parse(json);
+    document = Json::parse(text.substr(0, creation_size));
+    for (const auto column :
+         text.substr(creation_size) | std::views::split(kRecordSeparator) | std::views::drop(1)) {
+      added_columns.push_back(Json::parse(std::string_view(column)));
+    }
   } catch (const Json::exception& error) {
     return Status::Invalid("the schema is not valid JSON: ", error.what());
   }
   if (!HasMembers(document, "columns", "key", Json::value_t::array)) {
     return Status::Invalid(R"(a schema must have exactly the arrays "columns" and "key")");
   }
+  for (const Json& column : added_columns) document["columns"].push_back(column);
   arrow::FieldVector fields;
   for (const Json& column : document["columns"]) {
     if (!HasMembers(column, "name", "type", Json::value_t::string)) {
@@ -225,7 +236,13 @@ Result<TableSchema> TableSchema::Parse(std::string_view json) {
     if (!name.is_string()) return Status::Invalid("key[", key_names.size(), "] must be a string");
     key_names.push_back(name.get<std::string>());
   }
-  return Infer(arrow::Schema(std::move(fields)), key_names);
+  ARROW_ASSIGN_OR_RAISE(TableSchema table, Infer(arrow::Schema(std::move(fields)), key_names));
+  table.added_column_count_ = added_columns.size();
+  return table;
+}
+
+std::string TableSchema::FormatAddedColumn(const std::string& name, const arrow::DataType& type) {
+  return kRecordSeparator + Json{{"name", name}, {"type", FormatTypeName(type)}}.dump();
 }
 
 Result<TableSchema> TableSchema::Infer(const arrow::Schema& schema,

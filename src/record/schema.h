@@ -48,14 +48,19 @@ size_t GetFixedWidth(const arrow::DataType& type);
 // A valid table definition. Immutable.
 class TableSchema {
  public:
-  // Parses {"columns": [{"name", "type"}, ...], "key": [name, ...]}.
-  static Result<TableSchema> Parse(std::string_view json);
+  // Parses {"columns": [{"name", "type"}, ...], "key": [name, ...]}, followed by any number of
+  // results of FormatAddedColumn.
+  static Result<TableSchema> Parse(std::string_view text);
+
+  // Returns the text that adds a value column if it is appended to that of a schema.
+  static std::string FormatAddedColumn(const std::string& name, const arrow::DataType& type);
 
   // Applies InferTableType to every field of `schema`.
   static Result<TableSchema> Infer(const arrow::Schema& schema,
                                    const std::vector<std::string>& key_names);
 
-  // Returns canonical JSON: equal schemas give equal strings.
+  // Returns canonical JSON: equal schemas give equal strings. It lists added columns like others,
+  // so it does not describe the encoding of values.
   std::string Serialize() const;
 
   // The columns in declaration order, with table types. Key columns are not nullable.
@@ -67,12 +72,16 @@ class TableSchema {
   // Field indices of the other columns, ascending.
   const std::vector<int>& GetValueIndices() const { return value_indices_; }
 
+  // How many of the last columns were added after the table's creation.
+  size_t GetAddedColumnCount() const { return added_column_count_; }
+
  private:
   TableSchema() = default;
 
   std::shared_ptr<arrow::Schema> arrow_schema_;
   std::vector<int> key_indices_;
   std::vector<int> value_indices_;
+  size_t added_column_count_ = 0;
 };
 
 }  // namespace buftree

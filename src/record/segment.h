@@ -22,6 +22,8 @@ constexpr size_t kMaxSegmentPackedBytes = 8 * kMiB;
 // compressed and checksummed. Its stamps are op_index values, because the batch has no sequence
 // number yet.
 struct Segment {
+  // Set by the uploader of an atomic batch. 0 stands for the upload's first table.
+  uint32_t table_id = 0;
   bool holds_queries = false;
   bool has_inserts = false;
   // One more than the highest op_index in the segment.

@@ -15,6 +15,7 @@
 
 #include "block/entry.h"
 #include "block/string_length.h"
+#include "record/added_columns.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -63,7 +64,7 @@ void WriteVariableColumn(const ColumnView column, RowIndices rows, std::span<cha
 }
 
 // Fills the elements of `columns` that have fixed-width types.
-Status ReadFixedColumns(const arrow::DataTypeVector& types,
+Status ReadFixedColumns(std::span<const std::shared_ptr<arrow::DataType>> types,
                         std::span<const std::string_view> values, arrow::ArrayDataVector& columns) {
   std::vector<size_t> widths;
   std::vector<Bytes> buffers;
@@ -128,7 +129,10 @@ Status ReadNullBitmaps(std::span<const std::string_view> values, arrow::ArrayDat
 
 }  // namespace
 
-void AddValueSizes(std::span<const ColumnView> columns, RowIndices rows, std::span<size_t> sizes) {
+void AddValueSizes(std::span<const ColumnView> columns, size_t added_count, RowIndices rows,
+                   std::span<size_t> sizes) {
+  AddAddedColumnSizes(columns.last(added_count), rows, sizes);
+  columns = columns.first(columns.size() - added_count);
   size_t fixed_bytes = GetBitmapBytes(columns.size());
   for (const ColumnView& column : columns) {
     fixed_bytes += column.GetWidth();
@@ -141,7 +145,10 @@ void AddValueSizes(std::span<const ColumnView> columns, RowIndices rows, std::sp
   for (size_t& size : sizes) size += fixed_bytes;
 }
 
-void WriteValues(std::span<const ColumnView> columns, RowIndices rows, std::span<char*> outputs) {
+void WriteValues(std::span<const ColumnView> columns, size_t added_count, RowIndices rows,
+                 std::span<char*> outputs) {
+  const auto added_columns = columns.last(added_count);
+  columns = columns.first(columns.size() - added_count);
   WriteNullBitmaps(columns, rows, outputs);
   size_t offset = GetBitmapBytes(columns.size());
   for (const ColumnView& column : columns) {
@@ -152,10 +159,25 @@ void WriteValues(std::span<const ColumnView> columns, RowIndices rows, std::span
   for (const ColumnView& column : columns) {
     if (column.GetWidth() == 0) WriteVariableColumn(column, rows, outputs);
   }
+  WriteAddedColumns(added_columns, rows, outputs);
 }
 
-Result<arrow::ArrayDataVector> DecodeValues(const arrow::DataTypeVector& types,
+std::string EncodeNullValue(const TableSchema& table) {
+  const std::vector<int>& indices = table.GetValueIndices();
+  const size_t column_count = indices.size() - table.GetAddedColumnCount();
+  std::string value(GetBitmapBytes(column_count), '\0');
+  for (size_t index = 0; index < column_count; ++index) {
+    value[index / 8] = static_cast<char>(value[index / 8] | 1 << (index % 8));
+    const size_t width = GetFixedWidth(*table.GetArrowSchema()->field(indices[index])->type());
+    value.append(width > 0 ? width : GetLengthBytes(0), '\0');
+  }
+  return value;
+}
+
+Result<arrow::ArrayDataVector> DecodeValues(const arrow::DataTypeVector& all_types,
+                                            size_t added_count,
                                             std::span<const std::string_view> values) {
+  const auto types = std::span(all_types).first(all_types.size() - added_count);
   size_t fixed_bytes = GetBitmapBytes(types.size());
   for (const auto& type : types) fixed_bytes += GetFixedWidth(*type);
   std::vector<std::string_view> remaining(values.begin(), values.end());
@@ -172,10 +194,10 @@ Result<arrow::ArrayDataVector> DecodeValues(const arrow::DataTypeVector& types,
     if (columns[index] != nullptr) continue;
     ARROW_ASSIGN_OR_RAISE(columns[index], ReadVariableColumn(types[index], remaining));
   }
-  if (!std::ranges::all_of(remaining, &std::string_view::empty)) {
-    return MakeCorruption("a value has bytes after its last column");
-  }
   ARROW_RETURN_NOT_OK(ReadNullBitmaps(values, columns));
+  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayDataVector added_columns,
+                        DecodeAddedColumns(std::span(all_types).last(added_count), remaining));
+  columns.append_range(added_columns);
   return columns;
 }
 

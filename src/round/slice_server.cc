@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/data_scale.h"
+#include "control/batch_tables.h"
 #include "round/entry_transfer.h"
 #include "round/slice_fetcher.h"
 
@@ -128,8 +129,8 @@ Status SliceServer::FindSources(Fetch& fetch) {
     const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
     // A drop erases the layouts of its table's segments. The caller skips an obsolete item once its
     // control state shows that; until then it would take an empty slice for the whole of it.
-    if (segment == nullptr ||
-        state_.FindTable(state_.FindBatch(item.sequence())->table_id()) == nullptr) {
+    if (segment == nullptr || state_.FindTable(GetSegmentTableId(*state_.FindBatch(item.sequence()),
+                                                                 *segment)) == nullptr) {
       if (!fetch.sources.empty()) continue;
       return Status::IOError("item ", item_index, " of round ", number, " is obsolete");
     }

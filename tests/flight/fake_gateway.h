@@ -39,6 +39,10 @@ class FakeGateway final : public Gateway {
     co_return Status::OK();
   }
 
+  Task<Result<uint64_t>> AddColumn(TableInfo, std::string, std::optional<uint64_t>) override {
+    co_return Status::NotImplemented("AddColumn");
+  }
+
   Task<Result<TableInfo>> GetTable(std::string name) override {
     if (!tables.contains(name)) co_return Status::Invalid("table '", name, "' does not exist");
     co_return tables[name];
@@ -65,7 +69,9 @@ class FakeGateway final : public Gateway {
 
   Task<> WaitForUploadTurn(BatchId) override { co_return; }
 
-  Task<Result<UploadInfo>> BeginUpload(std::string table_name, BatchId) override {
+  Task<Result<UploadInfo>> BeginAtomicUpload(std::vector<std::string> table_names,
+                                             BatchId) override {
+    const std::string& table_name = table_names.front();
     UploadInfo upload{.id = ++last_upload_id,
                       .unreachable_ranges = unreachable_ranges,
                       .segment_bytes = segment_bytes};
@@ -181,6 +187,14 @@ class FakeGateway final : public Gateway {
   }
 
   Task<Status> EndExport(uint64_t) override { co_return Status::OK(); }
+
+  Task<Result<uint64_t>> CreateSnapshot(std::string, std::string, std::optional<uint64_t>,
+                                        std::optional<uint64_t>) override {
+    co_return Status::NotImplemented("CreateSnapshot");
+  }
+  Task<Status> DropSnapshot(std::string, std::string, std::optional<uint64_t>) override {
+    co_return Status::NotImplemented("DropSnapshot");
+  }
 
   Task<Result<std::string>> ListPins() override { co_return std::string("{}"); }
   Task<Result<uint64_t>> ReleasePins(std::optional<std::string>, std::optional<std::string>,

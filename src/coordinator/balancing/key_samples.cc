@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "block/entry.h"
+#include "control/batch_tables.h"
 #include "control/layout.h"
 
 namespace buftree {
@@ -37,7 +38,10 @@ uint32_t CountCommonBits(std::string_view left, std::string_view right) {
 
 std::vector<KeySample> GetKeySamples(const wire::Propose& request) {
   const wire::CommitBatch& commit = request.command().client_request().commit_batch();
-  const KeyRange table_range = GetTableRange(commit.table_id());
+  RangeSet table_ranges;
+  for (const uint32_t table_id : std::views::keys(GetTableShares(commit))) {
+    table_ranges.Add(GetTableRange(table_id));
+  }
   std::vector<KeySample> samples;
   for (const bool is_query : {false, true}) {
     const auto& keys = is_query ? request.query_samples() : request.key_samples();
@@ -47,7 +51,7 @@ std::vector<KeySample> GetKeySamples(const wire::Propose& request) {
     }
     weight *= (is_query ? kQueryWeightFactor : 1) / std::max(keys.size(), 1);
     for (const std::string& key : keys) {
-      if (table_range.Contains(key)) samples.push_back({key, weight, is_query});
+      if (table_ranges.Contains(key)) samples.push_back({key, weight, is_query});
     }
   }
   return samples;

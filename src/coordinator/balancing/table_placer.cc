@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "block/entry.h"
+#include "control/batch_tables.h"
 #include "coordinator/balancing/node_loads.h"
 #include "coordinator/balancing/placement.h"
 
@@ -71,8 +72,14 @@ void TablePlacer::SampleSet::AddSample(KeySample sample) {
 
 void TablePlacer::AddBatch(const wire::Propose& request, Time now) {
   const wire::CommitBatch& commit = request.command().client_request().commit_batch();
-  const uint32_t table_id = commit.table_id();
-  const uint64_t batch_bytes = CountUpdateBytes(commit.segments());
+  for (const auto& [table_id, share] : GetTableShares(commit)) {
+    AddTableShare(request, table_id, share.update_bytes, now);
+  }
+}
+
+void TablePlacer::AddTableShare(const wire::Propose& request, uint32_t table_id,
+                                uint64_t batch_bytes, Time now) {
+  const wire::CommitBatch& commit = request.command().client_request().commit_batch();
   const wire::TableRecord* record = state_.FindTable(table_id);
   if (record == nullptr || batch_bytes == 0 ||
       (!state_.IsSmall(*record) && !tables_.contains(table_id))) {
@@ -93,8 +100,10 @@ void TablePlacer::AddBatch(const wire::Propose& request, Time now) {
 
   table.use_number = ++use_count_;
   table.byte_count += batch_bytes;
+  const KeyRange table_range = GetTableRange(table_id);
   for (KeySample& sample : GetKeySamples(request)) {
-    if (!sample.is_query) table.samples.AddSample(std::move(sample));
+    if (sample.is_query || !table_range.Contains(sample.key)) continue;
+    table.samples.AddSample(std::move(sample));
   }
   if (collections_.contains(table_id) || NeedsFinalPlacement(table) ||
       (outgrows_table && table.byte_count >= GetMinPlacedBytes())) {
@@ -221,9 +230,12 @@ bool TablePlacer::DelaysCommits(uint32_t table_id) const {
 }
 
 bool TablePlacer::DelaysCommit(const wire::CommitBatch& commit) const {
-  return DelaysCommits(commit.table_id()) ||
-         (removal_deadlines_.contains(commit.table_id()) &&
-          CountUpdateBytes(commit.segments()) >= GetMinPlacedBytes());
+  if (collections_.empty() && placements_.empty() && removal_deadlines_.empty()) return false;
+  return std::ranges::any_of(GetTableShares(commit), [this](const auto& element) {
+    const auto& [table_id, share] = element;
+    return DelaysCommits(table_id) ||
+           (removal_deadlines_.contains(table_id) && share.update_bytes >= GetMinPlacedBytes());
+  });
 }
 
 void TablePlacer::AddCommands(wire::ControlEntry& entry, Time now) {

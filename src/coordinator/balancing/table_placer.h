@@ -86,6 +86,8 @@ class TablePlacer {
     std::deque<wire::Command> commands;
   };
 
+  void AddTableShare(const wire::Propose& request, uint32_t table_id, uint64_t batch_bytes,
+                     Time now);
   bool NeedsFinalPlacement(const Table& table) const;
   bool NeedsProvisionalPlacement(const Table& table) const;
   void PlaceTable(const wire::TableRecord& record, Table& table, bool delays_commits);

@@ -1,4 +1,5 @@
 #include "coordinator/sequencing/unreachable_segment.h"
+#include "control/batch_tables.h"
 
 #include <algorithm>
 #include <ranges>
@@ -106,7 +107,8 @@ std::optional<UnreachableSegment> FindUnreachableSegment(const ControlState& sta
   const auto check_segment = [&](const wire::BatchRecord& batch, int segment_index) {
     const Availability availability = GetSegmentAvailability(state, monitor, batch, segment_index);
     if (availability == Availability::kAvailable) return false;
-    const wire::TableRecord* table = state.FindTable(batch.table_id());
+    const wire::TableRecord* table =
+        state.FindTable(GetSegmentTableId(batch, batch.segments(segment_index)));
     // Nodes skip the segments of a dropped table.
     if (table == nullptr) return false;
     result = DescribeSegment(*table, batch.segments(segment_index));

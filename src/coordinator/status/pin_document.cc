@@ -13,6 +13,7 @@
 
 #include "base/runtime.h"
 #include "control/session_transitions.h"
+#include "control/snapshot_transitions.h"
 
 namespace buftree {
 namespace {
@@ -22,7 +23,7 @@ using Json = nlohmann::json;
 // Keeps the document below a megabyte.
 constexpr size_t kMaxListedPins = 1000;
 
-// An export, or the unconfirmed results of one table and session.
+// An export, a named snapshot, or the unconfirmed results of one table and session.
 struct Pin {
   uint64_t stamp = 0;
   uint32_t table_id = 0;
@@ -66,6 +67,12 @@ std::string BuildPinDocument(const ControlState& state) {
     Json& item = list.emplace_back();
     item["table"] = state.FindTable(pin.table_id)->name();
     item["later_operation_count"] = state.cluster.next_stamp() - pin.stamp;
+    if (pin.export_record != nullptr && IsNamedSnapshot(*pin.export_record)) {
+      item["kind"] = "snapshot";
+      item["snapshot"] = pin.export_record->snapshot_name();
+      item["sequence"] = pin.export_record->sequence();
+      continue;
+    }
     if (pin.export_record != nullptr) {
       item["kind"] = "export";
       item["export"] = std::to_string(pin.export_record->id());
