@@ -2,7 +2,7 @@
 
     python hourly_fraud_job.py 2024-01-31T09 payments.parquet alerts.parquet
 
-Payments are kept for 90 days.
+Each alert also counts its card's payments of the day before. Payments are kept for 90 days.
 The cluster is named by BUFTREE_CLUSTER. After any failure, repeat the same command.
 """
 
@@ -19,40 +19,59 @@ import buftree
 TABLE = "card_payments"
 TIMESTAMP = pa.timestamp("us", "UTC")
 SCHEMA = pa.schema(
-    {"merchant_id": pa.uint64(), "ts": TIMESTAMP, "txn_id": pa.uint64(), "cents": pa.int64()}
+    {
+        "merchant_id": pa.uint64(),
+        "ts": TIMESTAMP,
+        "txn_id": pa.uint64(),
+        "card_id": pa.uint64(),
+        "cents": pa.int64(),
+    }
 )
 KEY = ["merchant_id", "ts", "txn_id"]
+# The same payments in another order.
+INDEX_TABLE = "card_payments_by_card"
+INDEX_KEY = ["card_id", "ts", "txn_id"]
 HISTORY = timedelta(days=1)
 RETENTION = timedelta(days=90)
 ALERT_FACTOR = 10
 
 
-def create_history_queries(payments: pa.Table, hour: datetime) -> pa.Table:
-    """Returns one range query per merchant, for the day before `hour`."""
-    merchant_ids = pc.unique(payments["merchant_id"])
+def create_history_queries(payments: pa.Table, id_column: str, hour: datetime) -> pa.Table:
+    """Returns one range query per merchant or card, for the day before `hour`."""
+    ids = pc.unique(payments[id_column])
     columns = {"op": "range", "ts": hour - HISTORY, "end_ts": hour}
-    repeated = {name: pa.repeat(value, len(merchant_ids)) for name, value in columns.items()}
-    return pa.table({"merchant_id": merchant_ids, **repeated})
+    repeated = {name: pa.repeat(value, len(ids)) for name, value in columns.items()}
+    return pa.table({id_column: ids, **repeated})
 
 
 def find_alerts(payments: pa.Table, history: pa.Table) -> pa.Table:
     averages = history.group_by("merchant_id").aggregate([("cents", "mean")])
     is_suspicious = pc.field("cents") > pc.field("cents_mean") * ALERT_FACTOR
-    alerts = payments.join(averages, "merchant_id").filter(is_suspicious)
+    return payments.join(averages, "merchant_id").filter(is_suspicious)
+
+
+def add_card_counts(alerts: pa.Table, card_history: pa.Table) -> pa.Table:
+    counts = card_history.group_by("card_id").aggregate([("txn_id", "count")])
+    alerts = alerts.join(counts.rename_columns({"txn_id_count": "card_payment_count"}), "card_id")
     return alerts.sort_by([(name, "ascending") for name in KEY])
 
 
 def run_job(client: buftree.Client, hour: datetime, input_path: Path, output_path: Path) -> None:
     payments = pq.read_table(input_path, columns=SCHEMA.names).cast(SCHEMA)
     client.create_table(TABLE, SCHEMA, KEY)
+    client.create_table(INDEX_TABLE, SCHEMA, INDEX_KEY)
     # In a named session, a repeated batch is acknowledged again but not applied again.
     session = client.open_session(f"fraud-job-{hour:%Y-%m-%dT%H}")
-    session.submit(TABLE, payments)
-    # One row removes the old payments of all merchants.
-    session.submit(TABLE, pa.table({"op": ["expire"], "end_ts": [hour - RETENTION]}))
+    # Both tables change at one sequence number, so the index never differs from the table.
+    session.submit_atomic({TABLE: payments, INDEX_TABLE: payments})
+    # One row removes the old payments of all merchants, or of all cards.
+    expiry = pa.table({"op": ["expire"], "end_ts": [hour - RETENTION]})
+    session.submit_atomic({TABLE: expiry, INDEX_TABLE: expiry})
     # All queries are one batch, which the cluster answers in one sweep.
-    history = client.execute(TABLE, create_history_queries(payments, hour))
+    history = client.execute(TABLE, create_history_queries(payments, "merchant_id", hour))
     alerts = find_alerts(payments, history)
+    card_history = client.execute(INDEX_TABLE, create_history_queries(alerts, "card_id", hour))
+    alerts = add_card_counts(alerts, card_history)
     temporary_path = output_path.with_name(output_path.name + ".tmp")
     pq.write_table(alerts, temporary_path)
     temporary_path.replace(output_path)

@@ -75,6 +75,7 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
                 "merchant_id": generator.randrange(30),
                 "ts": hour + timedelta(minutes=generator.randrange(60)),
                 "txn_id": len(stored) + index,
+                "card_id": index % 37,
                 "cents": generator.randrange(100, 50_000 if index % 40 == 0 else 1000),
             }
             for index in range(2000)
@@ -95,7 +96,11 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
             assert f" {len(history)} earlier" in output
             alerts = pq.read_table(directory / "alerts.parquet")
             assert sorted(alerts["txn_id"].to_pylist()) == sorted(expected)
+            for alert in alerts.to_pylist():
+                count = sum(row["card_id"] == alert["card_id"] for row in history)
+                assert alert["card_payment_count"] == count
         stored += payments
-    with buftree.connect(cluster) as client, client.open_export("card_payments") as export:
-        kept_ids = export.open_reader().read_all()["txn_id"].to_pylist()
-    assert sorted(kept_ids) == list(range(2 * 2000, len(stored)))
+    for table in ("card_payments", "card_payments_by_card"):
+        with buftree.connect(cluster) as client, client.open_export(table) as export:
+            kept_ids = export.open_reader().read_all()["txn_id"].to_pylist()
+        assert sorted(kept_ids) == list(range(2 * 2000, len(stored)))

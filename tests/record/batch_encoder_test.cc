@@ -117,6 +117,37 @@ TEST(BatchEncoderTest, DamagedRecordsDecodeOrAreCorrupt) {
   }
 }
 
+TEST(BatchEncoderTest, AddedColumnsExtendTheEarlierEncoding) {
+  const std::string created = R"({"columns": [{"name": "id", "type": "int8"},
+                                              {"name": "note", "type": "string"}], "key": ["id"]})";
+  const std::string extended = created + TableSchema::FormatAddedColumn("count", *arrow::int16()) +
+                               TableSchema::FormatAddedColumn("label", *arrow::utf8());
+  const TableSchema earlier = *TableSchema::Parse(created);
+  const TableSchema later = *TableSchema::Parse(extended);
+  const auto rows = MakeRows({{"id", ParseArray(arrow::int8(), "[1, 2, 3]")},
+                              {"note", ParseArray(arrow::utf8(), R"(["a", "b", "c"])")},
+                              {"count", ParseArray(arrow::int16(), "[null, 258, null]")},
+                              {"label", ParseArray(arrow::utf8(), R"([null, null, ""])")}});
+  const std::string packed = EncodeBatch(later, *rows)->packed.updates;
+  EncodedRecords records;
+  for (const Entry entry : EntryRange(packed)) {
+    records.keys.push_back(entry.key);
+    records.values.push_back(entry.value);
+  }
+  using std::string_view_literals::operator""sv;
+  EXPECT_THAT(records.values, testing::ElementsAre("\0\1a"sv, "\0\1b\2\2\1"sv, "\0\1c\0\1\1"sv));
+  for (const TableSchema& table : {earlier, later}) {
+    const arrow::ArrayVector columns = *DecodeRecords(table, records);
+    ASSERT_EQ(columns.size(), table.GetArrowSchema()->fields().size());
+    for (size_t index = 0; index < columns.size(); ++index) {
+      EXPECT_TRUE(columns[index]->Equals(rows->columns()[index]));
+    }
+    const EncodedRecords truncated = {{records.keys[1]}, {records.values[1].substr(0, 5)}};
+    EXPECT_TRUE(IsCorruption(DecodeRecords(table, truncated).status()));
+  }
+  EXPECT_TRUE(IsCorruption(DecodeRecords(later, {{records.keys[1]}, {"\0\1b\1\2"sv}}).status()));
+}
+
 class OperationTest : public testing::Test {
  protected:
   // `rows` is a JSON array of objects.

@@ -85,6 +85,7 @@ std::vector<std::string> CheckHistory(const History& history) {
       return violations;
     }
     BatchResult expected = ApplyBatch(batch.operations, tables[batch.table]);
+    ApplyBatch(batch.further_operations, tables[batch.further_table]);
     for (BatchResult actual : FindAll(history.results, sequence)) {
       for (uint64_t index = 0; index < batch.operations.size(); ++index) {
         if (actual[index] == expected[index]) continue;

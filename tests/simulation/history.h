@@ -18,6 +18,8 @@ struct Operation {
   bool IsQuery() const { return type == Type::kLookup || type == Type::kRange; }
 
   Type type = Type::kInsert;
+  // Set in the last operations of an atomic batch, which belong to this other table.
+  std::string further_table;
   std::string key;
   std::string value;
   std::string end_key;
@@ -36,6 +38,9 @@ using TableIdentity = std::pair<std::string, uint64_t>;
 struct SavedBatch {
   TableIdentity table;
   std::vector<Operation> operations;
+  // Of an atomic batch.
+  TableIdentity further_table;
+  std::vector<Operation> further_operations;
 };
 
 struct TableExport {

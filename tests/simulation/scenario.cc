@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <chrono>
 #include <format>
+#include <functional>
 #include <initializer_list>
 #include <list>
 #include <map>
+#include <ranges>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -14,6 +16,7 @@
 #include "control/transitions.h"
 #include "simulation/copy_checker.h"
 #include "simulation/fault_injector.h"
+#include "simulation/table_administrator.h"
 #include "simulation/view_checker.h"
 
 namespace buftree {
@@ -89,6 +92,7 @@ class Scenario {
  public:
   Scenario(uint64_t seed, bool has_drains)
       : has_drains_(has_drains),
+        changes_tables_(seed % 4 >= 2),
         cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1),
@@ -112,6 +116,7 @@ class Scenario {
     Start(CancelRepeatedly(clients_.back()));
     Start(FetchResultsLate());
     if (side_table_count_ > 0) Start(UseSideTables());
+    if (changes_tables_) Start(AdministerTable());
     Start(CountLayoutChanges());
     cluster_.RunTask(injector_.Run(kFaultDuration));
     is_stopping_ = true;
@@ -123,13 +128,16 @@ class Scenario {
     ScenarioReport report{CheckHistory(history_), cluster_.simulator().GetTraceHash(),
                           injector_.fault_counts()};
     for (const auto& [sequence, batch] : history_.batches) {
-      report.counts["operations"] += batch.operations.size();
+      report.counts["operations"] += batch.operations.size() + batch.further_operations.size();
+      report.counts["atomic batches"] += batch.further_operations.empty() ? 0 : 1;
       report.counts["range deletions"] +=
           std::ranges::count(batch.operations, Operation::Type::kDeleteRange, &Operation::type);
       report.counts["expiries"] +=
           std::ranges::count(batch.operations, Operation::Type::kExpire, &Operation::type);
     }
     for (const auto& [name, count] : history_.drop_counts) report.counts["dropped tables"] += count;
+    report.counts["added columns"] = administrator_.column_count();
+    report.counts["changes since snapshots"] = administrator_.change_count();
     report.counts["batches"] = history_.batches.size();
     report.counts["refused batches"] = refused_count_;
     report.counts["results"] = history_.results.size();
@@ -247,6 +255,27 @@ class Scenario {
     }
   }
 
+  Task<> AdministerTable() {
+    for (; !is_stopping_; co_await Pause(seconds(25))) {
+      if (random_.GenerateBool(0.5)) co_await administrator_.AddColumn();
+      co_await administrator_.UpdateBackup();
+    }
+    co_await administrator_.UpdateBackup();
+    co_await administrator_.DropSnapshot();
+  }
+
+  // Submits updates of the main table and of that of `side_client`, in either order.
+  Task<> SubmitAtomicBatch(SimulatedClient& side_client) {
+    const bool is_main_first = random_.GenerateBool(0.5);
+    SimulatedClient::Batch batch = generator_.GenerateBatch(random_.GenerateBelow(400));
+    std::erase_if(batch, std::mem_fn(&Operation::IsQuery));
+    for (Operation& operation : batch | std::views::drop(random_.GenerateBelow(batch.size() + 1))) {
+      operation.further_table =
+          is_main_first ? side_client.table_name() : SimulatedClient::kTableName;
+    }
+    co_await (is_main_first ? atomic_client_ : side_client).SubmitBatches({batch});
+  }
+
   Task<SimulatedClient*> CreateSideTable() {
     const std::string name = std::format("side{}", side_clients_.size());
     SimulatedClient& client = side_clients_.emplace_back(cluster_, history_, name, name);
@@ -263,6 +292,7 @@ class Scenario {
     for (; !is_stopping_; co_await Pause(milliseconds(500))) {
       SimulatedClient*& client = side_tables_[random_.GenerateBelow(side_tables_.size())];
       co_await client->SubmitBatches({generator_.GenerateBatch(random_.GenerateBelow(200))});
+      if (changes_tables_ && random_.GenerateBool(0.5)) co_await SubmitAtomicBatch(*client);
       if (random_.GenerateBool(0.8)) co_await client->FetchResults();
       if (random_.GenerateBool(0.05)) std::ignore = co_await client->ExportTable();
       if (random_.GenerateBool(0.9)) continue;
@@ -344,6 +374,7 @@ class Scenario {
   }
 
   const bool has_drains_;
+  const bool changes_tables_;
   History history_;
   std::list<SimulatedClient> clients_;
   // Each has a table of its own. Those in `side_tables_` are in use.
@@ -365,6 +396,8 @@ class Scenario {
   WorkloadGenerator generator_;
   FaultInjector injector_;
   const size_t side_table_count_;
+  SimulatedClient atomic_client_{cluster_, history_, "atomic"};
+  TableAdministrator administrator_{cluster_, history_};
 };
 
 }  // namespace

@@ -41,6 +41,7 @@ struct ScenarioReport {
 // Runs a cluster of a random shape under load and random faults, lets it recover, and checks the
 // history. The outcome depends on the arguments alone. `has_drains` adds drains and slow uploads.
 // Odd seeds also delete ranges and expire keys.
+// Seeds that are 2 or 3 modulo 4 also have atomic batches, added columns and named snapshots.
 ScenarioReport RunScenario(uint64_t seed, bool has_drains = false);
 
 }  // namespace buftree

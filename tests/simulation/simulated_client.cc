@@ -46,30 +46,37 @@ void AppendOperation(const Operation& operation, uint64_t op_index, const std::s
       packed);
 }
 
-Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload,
-                             const SimulatedClient::Batch& batch, BatchSummary& summary) {
-  const std::string prefix = GetTableRange(upload.table.id).lower;
+size_t CountFirstTableOperations(const SimulatedClient::Batch& batch) {
+  return std::ranges::count(batch, "", &Operation::further_table);
+}
+
+// Stores the operations in [begin_index, end_index), which belong to `table_id`.
+Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload, uint32_t table_id,
+                             const SimulatedClient::Batch& batch, size_t begin_index,
+                             size_t end_index, BatchSummary& summary) {
+  const std::string prefix = GetTableRange(table_id).lower;
   std::string queries;
-  for (size_t index = 0; index < batch.size(); ++index) {
+  for (size_t index = begin_index; index < end_index; ++index) {
     if (batch[index].IsQuery()) {
       AppendOperation(batch[index], index, prefix, queries);
     }
   }
   for (const bool are_queries : {false, true}) {
     std::string packed;
-    for (size_t index = 0; index < batch.size(); ++index) {
+    for (size_t index = begin_index; index < end_index; ++index) {
       if (batch[index].IsQuery() == are_queries) {
         const size_t offset = packed.size();
         AppendOperation(batch[index], index, prefix, packed);
         summary.digest += XXH3_64bits(packed.data() + offset, packed.size() - offset);
         summary.has_queries |= are_queries;
       }
-      if (packed.empty() || (packed.size() < upload.segment_bytes && index + 1 < batch.size())) {
+      if (packed.empty() || (packed.size() < upload.segment_bytes && index + 1 < end_index)) {
         continue;
       }
       summary.touches_unreachable_ranges |= TouchesRanges(packed, upload.unreachable_ranges);
       Segment segment =
           BuildSegment(std::exchange(packed, {}), upload.sample_count, InterleavedQueries{queries});
+      segment.table_id = table_id;
       BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, std::move(segment)));
     }
   }
@@ -80,10 +87,18 @@ Task<Result<uint64_t>> UploadBatch(Gateway& gateway, Runtime& runtime, std::stri
                                    SimulatedClient::Batch batch, BatchId id,
                                    std::optional<Duration> result_deadline, Duration commit_delay) {
   co_await gateway.WaitForUploadTurn(id);
-  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginUpload(table_name, id));
+  const size_t first_count = CountFirstTableOperations(batch);
+  std::vector table_names = {table_name};
+  if (first_count < batch.size()) table_names.push_back(batch.back().further_table);
+  BUFTREE_CO_ASSIGN(const UploadInfo upload, co_await gateway.BeginAtomicUpload(table_names, id));
   BatchSummary summary{.operation_count = batch.size(), .result_deadline = result_deadline};
-  if (const Status status = co_await StoreOperations(gateway, upload, batch, summary);
-      !status.ok()) {
+  Status status =
+      co_await StoreOperations(gateway, upload, upload.table.id, batch, 0, first_count, summary);
+  if (status.ok() && first_count < batch.size()) {
+    status = co_await StoreOperations(gateway, upload, upload.further_tables.front().id, batch,
+                                      first_count, batch.size(), summary);
+  }
+  if (!status.ok()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await gateway.AbortUpload(upload.id, id));
     co_return status;
   }
@@ -207,8 +222,14 @@ Task<> SimulatedClient::SubmitBatch(const Batch& batch, BatchId id, Result<uint6
 
 void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequence,
                                             uint64_t earlier_sequence) {
+  const auto middle = batch.begin() + static_cast<ptrdiff_t>(CountFirstTableOperations(batch));
+  SavedBatch saved{.table = GetTableIdentity(), .operations = {batch.begin(), middle}};
+  if (middle != batch.end()) {
+    saved.further_table = {middle->further_table, history_.drop_counts[middle->further_table]};
+    saved.further_operations.assign(middle, batch.end());
+  }
   if (sequence <= std::max(earlier_sequence, last_sequence_) ||
-      !history_.batches.emplace(sequence, SavedBatch{GetTableIdentity(), batch}).second) {
+      !history_.batches.emplace(sequence, std::move(saved)).second) {
     history_.violations.push_back(std::format("sequence {} is reused or out of order", sequence));
   }
   last_sequence_ = sequence;

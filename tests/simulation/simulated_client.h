@@ -45,6 +45,7 @@ class SimulatedClient {
   Task<> FetchResults(Duration read_interval = {});
   // Gives up one of the outstanding results, which a stream may be reading.
   Task<> CancelResult();
+  const std::string& table_name() const { return table_name_; }
   uint64_t last_sequence() const { return last_sequence_; }
   // Includes repeated rows.
   uint64_t received_row_count() const { return received_row_count_; }
