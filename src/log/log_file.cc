@@ -21,6 +21,9 @@ constexpr size_t kFieldDigitCount = 16;
 // The record that ends each group from version 2 on. Its contents are a SegmentOrigin.
 constexpr SegmentId kOriginId = {UINT64_MAX, UINT32_MAX};
 static_assert(sizeof(SegmentOrigin) == 32);
+// The record that ends a full file. Its contents are an IndexEntry for each segment, zeros up to
+// the end of a page, and an IndexTrailer.
+constexpr SegmentId kIndexId = {UINT64_MAX, UINT32_MAX - 1};
 constexpr uint64_t kRecordAlignment = 8;
 // Recovery reads all unused space, so little is allocated ahead.
 constexpr uint64_t kAllocationStepBytes = kMiB;
@@ -42,6 +45,23 @@ struct RecordHeader {
   uint32_t size;
 };
 static_assert(sizeof(RecordHeader) == 40);
+
+struct IndexEntry {
+  uint64_t offset;
+  uint64_t contents_checksum;
+  uint64_t upload_id;
+  uint32_t index;
+  uint32_t size;
+};
+static_assert(sizeof(IndexEntry) == 32);
+
+struct IndexTrailer {
+  SegmentOrigin origin;
+  uint64_t entry_count = 0;
+  // Of the index's header.
+  uint64_t offset = 0;
+};
+static_assert(sizeof(IndexTrailer) == 48);
 
 uint64_t RoundUp(uint64_t value, uint64_t step) { return (value + step - 1) / step * step; }
 
@@ -144,6 +164,22 @@ class GroupWriter {
   size_t used_bytes_ = 0;
 };
 
+// Appends a record to the group at `group_offset`.
+Result<LogFile::Record> WriteRecord(SegmentId id, std::string_view contents, uint64_t group_offset,
+                                    uint64_t salt, GroupWriter& writer) {
+  RecordHeader header{.contents_checksum = LogFile::ComputeChecksum(contents),
+                      .group_offset = group_offset,
+                      .upload_id = id.upload_id,
+                      .index = id.index,
+                      .size = static_cast<uint32_t>(contents.size())};
+  const LogFile::Record record{id, writer.GetOffset(), header.size, header.contents_checksum};
+  header.checksum = ComputeHeaderChecksum(header, salt, record.offset);
+  ARROW_RETURN_NOT_OK(writer.AppendBytes({reinterpret_cast<char*>(&header), sizeof(header)}));
+  ARROW_RETURN_NOT_OK(writer.AppendBytes(contents));
+  writer.PadTo(kRecordAlignment);
+  return record;
+}
+
 // A part of an AlignedBuffer that owns all of it.
 class AlignedBufferSlice final : public arrow::Buffer {
  public:
@@ -201,23 +237,69 @@ Result<std::vector<LogFile::Record>> LogFile::AppendGroup(std::span<const Segmen
   std::vector<Record> records;
   GroupWriter writer(*file_, group_offset, group_bytes);
   for (const Segment& segment : group) {
-    const std::string_view contents = ViewBytes(segment.contents);
-    RecordHeader header{.contents_checksum = ComputeChecksum(contents),
-                        .group_offset = group_offset,
-                        .upload_id = segment.id.upload_id,
-                        .index = segment.id.index,
-                        .size = static_cast<uint32_t>(contents.size())};
-    header.checksum = ComputeHeaderChecksum(header, salt_, writer.GetOffset());
-    records.push_back({segment.id, writer.GetOffset(), header.size, header.contents_checksum});
-    ARROW_RETURN_NOT_OK(writer.AppendBytes({reinterpret_cast<char*>(&header), sizeof(header)}));
-    ARROW_RETURN_NOT_OK(writer.AppendBytes(contents));
-    writer.PadTo(kRecordAlignment);
+    ARROW_ASSIGN_OR_RAISE(
+        records.emplace_back(),
+        WriteRecord(segment.id, ViewBytes(segment.contents), group_offset, salt_, writer));
   }
   ARROW_RETURN_NOT_OK(writer.Flush());
   ARROW_RETURN_NOT_OK(file_->Sync());
   synced_bytes_ = writer.GetOffset();
   records.pop_back();
   return records;
+}
+
+Status LogFile::AppendIndex(std::span<const Record> records, const SegmentOrigin& origin) {
+  const IndexTrailer trailer{origin, records.size(), synced_bytes_};
+  const uint64_t record_bytes = RoundUpToIoAlignment(
+      sizeof(RecordHeader) + (records.size() * sizeof(IndexEntry)) + sizeof trailer);
+  std::string contents(record_bytes - sizeof(RecordHeader), '\0');
+  for (size_t offset = 0; const Record& record : records) {
+    const IndexEntry entry{record.offset, record.checksum, record.id.upload_id, record.id.index,
+                           record.size};
+    std::memcpy(&contents[offset], &entry, sizeof entry);
+    offset += sizeof entry;
+  }
+  std::memcpy(&contents[contents.size() - sizeof trailer], &trailer, sizeof trailer);
+  ARROW_RETURN_NOT_OK(AllocateThrough(trailer.offset + record_bytes, /*available_bytes=*/0));
+  index_offset_ = trailer.offset;
+  GroupWriter writer(*file_, trailer.offset, record_bytes);
+  ARROW_RETURN_NOT_OK(WriteRecord(kIndexId, contents, trailer.offset, salt_, writer));
+  return writer.Flush();
+}
+
+LogFile::Scan LogFile::RecoverRecords(ReadWindow& window) {
+  Result<std::optional<Scan>> index = ReadIndex(window);
+  is_index_unreadable_ = !index.ok();
+  return index.ok() && *index ? **std::move(index) : ScanRecords(window);
+}
+
+Result<std::optional<LogFile::Scan>> LogFile::ReadIndex(ReadWindow& window) {
+  const ReadWindow::Source source{salt_, *file_, synced_bytes_};
+  if (source.size <= kFullBytes) return std::nullopt;
+  IndexTrailer trailer;
+  ARROW_ASSIGN_OR_RAISE(std::string_view bytes,
+                        window.Read(source, source.size - sizeof trailer, sizeof trailer));
+  std::memcpy(&trailer, bytes.data(), sizeof trailer);
+  if (trailer.offset < kFullBytes || trailer.offset > source.size - kIoAlignment) {
+    return std::nullopt;
+  }
+  ARROW_ASSIGN_OR_RAISE(bytes, window.Read(source, trailer.offset, sizeof(RecordHeader)));
+  const std::optional<RecordHeader> header = ParseHeader(bytes, salt_, trailer.offset);
+  if (!header || SegmentId{header->upload_id, header->index} != kIndexId ||
+      trailer.offset + CountRecordBytes(header->size) != source.size) {
+    return std::nullopt;
+  }
+  index_offset_ = trailer.offset;
+  const Result<Bytes> contents = ReadRecord({kIndexId, trailer.offset, header->size}, window);
+  if (!contents.ok()) return std::nullopt;
+  Scan scan{.origin = trailer.origin};
+  for (uint64_t index = 0; index < trailer.entry_count; ++index) {
+    IndexEntry entry{};
+    std::memcpy(&entry, (*contents)->data() + (index * sizeof entry), sizeof entry);
+    scan.records.push_back(
+        {{entry.upload_id, entry.index}, entry.offset, entry.size, entry.contents_checksum});
+  }
+  return scan;
 }
 
 LogFile::Scan LogFile::ScanRecords(ReadWindow& window) const {
@@ -264,7 +346,9 @@ SegmentOrigin LogFile::ExtractOrigin(std::vector<Record>& records, ReadWindow& w
       break;
     }
   }
-  std::erase_if(records, [](const Record& record) { return record.id == kOriginId; });
+  std::erase_if(records, [](const Record& record) {
+    return record.id == kOriginId || record.id == kIndexId;
+  });
   return origin;
 }
 
@@ -281,6 +365,12 @@ Result<Bytes> LogFile::ReadRecord(const Record& record, ReadWindow& window) cons
 
 Status LogFile::FreeRecords(std::vector<Record> removed_records,
                             const std::set<uint64_t>& kept_offsets) {
+  // Recovery would trust an index that lists the freed records.
+  if (is_index_unreadable_) return Status::OK();
+  if (const uint64_t offset = index_offset_; offset != 0) {
+    ARROW_RETURN_NOT_OK(file_->PunchHole(offset, allocated_bytes_ - offset));
+    ARROW_RETURN_NOT_OK(file_->Sync());
+  }
   std::ranges::sort(removed_records, {}, &Record::offset);
   const auto are_adjacent = [&](const Record& left, const Record& right) {
     return kept_offsets.lower_bound(left.offset) == kept_offsets.lower_bound(right.offset);

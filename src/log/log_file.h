@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -66,8 +67,15 @@ class LogFile {
   Result<std::vector<Record>> AppendGroup(std::span<const Segment> segments,
                                           const SegmentOrigin& origin, uint64_t available_bytes);
 
-  // Returns the records that have a valid header and cannot be torn. Blocks.
-  Scan ScanRecords(ReadWindow& window) const;
+  // Ends a full file with an index of `records`, so that recovery reads nothing else of it. The
+  // index is not synced: a file without a valid one is scanned.
+  // REQUIRES: the file has kFullBytes; no AppendGroup has failed; none of `records` is freed before
+  // the call returns.
+  Status AppendIndex(std::span<const Record> records, const SegmentOrigin& origin);
+
+  // Returns the records of the file's index. Without one, returns those that have a valid header
+  // and cannot be torn. Blocks.
+  Scan RecoverRecords(ReadWindow& window);
 
   // Returns the verified contents, a corruption error, or the error of the read.
   Result<Bytes> ReadRecord(const Record& record, ReadWindow& window) const;
@@ -83,8 +91,11 @@ class LogFile {
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
 
  private:
+  // Returns nothing if the file has no valid index.
+  Result<std::optional<Scan>> ReadIndex(ReadWindow& window);
+  Scan ScanRecords(ReadWindow& window) const;
   Status AllocateThrough(uint64_t end_offset, uint64_t available_bytes);
-  // Returns the origin in the last readable one of `records`, and removes all origin records.
+  // Returns the origin in the last readable one of `records`, and keeps only the segments.
   SegmentOrigin ExtractOrigin(std::vector<Record>& records, ReadWindow& window) const;
   // Returns the header and the contents.
   Result<Bytes> ReadRecordBytes(const Record& record, ReadWindow& window) const;
@@ -96,6 +107,10 @@ class LogFile {
   std::atomic<uint64_t> synced_bytes_;
   std::atomic<uint64_t> allocated_bytes_;
   std::atomic<bool> has_holes_ = false;
+  // 0 if the file has never had an index.
+  std::atomic<uint64_t> index_offset_ = 0;
+  // The file may have an index that FreeRecords cannot find.
+  bool is_index_unreadable_ = false;
 };
 
 }  // namespace buftree

@@ -6,7 +6,7 @@ namespace buftree {
 namespace {
 
 void AddRecords(const std::shared_ptr<LogFile>& file, ReadWindow& window, RecoveredLog& log) {
-  LogFile::Scan scan = file->ScanRecords(window);
+  LogFile::Scan scan = file->RecoverRecords(window);
   if (scan.origin.cluster_id != 0) log.origins.push_back(scan.origin);
   for (const LogFile::Record& record : scan.records) {
     // A segment is stored again after a copy fails verification, so either copy may be damaged.

@@ -113,6 +113,9 @@ class GroupCommitLog final : public SegmentLog {
     std::erase_if(purges_by_name, [this](const auto& entry) {
       return !reference_counts_.contains(entry.second.file);
     });
+    // An index that is being written may list the removed records.
+    co_await index_written_.WaitUntil(
+        [this] { return std::ranges::none_of(streams_, &Stream::is_indexing); });
     for (Purge& purge : std::views::values(purges_by_name)) {
       const Status status = co_await Offload(runtime_, [&] {
         return purge.file->FreeRecords(std::move(purge.removed_records), purge.kept_offsets);
@@ -171,7 +174,10 @@ class GroupCommitLog final : public SegmentLog {
     std::deque<LogFile::Segment> queue;
     FilePointer active_file;
     uint64_t started_group_count = 0;
+    // Of the latest group.
+    SegmentOrigin origin;
     bool is_writing = false;
+    bool is_indexing = false;
     // A segment of `active_file` is damaged.
     bool is_damaged = false;
   };
@@ -225,11 +231,30 @@ class GroupCommitLog final : public SegmentLog {
         co_return;
       }
       // A failed write may leave a torn group, and only the last group of a file may be torn.
-      if (!status.ok() || stream.active_file->GetSyncedBytes() >= LogFile::kFullBytes) {
-        SealActiveFile(stream);
-      }
+      if (!status.ok()) SealActiveFile(stream);
       for (const LogFile::Segment& segment : group) FinishAppend(segment, status);
+      if (status.ok() && stream.active_file->GetSyncedBytes() >= LogFile::kFullBytes) {
+        co_await SealFullFile(stream);
+      }
     }
+  }
+
+  Task<> SealFullFile(Stream& stream) {
+    const FilePointer file = stream.active_file;
+    std::vector<LogFile::Record> records;
+    for (const LogIndex* index : {&index_, &damaged_index_}) {
+      for (const SegmentLocation& location : std::views::values(*index)) {
+        if (location.file == file) records.push_back(location.record);
+      }
+    }
+    std::ranges::sort(records, {}, &LogFile::Record::offset);
+    stream.is_writing = stream.is_indexing = true;
+    const Status status =
+        co_await Offload(runtime_, [&] { return file->AppendIndex(records, stream.origin); });
+    stream.is_writing = stream.is_indexing = false;
+    index_written_.NotifyAll();
+    SealActiveFile(stream);
+    if (!status.ok() && !IsDiskFull(status)) runtime_.Crash(status);
   }
 
   static Group TakeGroup(Stream& stream) {
@@ -243,7 +268,7 @@ class GroupCommitLog final : public SegmentLog {
   }
 
   Task<Status> WriteGroup(Stream& stream, const Group& group) {
-    const SegmentOrigin origin = origin_;
+    const SegmentOrigin origin = stream.origin = origin_;
     if (!stream.active_file) {
       const uint64_t salt = runtime_.GenerateRandom();
       const auto create = [&] {
@@ -338,6 +363,7 @@ class GroupCommitLog final : public SegmentLog {
   std::map<SegmentId, std::shared_ptr<PendingAppend>> pending_appends_;
   size_t queued_bytes_ = 0;
   std::array<Stream, 2> streams_{{{false, Notifier(runtime_)}, {true, Notifier(runtime_)}}};
+  Notifier index_written_{runtime_};
 
   // Indexed by IoPriority.
   std::array<LogReader, 4> readers_{{{runtime_, IoPriority::kLog},

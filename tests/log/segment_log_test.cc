@@ -185,6 +185,75 @@ TEST_F(SegmentLogTest, RecoveryReadsLittleOfALogOfLargeSegments) {
   EXPECT_LT(disk.GetCounters().read_bytes, disk.GetUsedBytes() / 5);
 }
 
+// A log with one full file, which holds `ids_`.
+class FullLogFileTest : public SegmentLogTest {
+ protected:
+  static constexpr SegmentOrigin kOrigin = {.cluster_id = 1, .index = 7};
+  static constexpr size_t kSegmentBytes = 64 * kKiB;
+
+  void SetUp() override {
+    log->SetOrigin(kOrigin);
+    for (uint64_t number = 0; number < 16 * kMiB / kSegmentBytes; ++number) {
+      StartAppend(ids_.emplace_back(MakeId(number, kSegmentBytes)));
+    }
+    simulator.RunFor(5s);
+    ASSERT_EQ(disk.ListFiles()->size(), 1);
+  }
+
+  void ExpectRecoveredSegments() {
+    EXPECT_EQ(log->ListSegments(), ids_);
+    for (const SegmentId id : ids_) EXPECT_EQ(Verify(id), Status::OK());
+    EXPECT_THAT(log->GetRecoveredOrigins(), ElementsAre(kOrigin));
+  }
+
+  std::vector<SegmentId> ids_;
+};
+
+TEST_F(FullLogFileTest, RecoveryReadsOnlyTheIndex) {
+  Restart();
+  EXPECT_LE(disk.GetCounters().read_bytes, 8 * kIoAlignment);
+  ExpectRecoveredSegments();
+}
+
+TEST_F(FullLogFileTest, FileIsScannedIfAPageOfItsIndexIsLost) {
+  // The index has three pages: with its header, with only entries, and with its trailer.
+  for (const uint64_t distance : {2, 3, 1}) {
+    const auto file = disk.OpenFile(disk.ListFiles()->front()).ValueOrDie();
+    ASSERT_EQ(file->PunchHole(*file->GetSize() - (distance * kIoAlignment), kIoAlignment),
+              Status::OK());
+    Restart();
+    ExpectRecoveredSegments();
+  }
+}
+
+TEST_F(FullLogFileTest, PurgeRemovesTheIndexOfARecoveredFile) {
+  Restart();
+  Purge({ids_.begin(), ids_.begin() + 10});
+  ids_.erase(ids_.begin(), ids_.begin() + 10);
+  RestartAfterPowerLoss();
+  for (const SegmentId id : log->ListSegments()) EXPECT_EQ(Verify(id), Status::OK());
+  EXPECT_TRUE(std::ranges::includes(log->ListSegments(), ids_));
+}
+
+TEST(SegmentLogFaultTest, PurgeDuringTheWriteOfAnIndexDamagesNoRecoveredSegment) {
+  const SegmentId purged_id = MakeId(1, 9 * kMiB);
+  const SegmentId kept_id = MakeId(2, 8 * kMiB);
+  for (int seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    LogHarness harness(seed);
+    ASSERT_EQ(harness.Append(purged_id), Status::OK());
+    ASSERT_EQ(harness.Append(kept_id), Status::OK());
+    harness.disk.InterruptAfter(seed / 3);
+    harness.Purge({purged_id});
+    if (seed % 3 != 0) harness.disk.LosePower();
+    harness.Restart();
+    EXPECT_TRUE(harness.log->HasSegment(kept_id));
+    for (const SegmentId id : harness.log->ListSegments()) {
+      EXPECT_EQ(harness.Verify(id), Status::OK());
+    }
+  }
+}
+
 TEST_F(SegmentLogTest, SpaceReturnsIndependentlyForUpdatesAndQueries) {
   const SegmentId query_id = MakeId(100, 10);
   ASSERT_TRUE(Append(query_id, MakeContents(query_id), /*holds_queries=*/true).ok());
