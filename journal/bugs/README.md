@@ -202,7 +202,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A read-only token could subscribe on another token's result stream](foreign-result-stream.md)
 - [Result streams of large records took a gateway beyond `--memory`](gateway-memory-of-result-streams.md)
 - [Open: results are late under overload](late-results-under-overload.md)
-- [Many paused readers delay active readers of the same keys (open)](many-paused-readers.md)
+- [Many paused readers delay active readers of the same keys](many-paused-readers.md)
 - [A dozen paused readers stopped all other results](paused-readers.md)
 - [An export's pin expired up to 60 s early](pin-expires-early.md)
 - [Ranges with a limit took quadratic time](quadratic-limited-ranges.md)

@@ -1,4 +1,4 @@
-# Many paused readers delay active readers of the same keys (open)
+# Many paused readers delay active readers of the same keys
 
 - **Found by** an independent test of the storage fixes, also in 0.3.1.
 - **Symptom.** Three nodes with `--memory 64MiB`, and 150 paused readers of whole-table ranges with 8 MB of 100-byte records each. Two active
@@ -14,13 +14,10 @@
 - **Cause of the peaks.** They came when the streams were reset, together with the reads of the spool. The gateway accepts and discards the
   rows of a closed stream until its id is fenced. By the code, each `DeliverStream` task then loads up to 512 KiB from the spool, which
   `memory_bytes_` does not count: up to 75 MiB for 150 streams.
-- **Proposed fix**, not tried, because no time was left for an independent test of it.
-  1. Have the outbox tell `StreamThrottle` which streams the gateway refuses. Suspend such a stream once it has spooled rows, and resume it only
-     after a delivery is accepted. Charge the sweep's waits to those streams instead of `last_stream_id_`.
-  2. Keep a list of the chunks in memory, and spool several with one write.
-  3. Reserve the bytes of `LoadPayloads` from one budget for all streams.
-- **Test.** `SpoolTest.PausedReadersDelayNoReaderOfTheSameKeys` expects the failure: beside 20 paused streams, a range takes 25 s of virtual time.
-  Virtual time does not include the search of cause 3. `PausedReadersDelayNoOtherStream` missed the bug because it sends only lookups, which stay
-  within their credit.
+- **Fix.** The rows that neither a stream's queries nor its reader justify share one spool budget, so paused streams are suspended early. One
+  write takes the chunks of all slow streams. Deliveries read back at most the outbox's size together. [The figures](../result-delivery.md#slow-and-paused-readers)
+  show that the budget removes the delay, and the larger writes alone do not.
+- **Test.** `SpoolTest.PausedReadersDelayNoReaderOfTheSameKeys`: beside 20 paused streams, a range took 25 s of virtual time, and must take under 10 s.
+  `PausedReadersDelayNoOtherStream` missed the bug because it sends only lookups, which stay within their credit.
 - **The peaks have no test.** One that cancels 150 or 300 paused streams of a single node took 45 to 50 s, and exceeded 64 MiB in 2 of 3 runs
   (67 and 69 MiB). With records of 32 KB it took 18 s and stayed within the limit. It was not kept.

@@ -92,7 +92,7 @@ Task<> ResultOutbox::CollectResults() {
     row_timer_.SetWaiting(!has_capacity());
     if (!has_capacity()) {
       const Time start_time = rpc_.runtime().GetTime();
-      if (!co_await SpoolChunk())
+      if (!co_await SpoolChunks())
         co_await local_.changed().WaitUntil(has_capacity, kSlowStreamTimeout / 4);
       if (last_stream_id_ != 0)
         throttle_.RecordWait(last_stream_id_, rpc_.runtime().GetTime() - start_time);
@@ -190,36 +190,46 @@ void ResultOutbox::SealChunk(Chunk& chunk) {
   memory_bytes_ += chunk.packed->size();
 }
 
-Task<bool> ResultOutbox::SpoolChunk() {
-  std::shared_ptr<Chunk> chunk;
-  uint64_t stream_id = 0;
-  for (const auto& [id, stream] : streams_) {
+std::vector<std::pair<uint64_t, std::shared_ptr<ResultOutbox::Chunk>>>
+ResultOutbox::SelectChunksToSpool() {
+  const size_t byte_limit = std::min(local_.memory().outbox_bytes / 2, kMaxIoRequestBytes);
+  std::vector<std::pair<uint64_t, std::shared_ptr<Chunk>>> chunks;
+  for (size_t byte_count = 0; const auto& [id, stream] : streams_) {
     if (rpc_.runtime().GetTime() - stream.progress_time < kSlowStreamTimeout) continue;
-    const auto& queue = stream.queue;
-    const auto newest = std::find_if(queue.rbegin(), queue.rend(), [](const auto& candidate) {
-      return !candidate->handle && !candidate->is_busy;
-    });
-    if (newest == queue.rend()) continue;
-    chunk = *newest;
-    stream_id = id.stream_id;
+    for (const std::shared_ptr<Chunk>& chunk : stream.queue | std::views::reverse) {
+      if (chunk->handle || chunk->is_busy) continue;
+      SealChunk(*chunk);
+      byte_count += RoundUpToIoAlignment(chunk->packed->size());
+      if (!chunks.empty() && byte_count > byte_limit) return chunks;
+      chunks.emplace_back(id.stream_id, chunk);
+    }
   }
+  return chunks;
+}
+
+Task<bool> ResultOutbox::SpoolChunks() {
   // A stream has no quota on a full disk, but the rows that it has taken must still leave memory.
-  if (chunk == nullptr ||
-      (local_.GetSpareDiskBytes() == 0 &&
-       spool_.byte_count() >= kReserveOutboxCount * local_.memory().outbox_bytes)) {
+  if (local_.GetSpareDiskBytes() == 0 &&
+      spool_.byte_count() >= kReserveOutboxCount * local_.memory().outbox_bytes) {
     co_return false;
   }
-  SealChunk(*chunk);
-  chunk->is_busy = true;
-  const auto handle = co_await spool_.WriteChunk(chunk->packed);
-  chunk->is_busy = false;
-  if (handle.ok()) {
-    chunk->handle = *handle;
-    throttle_.AddSpooledBytes(stream_id, static_cast<int64_t>(handle->size));
+  const auto chunks = SelectChunksToSpool();
+  if (chunks.empty()) co_return false;
+  std::vector<Bytes> payloads;
+  for (const auto& [stream_id, chunk] : chunks) {
+    chunk->is_busy = true;
+    payloads.push_back(chunk->packed);
+  }
+  const auto handles = co_await spool_.WriteChunks(std::move(payloads));
+  for (size_t index = 0; const auto& [stream_id, chunk] : chunks) {
+    chunk->is_busy = false;
+    if (!handles.ok()) continue;
+    chunk->handle = (*handles)[index++];
+    throttle_.AddSpooledBytes(stream_id, static_cast<int64_t>(chunk->handle->size));
     memory_bytes_ -= std::exchange(chunk->packed, nullptr)->size();
   }
   local_.changed().NotifyAll();
-  co_return handle.ok();
+  co_return handles.ok();
 }
 
 Task<> ResultOutbox::DeliverStream(QueueId id) {
@@ -227,7 +237,7 @@ Task<> ResultOutbox::DeliverStream(QueueId id) {
   auto& queue = stream.queue;
   size_t failure_count = 0;
   for (Duration delay = kRetryDelay; !queue.empty();) {
-    co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
+    co_await local_.changed().WaitUntil([&] { return CanLoadChunk(*queue.front()); });
     if (state_.IsFenced(id.stream_id)) {
       co_await DiscardChunks(id, queue.size());
       continue;
@@ -268,16 +278,24 @@ Task<> ResultOutbox::DeliverStream(QueueId id) {
   streams_.erase(id);
 }
 
+bool ResultOutbox::CanLoadChunk(const Chunk& chunk) const {
+  return !chunk.is_busy && (!chunk.handle || loaded_bytes_ < local_.memory().outbox_bytes);
+}
+
 Task<Result<std::vector<Bytes>>> ResultOutbox::LoadPayloads(Stream& stream) {
   const auto& queue = stream.queue;
   std::vector<Bytes> payloads;
   for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
-                              byte_count < kDeliveryBytes && !queue[payloads.size()]->is_busy;) {
+                              byte_count < kDeliveryBytes &&
+                              CanLoadChunk(*queue[payloads.size()]);) {
     Chunk& chunk = *queue[payloads.size()];
     SealChunk(chunk);
     chunk.is_busy = true;
     Result<Bytes> packed = chunk.packed;
-    if (chunk.handle) packed = co_await spool_.ReadChunk(*chunk.handle);
+    if (chunk.handle) {
+      loaded_bytes_ += chunk.handle->size;
+      packed = co_await spool_.ReadChunk(*chunk.handle);
+    }
     if (!packed.ok()) {
       ReleaseChunks(stream, payloads.size() + 1);
       co_return packed.status();
@@ -289,7 +307,10 @@ Task<Result<std::vector<Bytes>>> ResultOutbox::LoadPayloads(Stream& stream) {
 }
 
 void ResultOutbox::ReleaseChunks(Stream& stream, size_t chunk_count) {
-  for (const auto& chunk : stream.queue | std::views::take(chunk_count)) chunk->is_busy = false;
+  for (const auto& chunk : stream.queue | std::views::take(chunk_count)) {
+    chunk->is_busy = false;
+    if (chunk->handle) loaded_bytes_ -= chunk->handle->size;
+  }
   local_.changed().NotifyAll();
 }
 

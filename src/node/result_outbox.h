@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
@@ -84,10 +85,14 @@ class ResultOutbox {
   void LowerFloors(uint64_t stream_id, uint64_t watermark_round);
   void SealChunk(Chunk& chunk);
   // Returns whether it has freed memory.
-  Task<bool> SpoolChunk();
+  Task<bool> SpoolChunks();
+  // Seals the latest chunks in memory of the slow streams, for one write. Returns them with their
+  // stream ids.
+  std::vector<std::pair<uint64_t, std::shared_ptr<Chunk>>> SelectChunksToSpool();
   // Returns whether rows should be sent without waiting for more.
   bool IsFilling() const { return memory_bytes_ >= local_.memory().outbox_bytes / 4; }
   Task<> DeliverStream(QueueId id);
+  bool CanLoadChunk(const Chunk& chunk) const;
   // Returns the payloads of the first chunks, for one delivery. Those chunks become busy, unless
   // the spool cannot be read.
   Task<Result<std::vector<Bytes>>> LoadPayloads(Stream& stream);
@@ -110,6 +115,8 @@ class ResultOutbox {
   // The latest ones, in the order of their deliveries.
   std::deque<AnsweredItem> answered_items_;
   size_t memory_bytes_ = 0;
+  // Of the spooled chunks that deliveries have read back.
+  size_t loaded_bytes_ = 0;
   // The stream whose rows were added last.
   uint64_t last_stream_id_ = 0;
   StallTimer row_timer_{rpc_.runtime()};

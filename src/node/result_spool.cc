@@ -1,6 +1,7 @@
 #include "node/result_spool.h"
 
 #include <cstring>
+#include <ranges>
 #include <string>
 #include <tuple>
 #include <utility>
@@ -19,19 +20,25 @@ Result<ResultSpool> ResultSpool::Open(Runtime& runtime, FileSystem& file_system)
   return ResultSpool(runtime, std::move(file));
 }
 
-Task<Result<ResultSpool::Handle>> ResultSpool::WriteChunk(Bytes chunk) {
-  Handle handle{.offset = end_offset_, .size = static_cast<size_t>(chunk->size())};
-  end_offset_ += RoundUpToIoAlignment(handle.size);
-  byte_count_ += handle.size;
-  const Status status = co_await Offload(runtime_, [&] {
-    handle.checksum = XXH3_64bits(chunk->data(), handle.size);
-    const AlignedBuffer buffer(handle.size);
-    std::memcpy(buffer.data(), chunk->data(), handle.size);
-    std::memset(buffer.data() + handle.size, 0, buffer.size() - handle.size);
-    return file_->Write(handle.offset, buffer.span(), kSpoolTag);
+Task<Result<std::vector<ResultSpool::Handle>>> ResultSpool::WriteChunks(std::vector<Bytes> chunks) {
+  const uint64_t offset = end_offset_;
+  std::vector<Handle> handles;
+  for (const Bytes& chunk : chunks) {
+    const Handle& handle = handles.emplace_back(end_offset_, static_cast<size_t>(chunk->size()));
+    end_offset_ += RoundUpToIoAlignment(handle.size);
+    byte_count_ += handle.size;
+  }
+  const Status status = co_await Offload(runtime_, [&, size = end_offset_ - offset] {
+    const AlignedBuffer buffer(size);
+    std::memset(buffer.data(), 0, buffer.size());
+    for (const auto& [chunk, handle] : std::views::zip(chunks, handles)) {
+      handle.checksum = XXH3_64bits(chunk->data(), handle.size);
+      std::memcpy(buffer.data() + (handle.offset - offset), chunk->data(), handle.size);
+    }
+    return file_->Write(offset, buffer.span(), kSpoolTag);
   });
-  if (status.ok()) co_return handle;
-  co_await FreeChunk(handle);
+  if (status.ok()) co_return handles;
+  for (const Handle& handle : handles) co_await FreeChunk(handle);
   co_return status;
 }
 

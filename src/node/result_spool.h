@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/offload_queue.h"
@@ -24,7 +25,8 @@ class ResultSpool {
   // Empties any earlier spool. Blocks.
   static Result<ResultSpool> Open(Runtime& runtime, FileSystem& file_system);
 
-  Task<Result<Handle>> WriteChunk(Bytes chunk);
+  // Writes all of `chunks` with one request, or none of them.
+  Task<Result<std::vector<Handle>>> WriteChunks(std::vector<Bytes> chunks);
   Task<Result<Bytes>> ReadChunk(Handle handle);
   Task<> FreeChunk(Handle handle);
 

@@ -20,6 +20,9 @@ constexpr Duration kSpoolRetryDelay = std::chrono::milliseconds(250);
 constexpr Duration kMinWaitShare = std::chrono::seconds(1);
 // Resumed queries may return this multiple of their own bytes, which pays for moving them.
 constexpr uint64_t kResumedCreditFactor = 8;
+// A stream may spool this multiple of what its reader has recently taken from the spool, so that a
+// reader that is this much slower than the disk gets the full quota in its first cycle.
+constexpr uint64_t kDrainedCreditFactor = 8;
 
 // Rows up to these bytes per query are never limited: their cost follows the size of the batch.
 uint64_t GetQueryCreditBytes(const MemoryPlan& memory) {
@@ -98,11 +101,17 @@ void StreamThrottle::CheckShare(Stream& stream) {
   changed_.NotifyAll();
 }
 
-// All quotas together are at most a quarter of the spare space.
-uint64_t StreamThrottle::ComputeSpoolQuota() const {
+// The sweep waits for the spool's writes, so rows that neither the stream's queries nor its reader
+// justify come from one budget for all streams. All quotas together are at most a quarter of the
+// spare space.
+uint64_t StreamThrottle::ComputeSpoolQuota(const Stream& stream) const {
+  const size_t percent_bytes = local_.memory().percent_bytes;
+  const size_t stream_count = std::max<size_t>(spooling_stream_count_, 2);
+  const uint64_t credit_bytes =
+      (25 * percent_bytes / stream_count) + stream.credit_bytes + stream.previous_credit_bytes +
+      (kDrainedCreditFactor * (stream.drained_bytes + stream.previous_drained_bytes));
   return std::min<uint64_t>(
-      100 * local_.memory().percent_bytes,
-      local_.GetSpareDiskBytes() / (4 * std::max<size_t>(spooling_stream_count_, 2)));
+      {credit_bytes, 100 * percent_bytes, local_.GetSpareDiskBytes() / (4 * stream_count)});
 }
 
 void StreamThrottle::AddSpooledBytes(uint64_t stream_id, int64_t byte_count) {
@@ -110,9 +119,11 @@ void StreamThrottle::AddSpooledBytes(uint64_t stream_id, int64_t byte_count) {
   spooling_stream_count_ -= stream.spooled_bytes != 0 ? 1 : 0;
   stream.spooled_bytes += byte_count;
   spooling_stream_count_ += stream.spooled_bytes != 0 ? 1 : 0;
-  if (byte_count <= 0 || stream.exceeds_quota || stream.spooled_bytes <= ComputeSpoolQuota()) {
+  if (byte_count <= 0) {
+    stream.drained_bytes -= byte_count;
     return;
   }
+  if (stream.exceeds_quota || stream.spooled_bytes <= ComputeSpoolQuota(stream)) return;
   stream.exceeds_quota = true;
   ++suspension_count_;
   UpdateFilter();
@@ -134,10 +145,10 @@ Task<> StreamThrottle::KeepQueries(uint64_t stream_id, uint64_t watermark_round,
   std::optional<ResultSpool::Handle> handle;
   while (!handle && memory_bytes_ + packed.size() > local_.memory().outbox_bytes / 4 &&
          !state_.IsFenced(stream_id)) {
-    const Result<ResultSpool::Handle> result =
-        co_await spool_.WriteChunk(EncodePayload(packed, /*is_compressed=*/true));
+    std::vector<Bytes> chunks = {EncodePayload(packed, /*is_compressed=*/true)};
+    const auto result = co_await spool_.WriteChunks(std::move(chunks));
     if (result.ok()) {
-      handle = *result;
+      handle = result->front();
       std::string().swap(packed);
     } else {
       co_await Sleep(runtime_, kSpoolRetryDelay);
@@ -188,6 +199,7 @@ void StreamThrottle::BeginPeriod() {
   period_wait_duration_ = {};
   for (Stream& stream : streams_ | std::views::values) {
     stream.previous_credit_bytes = std::exchange(stream.credit_bytes, 0);
+    stream.previous_drained_bytes = std::exchange(stream.drained_bytes, 0);
     stream.row_bytes = 0;
     stream.wait_duration = {};
     stream.exceeds_share = false;
@@ -200,7 +212,7 @@ void StreamThrottle::BeginPeriod() {
 }
 
 void StreamThrottle::UpdateStream(uint64_t stream_id, Stream& stream) {
-  if (stream.exceeds_quota && stream.spooled_bytes <= ComputeSpoolQuota() / 2) {
+  if (stream.exceeds_quota && stream.spooled_bytes <= ComputeSpoolQuota(stream) / 2) {
     stream.exceeds_quota = false;
   }
   if (!stream.watermark_round || stream.transfer_count != 0) return;

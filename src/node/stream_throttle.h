@@ -19,7 +19,8 @@ namespace buftree {
 // Keeps one result stream from taking the node's sweep or disk. It has the tree cancel the queries
 // that nobody waits for, and suspend those of a stream that exceeds its spool quota or its share of
 // the sweep. Suspended queries leave the tree, so they hold back no other stream's results, and
-// are later resumed from the key that they had reached. See journal/isolation.md.
+// are later resumed from the key that they had reached. See journal/isolation.md and
+// journal/result-delivery.md.
 class StreamThrottle {
  public:
   StreamThrottle(Runtime& runtime, LocalReplica& local, ResultSpool& spool,
@@ -63,6 +64,9 @@ class StreamThrottle {
     bool exceeds_share = false;
 
     uint64_t spooled_bytes = 0;
+    // The bytes that have left the spool in the current and in the previous period.
+    uint64_t drained_bytes = 0;
+    uint64_t previous_drained_bytes = 0;
     bool exceeds_quota = false;
 
     std::optional<uint64_t> watermark_round;
@@ -79,7 +83,7 @@ class StreamThrottle {
   Stream& GetStream(uint64_t stream_id);
   bool IsAnswered(uint64_t round) const;
   void CheckShare(Stream& stream);
-  uint64_t ComputeSpoolQuota() const;
+  uint64_t ComputeSpoolQuota(const Stream& stream) const;
   Task<> UpdateRepeatedly();
   void BeginPeriod();
   void UpdateStream(uint64_t stream_id, Stream& stream);

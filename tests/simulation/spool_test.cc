@@ -5,8 +5,6 @@
 #include <chrono>
 #include <string>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -78,8 +76,6 @@ TEST_F(SpoolTest, PausedReadersDelayNoOtherStream) {
   EXPECT_LT(cluster_->simulator().GetTime() - start_time, seconds(10));
 }
 
-// Known issue: the sweep advances all ranges together, at the rate of the paused streams' spool
-// writes. See journal/bugs/many-paused-readers.md.
 TEST_F(SpoolTest, PausedReadersDelayNoReaderOfTheSameKeys) {
   SimulatedClient active_client(*cluster_, history_, "active");
   const auto measure_range_duration = [&] {
@@ -92,8 +88,7 @@ TEST_F(SpoolTest, PausedReadersDelayNoReaderOfTheSameKeys) {
   constexpr Duration kMaxRangeDuration = seconds(10);
   EXPECT_LT(measure_range_duration(), kMaxRangeDuration);
   ASSERT_NO_FATAL_FAILURE(OpenPausedStreams(/*stream_count=*/20, /*range_count=*/1));
-  const Duration duration = measure_range_duration();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kMaxRangeDuration), "kMaxRangeDuration");
+  EXPECT_LT(measure_range_duration(), kMaxRangeDuration);
 }
 
 }  // namespace
