@@ -17,6 +17,16 @@
 #include "net/threaded_transport.h"
 
 namespace buftree {
+namespace {
+
+Task<> StopRuntime(AsioRuntime& runtime, std::function<void()> on_stop,
+                   std::function<Task<>()> before_stop) {
+  if (before_stop) co_await before_stop();
+  on_stop();
+  runtime.Stop();
+}
+
+}  // namespace
 
 void AddServerOptions(CLI::App& command, ServerArguments& arguments) {
   ProcessOptions& process = arguments.process;
@@ -140,16 +150,11 @@ void ServerProcess::WarnOfExpiry(std::chrono::system_clock::time_point expiry_ti
 
 void ServerProcess::RunUntilSignal(const std::function<void()>& on_stop,
                                    const std::function<Task<>()>& before_stop) {
-  const auto stop_runtime = [&]() -> Task<> {
-    if (before_stop) co_await before_stop();
-    on_stop();
-    runtime_.Stop();
-  };
   TaskScope scope(runtime_);
   signals_.async_wait([&](std::error_code error, int signal_number) {
     if (error) return;
     spdlog::info("stopping on signal {}", signal_number);
-    scope.Spawn(stop_runtime());
+    scope.Spawn(StopRuntime(runtime_, on_stop, before_stop));
   });
   runtime_.Run();
 }

@@ -112,7 +112,7 @@ Task<Result<std::optional<uint64_t>>> ResultRouter::AttachStream(wire::AttachStr
   *request.mutable_attach_stream() = command;
   const Status status = (co_await link_.Execute(std::move(request))).status();
   if (status.IsInvalid()) co_return std::nullopt;
-  BUFTREE_CO_RETURN_NOT_OK(status);
+  if (!status.ok()) co_return status;
   const auto& streams = link_.state().cluster.moved_streams();
   const auto stream = std::ranges::find(streams, command.lease_id(), &wire::MovedStream::lease_id);
   co_return stream != streams.end() ? std::optional(stream->stream_id()) : std::nullopt;
