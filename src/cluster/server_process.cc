@@ -15,6 +15,7 @@
 #include "io/resource_usage.h"
 #include "net/probe_responder.h"
 #include "net/threaded_transport.h"
+#include "os/machine.h"
 
 namespace buftree {
 namespace {
@@ -86,6 +87,7 @@ void ConfigureServerLog(const std::string& role, const std::string& level) {
 ServerProcess::ServerProcess(ProcessOptions options)
     : options_(std::move(options)), signals_(runtime_.GetContext(), SIGTERM, SIGINT) {
   options_.pid = getpid();
+  options_.machine_id = ReadMachineId();
   options_.counter_readers["start_time_milliseconds"] = [now = std::chrono::system_clock::now()] {
     return now.time_since_epoch() / std::chrono::milliseconds(1);
   };

@@ -72,6 +72,12 @@ DirectoryStatus ClassifyDirectory(const ControlState& state, const wire::Registe
   return {};
 }
 
+// Entries before version 6 have no machine ids.
+bool IsOnOtherMachine(const wire::ProcessInfo& left, const wire::ProcessInfo& right) {
+  return left.host() != right.host() || (left.machine_id() != 0 && right.machine_id() != 0 &&
+                                         left.machine_id() != right.machine_id());
+}
+
 // Returns an error if a new process whose directory is not the current one would evict a running
 // node, or discard the copies of a replacement machine.
 Status CheckSuccession(const ControlState& state, const wire::NodeRecord& record,
@@ -81,7 +87,7 @@ Status CheckSuccession(const ControlState& state, const wire::NodeRecord& record
   // A directory with a damaged tree has no checkpoint.
   const bool has_data = command.has_checkpoint() || command.forbids_reset();
   if (status.IsReset() && has_data && command.directory_id() != record.directory_id() &&
-      command.process().host() != process.host()) {
+      IsOnOtherMachine(command.process(), process)) {
     return Status::Invalid("host ", process.host(), " has replaced this machine as node ",
                            process.id(),
                            ", and this data directory is outdated; to use this "
@@ -375,7 +381,7 @@ Status RegisterGateway(ControlState& state, const wire::RegisterGateway& command
   wire::GatewayRecord& record = state.gateways[command.process().id()];
   if (record.incarnation() != command.previous_incarnation()) return Status::OK();
   if (state.entry_version >= 4 && record.is_up() &&
-      record.process().host() != command.process().host()) {
+      IsOnOtherMachine(record.process(), command.process())) {
     return Status::Invalid("gateway ", command.process().id(), " is registered on host ",
                            record.process().host(), ", and has not expired");
   }

@@ -18,6 +18,8 @@ struct ProcessOptions {
   uint32_t id = 0;
   // The failure domain.
   std::string host;
+  // See ProcessInfo.
+  uint64_t machine_id = 0;
   // The transport addresses of all coordinators, in id order.
   std::vector<std::string> coordinator_addresses;
   size_t memory_bytes = 256 * kMiB;

@@ -6,6 +6,7 @@ wire::ProcessInfo DescribeProcess(const ProcessOptions& options, const Transport
   wire::ProcessInfo process;
   process.set_id(options.id);
   process.set_host(options.host);
+  process.set_machine_id(options.machine_id);
   process.set_address(transport.GetAddress());
   process.set_pid(options.pid);
   process.set_data_directory(options.data_directory);

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <string>
 
+#include <xxhash.h>
+
 namespace buftree {
 
 size_t GetCoreCount() {
@@ -34,6 +36,14 @@ uint64_t GetMemoryLimit(const std::filesystem::path& root_directory) {
     }
   }
   return limit_bytes;
+}
+
+uint64_t ReadMachineId(const std::filesystem::path& root_directory) {
+  constexpr size_t kIdLength = 32;
+  std::string id;
+  std::ifstream(root_directory / "etc/machine-id") >> id;
+  // machine-id(5) asks programs not to publish the id itself.
+  return id.size() == kIdLength ? XXH3_64bits(id.data(), id.size()) : 0;
 }
 
 void RaiseOpenFileLimit() {

@@ -13,6 +13,9 @@ size_t GetCoreCount();
 // ancestors if that is lower. /proc and /sys are read below `root_directory`.
 uint64_t GetMemoryLimit(const std::filesystem::path& root_directory = "/");
 
+// Returns a hash of etc/machine-id below `root_directory`, or 0 if that file has no id.
+uint64_t ReadMachineId(const std::filesystem::path& root_directory = "/");
+
 // Raises the soft limit on open files to the hard limit.
 void RaiseOpenFileLimit();
 

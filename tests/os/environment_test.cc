@@ -38,6 +38,22 @@ TEST_F(MemoryLimitTest, ReadsTheMountOfAVersion1Container) {
   EXPECT_EQ(GetMemoryLimit(root_.path()), kMiB);
 }
 
+TEST(MachineIdTest, IsZeroUnlessTheFileHasAnId) {
+  const TemporaryDirectory root;
+  EXPECT_EQ(ReadMachineId(root.path()), 0);
+  ASSERT_TRUE(CreateDirectory(root.path() / "etc").ok());
+  const auto read_id = [&](const std::string& contents) {
+    EXPECT_TRUE(ReplaceFile(root.path() / "etc/machine-id", contents).ok());
+    return ReadMachineId(root.path());
+  };
+  EXPECT_EQ(read_id(""), 0);
+  EXPECT_EQ(read_id("uninitialized\n"), 0);
+  const uint64_t id = read_id(std::string(32, 'a') + "\n");
+  EXPECT_NE(id, 0);
+  EXPECT_EQ(read_id(std::string(32, 'a')), id);
+  EXPECT_NE(read_id(std::string(32, 'b')), id);
+}
+
 TEST(DirectoryTest, CreatesParentsButReplacesNoFile) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(CreateDirectory(directory.path() / "b/c/").ok());

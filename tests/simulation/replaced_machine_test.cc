@@ -3,8 +3,6 @@
 #include <chrono>
 #include <cstdint>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -16,6 +14,7 @@ class ReplacedMachineTest : public ClusterFixture {
  protected:
   static constexpr uint32_t kReplacedId = 1;
   static constexpr uint32_t kNewHost = 7;
+  static constexpr uint64_t kNewMachineId = 2;
 
   void SetUp() override {
     StartCluster();
@@ -24,10 +23,11 @@ class ReplacedMachineTest : public ClusterFixture {
   }
 
   // Returns the replacement, once the directory of `process` is outdated.
-  Process& ReplaceProcess(Process& process, uint32_t host) {
+  Process& ReplaceProcess(Process& process, uint32_t host, uint64_t machine_id = 0) {
     cluster_->KillProcess(process);
     Process& replacement = cluster_->AddProcess(process.role, process.id);
     replacement.host = host;
+    replacement.machine_id = machine_id;
     replacement.address = "replacement:1";
     cluster_->StartProcess(replacement);
     WaitForStatus([&](const Json& status) { return IsUp(status, replacement); });
@@ -85,13 +85,14 @@ TEST_F(ReplacedMachineTest, OldNodeWithADamagedTreeIsNotAdmitted) {
   ExpectToReturnAfterDowntime(replacement, old_node);
 }
 
-// Known issue; see journal/bugs/replaced-machine-evicts-replacement.md.
 TEST_F(ReplacedMachineTest, OldNodeIsNotAdmittedWhileAReplacementWithTheSameHostNameIsDown) {
   Process& old_node = GetNode(kReplacedId);
-  cluster_->KillProcess(ReplaceProcess(old_node, old_node.host));
+  Process& replacement = ReplaceProcess(old_node, old_node.host, kNewMachineId);
+  cluster_->KillProcess(replacement);
   cluster_->StartProcess(old_node);
   RunFor(seconds(20));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsUp(GetStatus(), old_node)), "IsUp");
+  EXPECT_FALSE(IsUp(GetStatus(), old_node));
+  ExpectToReturnAfterDowntime(replacement, old_node);
 }
 
 TEST_F(ReplacedMachineTest, EmptyDirectoryIsAdmittedOnlyOnceTheNodeIsDown) {
@@ -108,6 +109,13 @@ TEST_F(ReplacedMachineTest, EmptyDirectoryIsAdmittedOnlyOnceTheNodeIsDown) {
 TEST_F(ReplacedMachineTest, OldGatewayDoesNotEvictItsReplacement) {
   Process& old_gateway = cluster_->GetProcess(Role::kGateway, kReplacedId);
   const Process& replacement = ReplaceProcess(old_gateway, kNewHost);
+  cluster_->StartProcess(old_gateway);
+  ExpectToStayUp(replacement);
+}
+
+TEST_F(ReplacedMachineTest, OldGatewayDoesNotEvictAReplacementWithTheSameHostName) {
+  Process& old_gateway = cluster_->GetProcess(Role::kGateway, kReplacedId);
+  const Process& replacement = ReplaceProcess(old_gateway, old_gateway.host, kNewMachineId);
   cluster_->StartProcess(old_gateway);
   ExpectToStayUp(replacement);
 }

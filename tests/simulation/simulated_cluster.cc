@@ -95,6 +95,7 @@ void SimulatedCluster::StartProcess(Process& process) {
   }
   ProcessOptions options{.id = process.id,
                          .host = "host" + std::to_string(process.host),
+                         .machine_id = process.machine_id,
                          .coordinator_addresses = coordinator_addresses_};
   switch (process.role) {
     case Role::kCoordinator: {

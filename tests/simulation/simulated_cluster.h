@@ -54,6 +54,8 @@ class SimulatedCluster {
     Role role = Role::kNode;
     uint32_t id = 0;
     uint32_t host = 0;
+    // See ProcessInfo.
+    uint64_t machine_id = 1;
     std::string address;
     SimulatedFileSystem disk;
     // Counts starts, so that a caller can tell a restarted process from the one that it called.
