@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <tuple>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -15,9 +16,6 @@ using Role = SimulatedCluster::Role;
 
 constexpr uint32_t kMaxNodeCount = 12;
 constexpr uint64_t kAmpleDiskBytes = 1024 * kGiB;
-
-// The last of three hosts serves after a takeover only once the operator has run a recovery.
-bool CanDrainAndDestroyHosts(const ClusterShape& shape) { return shape.host_count > 3; }
 
 }  // namespace
 
@@ -393,12 +391,16 @@ Task<> FaultInjector::DestroyHost() {
   if (shape.host_count <= shape.coordinator.replication_factor) co_return;
   const std::optional<uint32_t> host = co_await AcquireExpendableHost();
   if (!host || destroyed_host_) co_return;
-  if (fault_counts_.contains("drain") && !CanDrainAndDestroyHosts(shape)) co_return;
   destroyed_host_ = host;
   for (Process* process : GetHostProcesses(*host, true)) {
     cluster_.KillProcess(*process);
     process->disk.Wipe();
   }
+}
+
+void FaultInjector::ReplaceDestroyedHost() {
+  ++fault_counts_["replaced host"];
+  Restart(GetHostProcesses(std::exchange(destroyed_host_, std::nullopt).value(), true));
 }
 
 Task<bool> FaultInjector::WaitUntilDrained(uint32_t node_id) {
@@ -416,7 +418,6 @@ Task<bool> FaultInjector::WaitUntilDrained(uint32_t node_id) {
 
 // Erasing a drained node is no fault, so it needs no expendable host.
 Task<> FaultInjector::DrainNode() {
-  if (destroyed_host_ && !CanDrainAndDestroyHosts(cluster_.shape())) co_return;
   Process& node = cluster_.PickProcess(Role::kNode);
   if (!draining_node_ids_.insert(node.id).second) co_return;
   spdlog::info("target: {}", node.address);

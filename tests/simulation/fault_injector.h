@@ -26,6 +26,9 @@ class FaultInjector {
   // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away.
   Task<> Run(Duration duration);
 
+  // Starts the processes of the destroyed host again, on their empty disks.
+  void ReplaceDestroyedHost();
+
   bool has_silent_damage() const { return has_silent_damage_; }
   std::optional<uint32_t> destroyed_host() const { return destroyed_host_; }
   // By name.

@@ -497,6 +497,23 @@ TEST_F(RestoredLogTest, EmptyDirectoryIsAdmittedBesideALostHostWithThreeCopies) 
   ExpectService();
 }
 
+TEST_F(RestoredLogTest, TakeoverDuringTheReentryOfANodeServesBesideALostHostWithThreeCopies) {
+  StartClusterWithBatch(3, /*replication_factor=*/3);
+  KillNodes(1);
+  KillNodes(2);
+  GetNode(2).disk.Wipe();
+  RunFor(seconds(5));
+  // Node 0 cannot sync the reentry of node 2.
+  GetNode(0).disk.SetHung(true);
+  cluster_->StartProcess(GetNode(2));
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
+  CutAllPower();
+  GetNode(0).disk.SetHung(false);
+  RestartWithoutNodes({1});
+  ASSERT_EQ(OpenSession(), Status::OK());
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+}
+
 TEST_F(RestoredLogTest, ErasedDrainedNodeDoesNotCountAsMissing) {
   DrainNode(0);
   CutAllPower();

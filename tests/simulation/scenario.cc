@@ -118,6 +118,7 @@ class Scenario {
     if (side_table_count_ > 0) Start(UseSideTables());
     if (changes_tables_) Start(AdministerTable());
     Start(CountLayoutChanges());
+    if (has_drains_) cluster_.Spawn(ReplaceOneOfTwoHosts());
     cluster_.RunTask(injector_.Run(kFaultDuration));
     is_stopping_ = true;
     if (WaitForTasks("the clients did not finish")) {
@@ -347,6 +348,29 @@ class Scenario {
         tree_event_counts_[name] += count - std::min(count, previous_count);
       }
     }
+  }
+
+  // Drains can reduce the holder set to two hosts. If one of those is destroyed, a takeover serves
+  // only after the operator has started its nodes on empty directories; see docs/operations.md.
+  Task<> ReplaceOneOfTwoHosts() {
+    constexpr Duration kOperatorDelay = seconds(30);
+    for (Duration outage{}; outage < kOperatorDelay;) {
+      co_await Sleep(cluster_.runtime(), seconds(1));
+      outage = IsFenceBlockedByOneOfTwoHosts() ? outage + seconds(1) : Duration::zero();
+    }
+    injector_.ReplaceDestroyedHost();
+  }
+
+  bool IsFenceBlockedByOneOfTwoHosts() {
+    if (!control_state_.cluster.awaits_fence() || !injector_.destroyed_host()) return false;
+    std::set<uint32_t> hosts;
+    for (const auto& [node, record] : control_state_.nodes) {
+      if (record.holder_state() == wire::HOLDER_STATE_MEMBER ||
+          record.holder_state() == wire::HOLDER_STATE_REENTERING) {
+        hosts.insert(cluster_.GetProcess(SimulatedCluster::Role::kNode, node).host);
+      }
+    }
+    return hosts.size() == 2 && hosts.contains(*injector_.destroyed_host());
   }
 
   // Waits for full replication and a truncated log, then has every replica answer for its keys.
