@@ -1,6 +1,5 @@
 // One client or table does not stop or bloat the others.
 
-#include <gtest/gtest-spi.h>
 #include <algorithm>
 #include <chrono>
 #include <string>
@@ -209,9 +208,8 @@ TEST_F(IsolationTest, ReleasedPinsFreeTheirVersionsAndFail) {
     return *CallGateway<uint64_t>(
         [=](Gateway& gateway) { return gateway.ReleasePins(table, session, std::nullopt); });
   };
-  const uint64_t pinned_bytes = OverwriteTable();
-  // An expected failure; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pinned_bytes, 4 * kTableBytes), "pinned_bytes");
+  EXPECT_LT(OverwriteTable(), 4 * kTableBytes);
+  { const Json status = GetStatus(); for (uint32_t id = 0; id < 4; ++id) { for (const char* name : {"tree_disk_bytes", "leaf_bytes", "retained_bytes", "frozen_snapshot_count"}) printf("%s %lu ", name, GetNodeCounter(status, id, name)); puts(""); } } // DBG
   EXPECT_GT(GetMaxCounter("retained_bytes"), 0);
   const Json pins = list_pins();
   ASSERT_EQ(pins.size(), 2);

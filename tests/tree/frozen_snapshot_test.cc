@@ -154,6 +154,18 @@ TEST_F(FrozenSnapshotTest, OldPinCostsOneCopyAndNoReadsOfTheSweep) {
   ExpectReadersMatchModel();
 }
 
+TEST_F(FrozenSnapshotTest, PinCostsOneCopyAfterABackfill) {
+  RunCycles(2);
+  BackfillRange({});
+  RunCycles(2);
+  EXPECT_LT(GetStatistics().retained_bytes, compacted_bytes * 5 / 4);
+  ExpectReadersMatchModel();
+  const uint64_t retained_bytes = GetStatistics().retained_bytes;
+  LosePower();
+  EXPECT_EQ(GetStatistics().retained_bytes, retained_bytes);
+  ExpectReadersMatchModel();
+}
+
 TEST_F(FrozenSnapshotTest, FewUpdatesFreezeNothing) {
   WriteUpdates(kKeyCount / 20);
   ReleaseUnpinnedStamps();

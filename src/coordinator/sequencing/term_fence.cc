@@ -150,9 +150,10 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
            (missing_nodes.size() == 1 ? node != missing_nodes.front()
                                       : !missing_hosts.contains(record.process().host()));
   };
-  return missing_hosts.empty() || (missing_hosts.size() < GetEvidenceHostCount(state) &&
-                                   std::ranges::any_of(state.nodes, is_witness) &&
-                                   HasHostMajority(state, missing_nodes, rejected_nodes, missing_hosts));
+  return missing_hosts.empty() ||
+         (missing_hosts.size() < GetEvidenceHostCount(state) &&
+          std::ranges::any_of(state.nodes, is_witness) &&
+          HasHostMajority(state, missing_nodes, rejected_nodes, missing_hosts));
 }
 
 std::vector<wire::SetHolderState> PlanHolderChanges(

@@ -133,7 +133,7 @@ Dispatcher::Inputs Dispatcher::GetInputs() const {
           sweeper_.meter().finished_count(),
           sweeper_.meter().running_count(),
           merger_.merge_count(),
-          merger_.pass_count(),
+          CountMergePasses(),
           queries_.CanAddQueries()};
 }
 
@@ -212,7 +212,7 @@ void Dispatcher::UpdateState() {
   state_.is_query_memory_full = !queries_.CanAddQueries();
   state_.query_rate = queries_.EstimateArrivalRate();
   state_.sweep_pass_count = meter.running_count();
-  state_.merge_pass_count = merger_.pass_count();
+  state_.merge_pass_count = CountMergePasses();
   state_.merge_count = merger_.merge_count();
   UpdateNodes();
 }
@@ -252,10 +252,16 @@ bool Dispatcher::StartJob() {
       sweeper_.StartPass()) {
     return true;
   }
-  if (!next_merge_) return false;
+  if (!next_merge_) return StartSnapshotCompaction();
   RecordMergedStamps(*next_merge_);
   merger_.StartMerge(*std::exchange(next_merge_, std::nullopt));
   return true;
+}
+
+bool Dispatcher::StartSnapshotCompaction() {
+  return !context_.is_sweep_late && !context_.has_open_repairs &&
+         std::exchange(compaction_tick_count_, tick_count_) != tick_count_ &&
+         compactor_.StartPass();
 }
 
 void Dispatcher::RecordMergedStamps(const MergePlan& plan) {

@@ -10,6 +10,7 @@
 #include "base/task.h"
 #include "base/token_bucket.h"
 #include "tree/passes/merger.h"
+#include "tree/passes/snapshot_compactor.h"
 #include "tree/passes/sweeper.h"
 #include "tree/queries/query_buffer.h"
 #include "tree/scheduling/scheduler.h"
@@ -52,6 +53,10 @@ class Dispatcher {
   Task<> RunJobs();
   // Returns whether it has started a job.
   bool StartJob();
+  bool StartSnapshotCompaction();
+  size_t CountMergePasses() const {
+    return merger_.pass_count() + (compactor_.is_running() ? 1 : 0);
+  }
   std::optional<MergePlan> PlanMerge() const;
   void RecordMergedStamps(const MergePlan& plan);
   void WatchCredit();
@@ -62,6 +67,8 @@ class Dispatcher {
   Merger& merger_;
   const QueryBuffer& queries_;
   Sweeper& sweeper_;
+  SnapshotCompactor compactor_{context_, store_};
+  uint64_t compaction_tick_count_ = 0;
   TreeState state_;
   // In the order of `state_.nodes`, and valid while the store has `change_count_`.
   std::vector<const TreeNode*> nodes_;

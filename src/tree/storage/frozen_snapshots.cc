@@ -49,19 +49,32 @@ FrozenSnapshot BuildFrozenSnapshot(const KeyRange& range, StampInterval stamps, 
 ExtentList FrozenSnapshots::ApplyEdit(const RunEdit& edit, const RunMap& runs,
                                       const Generations& generations) {
   if (!edit.frozen_stamps.IsEmpty()) {
-    const auto get_end = [](const FrozenSnapshot& snapshot) { return snapshot.stamps.end; };
-    snapshots_.insert(std::ranges::upper_bound(snapshots_, edit.frozen_stamps.end, {}, get_end),
-                      BuildFrozenSnapshot(edit.range, edit.frozen_stamps, runs, generations));
+    Insert(BuildFrozenSnapshot(edit.range, edit.frozen_stamps, runs, generations));
   }
+  if (edit.compacted_stamps.IsEmpty()) return Remove(edit.range, edit.released_stamps);
+  ExtentList removed = Remove(edit.range, edit.compacted_stamps);
+  FrozenSnapshot snapshot{edit.range, edit.compacted_stamps};
+  AddRun(Run(edit.compacted_extents), snapshot);
+  Insert(std::move(snapshot));
+  return removed;
+}
+
+void FrozenSnapshots::Insert(FrozenSnapshot snapshot) {
+  const auto get_end = [](const FrozenSnapshot& other) { return other.stamps.end; };
+  const auto position = std::ranges::upper_bound(snapshots_, snapshot.stamps.end, {}, get_end);
+  snapshots_.insert(position, std::move(snapshot));
+}
+
+ExtentList FrozenSnapshots::Remove(const KeyRange& removed_range, StampInterval stamps) {
   ExtentList removed;
-  if (edit.released_stamps.IsEmpty()) return removed;
+  if (stamps.IsEmpty()) return removed;
   for (FrozenSnapshot& snapshot : std::exchange(snapshots_, {})) {
-    if (!snapshot.range.Overlaps(edit.range) || !edit.released_stamps.Contains(snapshot.stamps)) {
+    if (!snapshot.range.Overlaps(removed_range) || !stamps.Contains(snapshot.stamps)) {
       snapshots_.push_back(std::move(snapshot));
       continue;
     }
     for (const Run& run : snapshot.runs | std::views::values) removed.append_range(run.extents());
-    for (const KeyRange& range : RangeSet(snapshot.range).Subtract(RangeSet(edit.range))) {
+    for (const KeyRange& range : RangeSet(snapshot.range).Subtract(RangeSet(removed_range))) {
       FrozenSnapshot& part = snapshots_.emplace_back(range, snapshot.stamps);
       for (const Run& run : snapshot.runs | std::views::values) AddRun(run, part);
     }

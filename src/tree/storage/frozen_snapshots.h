@@ -36,8 +36,8 @@ struct ServedRange {
 // The frozen snapshots of all key ranges. Those of one key have disjoint stamps.
 class FrozenSnapshots {
  public:
-  // Applies `edit.frozen_stamps` and `edit.released_stamps`. Returns the extents that were removed
-  // or replaced.
+  // Applies `edit.frozen_stamps`, `edit.released_stamps` and `edit.compacted_stamps`. Returns the
+  // extents that were removed or replaced.
   ExtentList ApplyEdit(const RunEdit& edit, const RunMap& runs, const Generations& generations);
 
   // Returns the snapshots that overlap `range` and end above `stamp`, by ascending end.
@@ -54,6 +54,10 @@ class FrozenSnapshots {
   ExtentPtr FindExtent(size_t index) const;
 
  private:
+  void Insert(FrozenSnapshot snapshot);
+  // Removes the keys from the snapshots whose readers are all within `stamps`.
+  ExtentList Remove(const KeyRange& removed_range, StampInterval stamps);
+
   // By ascending `stamps.end`.
   std::vector<FrozenSnapshot> snapshots_;
 };

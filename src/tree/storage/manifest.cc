@@ -169,6 +169,14 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
     ARROW_ASSIGN_OR_RAISE(edit.added_extents.emplace_back(),
                           LoadExtent(extent, contents.data_file));
   }
+  edit.compacted_stamps = {input.compacted_stamps().first(), input.compacted_stamps().end()};
+  for (const stored::Extent& extent : input.compacted_extents()) {
+    ARROW_ASSIGN_OR_RAISE(edit.compacted_extents.emplace_back(),
+                          LoadExtent(extent, contents.data_file));
+  }
+  if (!Run().CanInsert(edit.compacted_extents)) {
+    return MakeCorruption(kManifestName, " has overlapping extents in a frozen snapshot");
+  }
   const ExtentList added_extents = std::exchange(edit.added_extents, {});
   contents.set_aside_runs.ApplyEdit(edit, contents.runs);
   contents.frozen_snapshots.ApplyEdit(edit, contents.runs, contents.generations);
@@ -260,6 +268,12 @@ class CommitWriter {
     }
     if (!edit.released_stamps.IsEmpty()) {
       StoreStamps(edit.released_stamps, *output.mutable_released_stamps());
+    }
+    if (!edit.compacted_stamps.IsEmpty()) {
+      StoreStamps(edit.compacted_stamps, *output.mutable_compacted_stamps());
+    }
+    for (const ExtentPtr& extent : edit.compacted_extents) {
+      StoreExtent(*extent, *output.add_compacted_extents());
     }
     for (const RangeTombstone& tombstone : edit.added_tombstones) {
       tombstone.AppendTo(*output.mutable_added_tombstones());

@@ -88,6 +88,9 @@ struct RunEdit {
   StampInterval released_stamps;
   // Added to the target run, as the extents are.
   TombstoneList added_tombstones;
+  // Unless this is empty, the extents replace `range` of the frozen snapshot for these readers.
+  StampInterval compacted_stamps;
+  ExtentList compacted_extents;
 };
 
 // Erases runs that become empty. Returns the extents that were removed or replaced.
