@@ -191,20 +191,23 @@ def test_signal_drops_the_table(
     assert not list((tmp_path / "out").iterdir())
 
 
-def test_text_files_share_their_inferred_types(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("flags", "fraction"), [([], ""), (["--normalize"], ".00")])
+def test_text_files_share_their_inferred_types(
+    tmp_path: Path, flags: list[str], fraction: str
+) -> None:
     (tmp_path / "1.csv").write_text(
         "\ufeffAmount;Zip;Card\r\n10;12345;9992346398065154184\r\n;1;\r\n"
     )
     (tmp_path / "2.tsv.gz").write_bytes(gzip.compress(b"card\tzip\tamount\n1\t00501\t9.25\n"))
     (tmp_path / "3.jsonl").write_text('{"amount": -1, "zip": "a,b"}\n')
     paths = sorted(tmp_path.iterdir())
-    options = ["--key", "amount", "--format", "csv", "--normalize"]
+    options = ["--key", "amount", "--format", "csv", *flags]
     run_buftree("sort", *paths, "--output", tmp_path / "out", *options)
     assert (tmp_path / "out/part-0000000-000000.csv").read_text().splitlines() == [
         '"Amount","Zip","Card"',
-        '-1.00,"a,b",',
+        f'-1{fraction},"a,b",',
         '9.25,"00501",1',
-        '10.00,"12345",9992346398065154184',
+        f'10{fraction},"12345",9992346398065154184',
         ',"1",',
     ]
 
