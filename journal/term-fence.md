@@ -72,6 +72,22 @@ A drain now bypasses no quorum. The only override is `--allow-missing-hosts`.
 - A node that enters or leaves does not represent its host. A later log can drop it without another sync, and then has a smaller half.
   The spare host is therefore no longer marked as leaving.
 
+## A takeover while a node reenters
+
+`simulate --drains --seed 21` at a696006 never fenced its last term. With three copies, drains had left the hosts A, B and C in the set. C was destroyed.
+A returned with an old disk and began to reenter, but B's disk hung and could not sync that. Then the power failed. A no longer
+represented its host, so B was one of two. One entry earlier, as a member with an empty directory, A would have counted.
+
+| Option | Result |
+|---|---|
+| A node that reenters always counts | Unsafe with two copies. A later log drops A without a sync, and C then goes on alone while B is down |
+| Such a node leaves only after a sync | Needs another holder state. It prevents nothing that the log of one entry earlier does not allow |
+| It counts like a member with an empty directory: as a response, and as a missing host | Chosen. It serves only where that earlier log would. With two copies nothing changes. Seed 21 passes at a696006 with it |
+
+The fault injector had stopped combining drains with a destroyed host on three hosts. That leaves one of two hosts, which the next section shows to need
+the operator. It combines them again. If a fence has waited for 30 s with exactly two hosts, one of them destroyed, the simulated operator starts that host on empty disks, as the manual says.
+Every other outage fails the scenario.
+
 ## What no design can detect
 
 Take a log L whose set is {A, B}, and two executions.

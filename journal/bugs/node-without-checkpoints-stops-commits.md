@@ -25,4 +25,11 @@ isolated node's refill stopped commits after 35 batches. No further round was pl
 **Open.** With no spare host, or no disk with space, nothing can replace the node, and commits wait as before. Truncating the log anyway would leave its unflushed updates
 on one disk. From reading the code: a quota that the free space does not show is noticed only when the node's memory is full, which lookups alone do not cause.
 
+Only queries are committed in that state, so two designs that keep no log for them were considered. Neither was built.
+
+| Option | Why not |
+|---|---|
+| A checkpoint also stands for the later rounds that have no updates | It helps only if the node had flushed everything before its disk filled. Otherwise the round of its first unflushed update holds all later ones |
+| Remove finished rounds of queries from the middle of the log | Views, replay, former directories and the control backup all take the retained rounds to be consecutive |
+
 **Tests.** `ControlStateLimitTest`, in which `FullDiskDoesNotStopCommitsWithoutASpareHost` is the expected failure, and `StallStatusTest`.

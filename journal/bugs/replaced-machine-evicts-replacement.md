@@ -19,7 +19,8 @@
 **A regression of rule 1**, found by `simulate --drains --seed 6`. A drained node was erased and restarted, and its drain was cancelled while it waited. Its previous process still counted as up, and
 became a complete replica of a shard. Its empty directory was then refused while the other replica's host was down. A drained node has no copies to protect, so it is exempt.
 
-**Open.** Under the same host name, an old node that starts while its replacement is down is admitted and refilled, and the replacement is then refused: it looks like a directory that returns after
-a missing mount. Two such gateways still evict each other. A machine id in the registration would tell them apart; it was not tried.
+**The same host name.** An old node that started while its replacement was down was admitted and refilled, and the replacement was then refused: it looks like a directory that returns after
+a missing mount. Two such gateways evicted each other. A registration now has a hash of `/etc/machine-id`, and rules 2 and 4 compare that too. An id in the data directory would not do,
+because the directory under a missing mount has another one as well. Machines without an id, or clones with one id, are left with rule 3.
 
 **Tests.** `ReplacedMachineTest`.

@@ -3,24 +3,32 @@
 #include <cstdint>
 #include <set>
 #include <string>
+#include <vector>
 
 #include <gtest/gtest.h>
 
 namespace buftree {
 namespace {
 
-// Of three hosts with one node each, node 0 is a member that has synced the term, and node 1 is a
-// silent member.
-bool CanFenceThreeHosts(uint32_t replication_factor, wire::HolderState state_of_node_2,
-                        bool is_node_2_rejected) {
-  constexpr uint64_t kTermStartIndex = 10;
+constexpr uint64_t kTermStartIndex = 10;
+
+// Each node has a host of its own.
+ControlState MakeState(uint32_t replication_factor, const std::vector<wire::HolderState>& states) {
   ControlState state;
   state.cluster.set_replication_factor(replication_factor);
   state.cluster.add_term_starts()->set_index(kTermStartIndex);
-  for (const NodeId node : {0, 1, 2}) {
+  for (NodeId node = 0; node < states.size(); ++node) {
     state.nodes[node].mutable_process()->set_host("host" + std::to_string(node));
-    state.nodes[node].set_holder_state(node == 2 ? state_of_node_2 : wire::HOLDER_STATE_MEMBER);
+    state.nodes[node].set_holder_state(states[node]);
   }
+  return state;
+}
+
+// Node 0 is a member that has synced the term, and node 1 is a silent member.
+bool CanFenceThreeHosts(uint32_t replication_factor, wire::HolderState state_of_node_2,
+                        bool is_node_2_rejected) {
+  const ControlState state = MakeState(
+      replication_factor, {wire::HOLDER_STATE_MEMBER, wire::HOLDER_STATE_MEMBER, state_of_node_2});
   const auto get_fenced_index = [&](NodeId node) {
     return node == 0 || (node == 2 && !is_node_2_rejected) ? kTermStartIndex : 0;
   };
@@ -44,6 +52,13 @@ TEST(TermFenceTest, NodeThatEntersOrLeavesDoesNotCountForTheMajority) {
     EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_ENTERING, false));
     EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_LEAVING, false));
   }
+}
+
+TEST(TermFenceTest, SetWithoutMembersIsFencedOnceNoHostIsSilent) {
+  const ControlState state = MakeState(2, {wire::HOLDER_STATE_LEAVING, wire::HOLDER_STATE_LEAVING});
+  const auto get_fenced_index = [](NodeId node) { return node == 0 ? kTermStartIndex : 0; };
+  EXPECT_FALSE(CanCompleteFence(state, get_fenced_index, {}));
+  EXPECT_TRUE(CanCompleteFence(state, get_fenced_index, {1}));
 }
 
 }  // namespace

@@ -209,7 +209,6 @@ TEST_F(IsolationTest, ReleasedPinsFreeTheirVersionsAndFail) {
         [=](Gateway& gateway) { return gateway.ReleasePins(table, session, std::nullopt); });
   };
   EXPECT_LT(OverwriteTable(), 4 * kTableBytes);
-  { const Json status = GetStatus(); for (uint32_t id = 0; id < 4; ++id) { for (const char* name : {"tree_disk_bytes", "leaf_bytes", "retained_bytes", "frozen_snapshot_count"}) printf("%s %lu ", name, GetNodeCounter(status, id, name)); puts(""); } } // DBG
   EXPECT_GT(GetMaxCounter("retained_bytes"), 0);
   const Json pins = list_pins();
   ASSERT_EQ(pins.size(), 2);

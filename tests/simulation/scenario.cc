@@ -12,6 +12,7 @@
 #include <tuple>
 #include <utility>
 
+#include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/transitions.h"
 #include "simulation/copy_checker.h"
@@ -118,7 +119,7 @@ class Scenario {
     if (side_table_count_ > 0) Start(UseSideTables());
     if (changes_tables_) Start(AdministerTable());
     Start(CountLayoutChanges());
-    if (has_drains_) cluster_.Spawn(ReplaceOneOfTwoHosts());
+    if (has_drains_) cluster_.Spawn(ReplaceRequiredHost());
     cluster_.RunTask(injector_.Run(kFaultDuration));
     is_stopping_ = true;
     if (WaitForTasks("the clients did not finish")) {
@@ -350,27 +351,36 @@ class Scenario {
     }
   }
 
-  // Drains can reduce the holder set to two hosts. If one of those is destroyed, a takeover serves
-  // only after the operator has started its nodes on empty directories; see docs/operations.md.
-  Task<> ReplaceOneOfTwoHosts() {
+  // Does what docs/operations.md tells the operator to do if the holder set lacks too many hosts.
+  Task<> ReplaceRequiredHost() {
     constexpr Duration kOperatorDelay = seconds(30);
     for (Duration outage{}; outage < kOperatorDelay;) {
       co_await Sleep(cluster_.runtime(), seconds(1));
-      outage = IsFenceBlockedByOneOfTwoHosts() ? outage + seconds(1) : Duration::zero();
+      outage = IsDestroyedHostRequired() ? outage + seconds(1) : Duration::zero();
     }
     injector_.ReplaceDestroyedHost();
   }
 
-  bool IsFenceBlockedByOneOfTwoHosts() {
-    if (!control_state_.cluster.awaits_fence() || !injector_.destroyed_host()) return false;
-    std::set<uint32_t> hosts;
+  // Drains can leave it as one of two hosts, or as one of replication_factor missing ones.
+  bool IsDestroyedHostRequired() {
+    bool is_in_holder_set = false;
+    std::set<uint32_t> other_hosts;
+    std::set<uint32_t> missing_hosts;
     for (const auto& [node, record] : control_state_.nodes) {
-      if (record.holder_state() == wire::HOLDER_STATE_MEMBER ||
-          record.holder_state() == wire::HOLDER_STATE_REENTERING) {
-        hosts.insert(cluster_.GetProcess(SimulatedCluster::Role::kNode, node).host);
+      const uint32_t host = cluster_.GetProcess(SimulatedCluster::Role::kNode, node).host;
+      if (host == injector_.destroyed_host() && IsInHolderSet(record)) {
+        is_in_holder_set = true;
+        missing_hosts.insert(host);
+      } else if (record.holder_state() == wire::HOLDER_STATE_REENTERING) {
+        missing_hosts.insert(host);
+        other_hosts.insert(host);
+      } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
+        other_hosts.insert(host);
       }
     }
-    return hosts.size() == 2 && hosts.contains(*injector_.destroyed_host());
+    return is_in_holder_set &&
+           (missing_hosts.size() >= control_state_.cluster.replication_factor() ||
+            (control_state_.cluster.awaits_fence() && other_hosts.size() <= 1));
   }
 
   // Waits for full replication and a truncated log, then has every replica answer for its keys.

@@ -121,8 +121,8 @@ bool HasHostMajority(const ControlState& state, const std::vector<NodeId>& unfen
       has_response_by_host[record.process().host()] = true;
     }
   }
-  return 2 * std::ranges::count(std::views::values(has_response_by_host), true) >
-         std::ssize(has_response_by_host);
+  const auto silent_count = std::ranges::count(std::views::values(has_response_by_host), false);
+  return silent_count == 0 || 2 * silent_count < std::ssize(has_response_by_host);
 }
 
 }  // namespace

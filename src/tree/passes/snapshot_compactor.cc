@@ -8,9 +8,15 @@
 #include "tree/passes/merging_cursor.h"
 #include "tree/passes/version_writer.h"
 #include "tree/storage/extent_output.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 namespace {
+
+// Returns whether a version with `stamp` precedes one of `readers`.
+bool IsSeen(Stamp stamp, StampInterval readers) {
+  return VersionResolver::PrecedesReader(stamp, readers.end - 1);
+}
 
 // A pass must free a third of the bytes that it reads, and at least a page.
 bool ShouldCompact(const FrozenSnapshot& snapshot, const KeyRange& range) {
@@ -21,18 +27,18 @@ bool ShouldCompact(const FrozenSnapshot& snapshot, const KeyRange& range) {
       const ExtentSummary summary = extent->index().Summarize(range);
       bytes += summary.bytes;
       // Without later versions, the obsolete ones may have readers. That includes a pass's output.
-      if (summary.max_stamp < snapshot.stamps.end || summary.entry_count == 0) continue;
+      if (IsSeen(summary.max_stamp, snapshot.stamps) || summary.entry_count == 0) continue;
       unread_bytes += summary.bytes * summary.obsolete_count / summary.entry_count;
     }
   }
   return unread_bytes >= std::max<uint64_t>(bytes / 3, kIoAlignment);
 }
 
-// As VersionWriter::CopyVersions, for the versions below `end_stamp`.
-bool CopyVersionsBelow(Stamp end_stamp, MergingCursor& cursor, VersionWriter& writer) {
+// As VersionWriter::CopyVersions, for the versions that precede one of `readers`.
+bool CopySeenVersions(StampInterval readers, MergingCursor& cursor, VersionWriter& writer) {
   for (size_t count = 0; cursor.IsValid(); ++count) {
     if (writer.HasExtents() || count == kMaxStepEntryCount) return true;
-    if (!cursor.IsPlaceholder() && cursor.entry().stamp < end_stamp) writer.AddVersion(cursor);
+    if (!cursor.IsPlaceholder() && IsSeen(cursor.entry().stamp, readers)) writer.AddVersion(cursor);
     if (cursor.IsValid()) cursor.Next();
   }
   if (cursor.status().ok()) writer.Finish();
@@ -71,7 +77,7 @@ Task<> SnapshotCompactor::CompactRange(KeyRange range, StampInterval stamps) {
   bool is_written = true;
   for (bool has_more = true; has_more && is_written;) {
     has_more = co_await Offload(context_.runtime,
-                                [&] { return CopyVersionsBelow(stamps.end, cursor, writer); });
+                                [&] { return CopySeenVersions(stamps, cursor, writer); });
     output.StartWrites(writer.TakeExtents());
     is_written = co_await output.AwaitWrites();
   }
