@@ -46,6 +46,26 @@ model's published peak. Virtual time, seed 1, one run each. Space is a multiple 
 
 The control run misses the bound too. The 0.48 GB are one copy of the trees with their slices at the time of the pin, not a compacted one.
 
+## Snapshots of moved shards
+
+`IsolationTest.ReleasedPinsFreeTheirVersionsAndFail` overwrites a pinned table 40 times, and its largest tree was above the expected 4 times the table. Its nodes also counted about 50 snapshots for
+two pins. Both come from backfills. The table is pinned while it is small, and is then placed and levelled. The target of each move freezes the keys that it has received, and counts that.
+Its horizon is at the pin until then, so its extents have the pinned state, the next one, and every update during the move. The snapshot kept all of those until the pin ended.
+
+| Option | Result |
+|---|---|
+| Merges drop the versions in a gap | The gap ends where the backfill starts, so the updates during the move stay |
+| Copy each snapshot into extents of its own | The second protocol that is rejected above |
+| Rewrite a snapshot without the versions that its readers do not see | Chosen, where those are a third of its bytes. A snapshot of leaves that were merged before the pin is never rewritten |
+
+| Bytes, simulated, one run each | Before | With `SnapshotCompactor` |
+|---|---|---|
+| That test, largest tree, for a table of 360,000 | 2,002,944 | 741,376 |
+| Its retained bytes per node, beside 165,000 to 205,000 of leaves | 1,004,588 to 1,527,898 | 238,283 to 514,893 |
+
+The first version took the versions below the snapshot's end for seen. But its last reader is one stamp lower, and a backfill gives the next state exactly that stamp.
+A snapshot then stayed at 1.79 copies in `PinCostsOneCopyAfterABackfill`, which allows 1.25. The figures above are from before that correction.
+
 ## Wrong guesses
 
 - A first test froze 1.65 copies. It reported the gap only after twice the table had been overwritten, and an idle merge had by then

@@ -85,8 +85,12 @@ represented its host, so B was one of two. One entry earlier, as a member with a
 | It counts like a member with an empty directory: as a response, and as a missing host | Chosen. It serves only where that earlier log would. With two copies nothing changes. Seed 21 passes at a696006 with it |
 
 The fault injector had stopped combining drains with a destroyed host on three hosts. That leaves one of two hosts, which the next section shows to need
-the operator. It combines them again. If a fence has waited for 30 s with exactly two hosts, one of them destroyed, the simulated operator starts that host on empty disks, as the manual says.
-Every other outage fails the scenario.
+the operator. It combines them again. If the destroyed host has been one of two in a fence, or one of `replication_factor` missing ones, for 30 s, the simulated operator
+starts it on empty disks, as the manual says. Every other outage fails the scenario.
+
+Scenarios with only drains, kills, power losses, destroyed hosts and hung, old or empty disks found one more. With two copies and three hosts, one was destroyed, and a drained one
+hung until the log was truncated without it. The third was then drained onto nodes that could not enter, and a takeover followed. No node was a member, so even
+the empty disks gave no majority. A majority only has to outnumber the silent hosts, so none is needed if no host is silent.
 
 ## What no design can detect
 
