@@ -259,7 +259,8 @@ bool Dispatcher::StartJob() {
 }
 
 bool Dispatcher::StartSnapshotCompaction() {
-  return !context_.is_sweep_late && !context_.has_open_repairs &&
+  // Beside a merge, it could take the last pass from the sweep.
+  return state_.merge_pass_count == 0 && !context_.is_sweep_late && !context_.has_open_repairs &&
          std::exchange(compaction_tick_count_, tick_count_) != tick_count_ &&
          compactor_.StartPass();
 }
