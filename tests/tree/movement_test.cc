@@ -98,6 +98,26 @@ TEST(TreeMovementTest, RangesOverOneHotKeyNeedFewPasses) {
             20 * harness.tree().GetStatistics().disk_bytes);
 }
 
+TEST(TreeMovementTest, RangesWithoutMemoryReadAHotKeyOnce) {
+  TreeHarness harness(1, MakeOptions(1 * kMiB));
+  harness.WriteRecords(0, 1000, 100);
+  const std::string key = MakeKey(500) + "hot";
+  // The active ranges have memory for about 50.
+  for (int index = 0; index < 300; ++index) {
+    for (int count = 0; count < 100; ++count) harness.Write(key, harness.MakeValue(100));
+    harness.ReadRange({MakeKey(500) + "h" + std::to_string(index % 3), MakeKey(502)});
+    harness.Lookup(key);
+  }
+  harness.SendUpdates();
+  harness.simulator.RunFor(std::chrono::seconds(120));
+  const uint64_t read_bytes = harness.file_system.GetCounters().read_bytes;
+  harness.SendRound();
+  harness.AwaitResults();
+  EXPECT_EQ(harness.row_count, 3 * 300);
+  EXPECT_LT(harness.file_system.GetCounters().read_bytes - read_bytes,
+            1.2 * harness.tree().EstimateBytes({}));
+}
+
 TEST(TreeMovementTest, LateResultsLowerTheReportedLimitUntilTheyAreTaken) {
   constexpr uint64_t kRecordCount = 20000;
   TreeHarness harness(1, MakeOptions(256 * kKiB));

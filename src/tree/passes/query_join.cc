@@ -167,13 +167,12 @@ Result<ReadPlan> PlanReads(const QueryBatch& batch, const Run& data, const TreeL
 
 QueryJoin::QueryJoin(QueryBatch batch, size_t read_bytes, StampInterval stamps,
                      const TreeLimits& limits)
-    : dropped_ranges_(std::move(batch.dropped_ranges)),
-      stamps_(stamps),
+    : stamps_(stamps),
       min_stamp_(batch.min_stamp),
       max_output_bytes_(std::min(limits.result_bytes / 3, kMiB)),
       max_active_bytes_(limits.active_range_bytes),
-      queries_(std::move(batch.sources), batch.range, read_bytes, limits),
-      active_ranges_(batch.range.upper) {
+      queries_(std::move(batch), read_bytes, limits),
+      active_ranges_(queries_.range().upper) {
   LoadQuery();
 }
 
@@ -262,7 +261,7 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
 
 // Defers the parts of a range that remain after a drop.
 bool QueryJoin::IsUnaffectedByDrops(const StoredQuery& query) {
-  const RangeSet& dropped = dropped_ranges_[queries_.GetSourceIndex()];
+  const RangeSet& dropped = queries_.GetDroppedRanges();
   if (dropped.IsEmpty()) return true;
   if (!query.is_range) return !dropped.Contains(query.key);
   if (!dropped.Overlaps(query.key, query.upper)) return true;
@@ -277,9 +276,13 @@ bool QueryJoin::IsUnaffectedByDrops(const StoredQuery& query) {
 }
 
 // A range that sees the cursor's version passes its key without memory, as a lookup does. Any other
-// one restarts at that key, where the next pass meets it at its own version.
+// one restarts at that key, and meets its own version there: in this pass if the cursor takes it.
 bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
   const Entry version = versions.entry();
+  if (!VersionResolver::PrecedesReader(version.stamp, query.stamp)) {
+    query.key = version.key;
+    if (queries_.TryReinsert(query)) return true;
+  }
   std::string next_key(version.key);
   if (!overflow_key_) overflow_key_ = next_key;
   if (VersionResolver::PrecedesReader(version.stamp, query.stamp)) {
@@ -296,7 +299,7 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
 }
 
 bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
-  const std::string& end_key = queries_.context().range.upper;
+  const std::string& end_key = queries_.range().upper;
   for (auto range = active_ranges_.begin(); range != active_ranges_.end();
        range = active_ranges_.RemoveRange(range)) {
     if (IsOutputFull()) return false;

@@ -12,6 +12,7 @@
 
 #include "tree/passes/active_ranges.h"
 #include "tree/passes/merging_cursor.h"
+#include "tree/passes/query_cursor.h"
 #include "tree/queries/query_buffer.h"
 #include "tree/queries/query_suspension_policy.h"
 #include "tree/queries/stored_query.h"
@@ -115,13 +116,12 @@ class QueryJoin {
   void AppendRow(const Entry& version, Stamp stamp, uint64_t stream_id, uint64_t limit);
   void DeferQuery(const StoredQuery& query);
 
-  const std::vector<RangeSet> dropped_ranges_;
   const StampInterval stamps_;
   const Stamp min_stamp_;
   const size_t max_output_bytes_;
   const size_t max_active_bytes_;
   std::shared_ptr<const QuerySuspensionPolicy> filter_;
-  MergingCursor queries_;
+  QueryCursor queries_;
   bool has_query_ = false;
 
   ActiveRanges active_ranges_;
