@@ -1,5 +1,7 @@
 """The faults. Each function is called when the measurement begins."""
 
+import contextlib
+import json
 import os
 import signal
 import tempfile
@@ -9,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pyarrow as pa
+from pyarrow import flight
 
 from benchmarks.failures.cluster import Cluster, Document, format_disk_caps
 
@@ -18,6 +21,8 @@ _SLOW_CPU_PERIOD_SECONDS = 0.05
 _SLOW_CPU_RUNNING_FRACTION = 0.1
 # Twice the default `--repair-delay`.
 _OUTAGE_SECONDS = 60
+_PAUSED_READER_COUNT = 10
+_PAUSED_RESULT_ROW_COUNT = 200_000
 
 
 def _find_faulty_node(cluster: Cluster) -> Document:
@@ -79,6 +84,25 @@ def abandon_result(cluster: Cluster) -> None:
         cluster.flood_ended.wait()
 
 
+def abandon_export(cluster: Cluster) -> None:
+    with cluster.connect() as client, client.open_export(_find_flood_table(cluster)):
+        cluster.flood_ended.wait()
+
+
+def pause_readers(cluster: Cluster) -> None:
+    """Opens result streams of large ranges in the flood's table, and reads nothing."""
+    table = _find_flood_table(cluster)
+    address = cluster.find_processes(role="gateway")[0]["address"]
+    queries = pa.table({"op": ["range"], "limit": [_PAUSED_RESULT_ROW_COUNT]})
+    with cluster.connect() as client, contextlib.ExitStack() as stack:
+        for _ in range(_PAUSED_READER_COUNT):
+            sequence = client.submit(table, queries).sequence
+            ticket = json.dumps({"type": "results", "table": table, "sequences": [sequence]})
+            connection = stack.enter_context(flight.connect(f"grpc://{address}"))
+            stack.callback(connection.do_get(flight.Ticket(ticket)).cancel)
+        cluster.flood_ended.wait()
+
+
 def export_table(cluster: Cluster) -> None:
     with tempfile.TemporaryDirectory(dir=cluster.directory.parent) as parent:
         options = ["--cluster", cluster.directory, "--output", Path(parent) / "export"]
@@ -105,6 +129,8 @@ SCENARIOS = {
     "slow_disk": Scenario(throttle_disk),
     "slow_cpu": Scenario(throttle_cpu),
     "abandoned_result": Scenario(abandon_result, bound_count=15),
+    "abandoned_export": Scenario(abandon_export, bound_count=15),
+    "paused_readers": Scenario(pause_readers, bound_count=15),
     "export": Scenario(export_table),
     "overload": Scenario(flood_options=("--overload",), load_factor=1, bound_count=3),
     "hot_key": Scenario(flood_options=("--hot=key",)),
