@@ -16,15 +16,17 @@ namespace {
 constexpr size_t kMaxAlternativeCount = 3;
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 
+Task<Reply<wire::GetWriteSpeed>> MakeResponse(bool is_slow) {
+  Message<wire::GetWriteSpeed::Response> response;
+  response.body.set_is_slow(is_slow);
+  co_return response;
+}
+
 }  // namespace
 
 SlowWritePolicy::SlowWritePolicy(Rpc& rpc, const ControlState& state) : rpc_(rpc), state_(state) {
   rpc.Serve<wire::GetWriteSpeed>(
-      [this](Message<wire::GetWriteSpeed>) -> Task<Reply<wire::GetWriteSpeed>> {
-        Message<wire::GetWriteSpeed::Response> response;
-        response.body.set_is_slow(slow_byte_count_ != 0);
-        co_return response;
-      });
+      [this](const Message<wire::GetWriteSpeed>&) { return MakeResponse(slow_byte_count_ != 0); });
 }
 
 void SlowWritePolicy::RecordFastWrite(uint64_t byte_count) {
