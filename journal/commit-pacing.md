@@ -13,6 +13,7 @@ After a lost host, the survivors' queries were levelled only after the repair de
 | Let queries overtake throttled updates | Wrong results: a query needs every update below its stamp |
 | Pace all commits by the lowest reported rate | Every dip of any node would stop the cluster, and 1,000 nodes always have one |
 | One token bucket per node in the coordinator, with a tenth of the deadline | Kept. A node limits the cluster only by its mean rate |
+| A bucket whose size follows its node's rate | A first version. One low report emptied the bucket, and so stopped the cluster at once. It now holds at least the recent commits |
 | One set of buckets for all batches | A burst's overdraft would stop the other clients. Large batches have their own |
 | A backlog limit in rounds, raised fourfold during repetitions | Removed: on a slow cluster it held a minute of work. The limit is now what the nodes apply in a tenth of the deadline |
 

@@ -30,9 +30,10 @@ class TokenBucket {
            std::chrono::ceil<Duration>(std::min<Seconds>(Seconds(seconds), kMaxWaitTime));
   }
 
-  // `rate` is in tokens per second. The bucket holds the tokens of `burst_time`.
-  void SetRate(double rate, Duration burst_time, Time now) {
-    const double max_count = rate * Seconds(burst_time).count();
+  // `rate` is in tokens per second. The bucket holds the tokens of `burst_time`, and at least
+  // `min_capacity`.
+  void SetRate(double rate, Duration burst_time, Time now, double min_capacity = 0) {
+    const double max_count = std::max(rate * Seconds(burst_time).count(), min_capacity);
     count_ = IsLimited() ? GetCount(now) : max_count;
     max_count_ = max_count;
     rate_ = rate;

@@ -113,6 +113,24 @@ TEST_F(AdmissionTest, RatesThatDropInTurnAdmitTheirMean) {
   EXPECT_NEAR(admitted_count, 800, 50);
 }
 
+TEST_F(AdmissionTest, ShortDropsAmongAThousandNodesDelayNothing) {
+  limits_.result_deadline = seconds(90);
+  limits_.sustainable_rates = {{0, 8.0 * kMiB}};
+  Flood(60);
+  int admitted_count = 0;
+  // At any time, 50 nodes report a rate near 0, each for 5 s.
+  for (uint32_t phase = 0; phase < 20; ++phase) {
+    limits_.sustainable_rates.clear();
+    for (uint32_t node = 0; node < 1000; ++node) {
+      limits_.sustainable_rates.push_back({node, node % 20 == phase ? 1 : 10.0 * kMiB});
+    }
+    // Another node holds the offer at 80% of the ordinary rate.
+    limits_.sustainable_rates[0].bytes_per_second = 8.0 * kMiB;
+    admitted_count += Flood(5);
+  }
+  EXPECT_NEAR(admitted_count, 8 * 100, 2);
+}
+
 TEST_F(AdmissionTest, ALargeBatchOverdrawsOnlyTheCreditOfLargeBatches) {
   limits_.result_deadline = seconds(30);
   limits_.sustainable_rates = {{0, 2.0 * kMiB}};

@@ -165,6 +165,14 @@ TEST_F(LevellingTest, SurvivorsShareQueriesBeforeTheRepairDelayAndCopyNothing) {
   EXPECT_EQ(moves[0].from, 2);
 }
 
+TEST_F(LevellingTest, LostNodeDoesNotAffectNodesWithoutItsShards) {
+  StartCluster(16);
+  for (const NodeId node : std::views::keys(loads_)) SetBytes(node, 1, 1, 0.5);
+  SetBytes(9, 1, 1.15, 0.5);
+  state_.nodes.at(1).set_state(wire::NODE_STATE_DOWN);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+}
+
 TEST_F(LevellingTest, SlowSweepShedsQueriesAndNoData) {
   StartCluster();
   for (NodeLoad& load : std::views::values(loads_)) load.usage.set_swept_bytes_per_second(1000);

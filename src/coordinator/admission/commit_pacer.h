@@ -31,6 +31,9 @@ class CommitPacer {
   // The lowest count of any bucket at the last update, and the bytes committed since.
   double credit_bytes_ = kUnlimitedRate;
   uint64_t consumed_bytes_ = 0;
+  // The committed bytes, with weights that decay over the time for which credit lasts.
+  double recent_bytes_ = 0;
+  Time update_time_{};
 };
 
 }  // namespace buftree

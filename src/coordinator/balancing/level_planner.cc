@@ -35,23 +35,26 @@ double GetCapacity(Move::Kind kind, const NodeLoad& load) {
 LevelPlanner::LevelPlanner(const ControlState& state, const NodeLoads& loads,
                            const NodeLevels& levels, const TrafficMonitor& traffic,
                            const CoordinatorOptions& options)
-    : state_(state),
-      loads_(loads),
-      levels_(levels),
-      traffic_(traffic),
-      options_(options),
-      has_lost_query_node_(std::ranges::any_of(loads, [&](const auto& entry) {
-        const auto& [node, load] = entry;
-        return !load.shard_indexes.empty() && (state.IsDown(node) || load.has_slow_disk);
-      })) {}
+    : state_(state), loads_(loads), levels_(levels), traffic_(traffic), options_(options) {
+  for (const auto& [node, load] : loads) {
+    if (!state.IsDown(node) && !load.has_slow_disk) continue;
+    for (const size_t index : load.shard_indexes) {
+      substitutes_.insert_range(GetLastingNodes(state.directory->GetShard(index)));
+    }
+  }
+}
+
+bool LevelPlanner::IsSubstitute(Move::Kind kind, NodeId node) const {
+  return kind == Move::Kind::kQueries && substitutes_.contains(node);
+}
 
 ByteBounds LevelPlanner::GetLevel(Move::Kind kind, NodeId node) const {
   const NodeLevel& level = levels_.at(node);
   const ByteBounds& bytes = kind == Move::Kind::kReplica ? level.stored : level.queried;
   const double capacity = GetCapacity(kind, loads_.at(node));
   // The noise of merges takes minutes to average out, and the current cycle reads it too.
-  const bool ignores_noise = kind == Move::Kind::kQueries && has_lost_query_node_;
-  return {(ignores_noise ? bytes.upper : bytes.lower) / capacity, bytes.upper / capacity};
+  return {(IsSubstitute(kind, node) ? bytes.upper : bytes.lower) / capacity,
+          bytes.upper / capacity};
 }
 
 std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Kind kind) const {
@@ -60,9 +63,6 @@ std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Ki
   if (moves_data && state_.cluster.has_query_handover()) return std::nullopt;
   Thresholds fractions = {kFineImbalance,
                           moves_data ? kCoarseStoredImbalance : kCoarseQueriedImbalance};
-  if (!moves_data && has_lost_query_node_) {
-    fractions = {kQueriedImbalanceAfterLoss, kQueriedImbalanceAfterLoss};
-  }
   double total_bytes = 0;
   double total_capacity = 0;
   for (const auto& [node, load] : loads_) {
@@ -90,7 +90,8 @@ std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Ki
     return std::max(static_cast<double>(options_.min_move_bytes),
                     fraction * total_bytes / total_capacity);
   };
-  return Thresholds{get_bytes(fractions.fine), get_bytes(fractions.coarse)};
+  return Thresholds{get_bytes(fractions.fine), get_bytes(fractions.coarse),
+                    get_bytes(kQueriedImbalanceAfterLoss)};
 }
 
 bool LevelPlanner::AllowsFineMove(NodeId source, NodeId target) const {
@@ -101,9 +102,9 @@ bool LevelPlanner::AllowsFineMove(NodeId source, NodeId target) const {
 std::optional<Move> LevelPlanner::PlanMove(Move::Kind kind, NodeId source, NodeId target,
                                            Thresholds thresholds) const {
   const double difference = GetLevel(kind, source).lower - GetLevel(kind, target).upper;
-  if (difference <= (AllowsFineMove(source, target) ? thresholds.fine : thresholds.coarse)) {
-    return std::nullopt;
-  }
+  double threshold = AllowsFineMove(source, target) ? thresholds.fine : thresholds.coarse;
+  if (IsSubstitute(kind, source)) threshold = thresholds.substitute;
+  if (difference <= threshold) return std::nullopt;
   const NodeLoad& load = loads_.at(source);
   Move move{kind, source, target, source};
   move.candidates = FindCandidates(state_, load, move, IsStable);

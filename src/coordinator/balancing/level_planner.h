@@ -36,8 +36,11 @@ class LevelPlanner {
   struct Thresholds {
     double fine = 0;
     double coarse = 0;
+    double substitute = 0;
   };
 
+  // Returns whether queries are being levelled, and `node` is in `substitutes_`.
+  bool IsSubstitute(Move::Kind kind, NodeId node) const;
   // Returns the node's bytes over its capacity.
   ByteBounds GetLevel(Move::Kind kind, NodeId node) const;
   // Returns nothing while bytes are not comparable.
@@ -55,8 +58,8 @@ class LevelPlanner {
   const NodeLevels& levels_;
   const TrafficMonitor& traffic_;
   const CoordinatorOptions& options_;
-  // Whether the other replicas answer the queries of a node that is down or has a slow disk.
-  const bool has_lost_query_node_;
+  // The nodes that have a shard in common with a node that is down or has a slow disk.
+  std::set<NodeId> substitutes_;
 };
 
 }  // namespace buftree
