@@ -82,7 +82,9 @@ Task<SegmentWriter::Holders> SegmentWriter::WriteFragments(wire::StoreSegment re
   do {
     co_await write->changed.Wait(kRetryDelay);
     Holders holders = GetFragmentHolders(*write);
-    if (holders.size() == nodes.size()) co_return holders;
+    if (holders.size() != nodes.size()) continue;
+    slow_write_policy_.RecordFastWrite(write->contents->size());
+    co_return holders;
   } while (StartFragments(write));
   co_return Holders();
 }
