@@ -45,9 +45,14 @@ FloodModel::FloodModel(const ModelOptions& options)
   packed_bytes_ = kBatchOperationCount * std::lerp(kPackedKeyBytes, kPackedPutBytes, puts);
 
   std::vector<Task<>> loads;
+  std::vector<ModelDisk*> disks;
   for (uint32_t index = 0; index < options.node_count; ++index) {
     nodes_.push_back(std::make_unique<ModelNode>(runtime_, options, index, changed_));
     loads.push_back(nodes_.back()->LoadRecords());
+    disks.push_back(&nodes_.back()->disk());
+  }
+  if (options.extent_data_fragment_count != 0) {
+    for (ModelDisk* disk : disks) disk->StripeExtents(disks);
   }
   simulator_.RunTask(scope_, AwaitAll(runtime_, std::move(loads)), std::chrono::hours(24));
   for (const auto& node : nodes_) {
@@ -85,9 +90,9 @@ Task<> FloodModel::SubmitBatches() {
   }
 }
 
-// The first of a segment's two holders caches it, unless the cache is full of pending segments.
+// The first of a segment's holders caches it, unless the cache is full of pending segments.
 Task<> FloodModel::LogBatch(Batch& batch) {
-  co_await TransferSegments(&ModelDisk::writes, 2 * segment_bytes_);
+  co_await TransferSegments(&ModelDisk::writes, options_.GetLogRedundancy() * segment_bytes_);
   const auto cached_count =
       std::ranges::count_if(batches_ | std::views::drop(GetAppliedCount()), &Batch::is_cached);
   batch.is_cached = static_cast<double>(cached_count + 1) * segment_bytes_ <=
@@ -213,7 +218,9 @@ PhaseReport FloodModel::RunPhase(double rate, Duration duration) {
       record_count += node->workload().CountRecords();
     }
     const double factor = options_.byte_scale / record_count;
-    report.space_ratio += sum.disk_bytes * factor / options_.leaf_record_bytes / second_count;
+    const double copy_count = options_.GetTreesPerRange() * options_.GetExtentRedundancy();
+    report.space_ratio +=
+        sum.disk_bytes * factor * (copy_count / 2) / options_.leaf_record_bytes / second_count;
     report.leaf_bytes_per_record = sum.leaf_bytes * factor;
     report.buffered_bytes_per_record = sum.buffered_bytes * factor;
   }

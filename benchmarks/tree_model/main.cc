@@ -118,6 +118,12 @@ int RunCommand(int argument_count, char** arguments) {
                "Add a batch of 10 uniform lookups per second, as for eight nodes");
   app.add_flag("--query-both-copies", options.queries_both_copies,
                "With twice the --bound, models replicas that sweep in turn");
+  add_positive("--log-data-fragments", options.log_data_fragment_count, "1 logs two copies");
+  add_positive("--extent-data-fragments", options.extent_data_fragment_count,
+               "Models one tree per range, with a parity extent for this many");
+  app.add_option("--degraded-reads", options.degraded_read_share,
+                 "The share of its reads that need every node")
+      ->check(CLI::Range(0.0, 1.0));
   add_positive("--read-cpu", options.read_cpu_nanoseconds, "Nanoseconds per byte read");
   app.add_option("--profile", profile)->check(CLI::IsMember({"hdd", "ssd"}));
   app.add_option("--mix", mix)->check(CLI::IsMember({"steady", "growth"}));

@@ -15,6 +15,9 @@ constexpr double kRequestSeconds = 0.3e-3;
 constexpr double kTransferSecondsPerByte = 5e-9;
 constexpr Duration kSyncDuration = std::chrono::milliseconds(5);
 constexpr size_t kChunkBytes = kMiB;
+// A request to another node also crosses a network of 8 Gbit/s.
+constexpr double kRoundTripSeconds = 0.5e-3;
+constexpr double kNetworkSecondsPerByte = 1e-9;
 
 }  // namespace
 
@@ -53,7 +56,12 @@ class ModelDisk::ModelFile final : public File {
   Status Read(uint64_t offset, std::span<char> output, IoTag tag) override {
     if (offset + output.size() > size_) return MakeCorruption("read beyond the end of the file");
     // A read is padded by one page on average, and that page is not scaled.
-    Transfer(disk_.reads_, output.size(), kIoAlignment, tag.priority);
+    const size_t size = UnscaleSize(output.size(), kIoAlignment);
+    if (IsStriped(tag)) {
+      ReadStriped(offset, size, tag.priority);
+    } else {
+      Transfer({&disk_.reads_}, size, tag.priority);
+    }
     VisitChunks(offset, output.size(), [&](size_t position, std::span<char> part) {
       std::memcpy(&output[position], part.data(), part.size());
     });
@@ -61,7 +69,12 @@ class ModelDisk::ModelFile final : public File {
   }
 
   Status Write(uint64_t offset, std::span<const char> data, IoTag tag) override {
-    Transfer(disk_.writes_, data.size(), kIoAlignment / 2, tag.priority);
+    const size_t size = UnscaleSize(data.size(), kIoAlignment / 2);
+    if (IsStriped(tag)) {
+      WriteStriped(offset, size, tag);
+    } else {
+      Transfer({&disk_.writes_}, size, tag.priority);
+    }
     VisitChunks(offset, data.size(), [&](size_t position, std::span<char> part) {
       std::memcpy(part.data(), &data[position], part.size());
     });
@@ -69,9 +82,7 @@ class ModelDisk::ModelFile final : public File {
   }
 
   Status Sync() override {
-    FiberRuntime& runtime = disk_.runtime_;
-    runtime.SuspendFiber(
-        [&](Callback resume) { runtime.Schedule(kSyncDuration, std::move(resume)); });
+    SleepFiber(kSyncDuration);
     return Status::OK();
   }
 
@@ -84,14 +95,75 @@ class ModelDisk::ModelFile final : public File {
   Result<uint64_t> GetSize() override { return size_; }
 
  private:
-  void Transfer(DiskChannel& channel, size_t size, size_t padding_bytes, IoPriority priority) {
-    const size_t unscaled_size = ((size - padding_bytes) * byte_scale_) + padding_bytes;
-    const size_t request_count = 1 + ((unscaled_size - 1) / kMaxIoRequestBytes);
+  size_t UnscaleSize(size_t size, size_t padding_bytes) const {
+    return ((size - padding_bytes) * byte_scale_) + padding_bytes;
+  }
+
+  void SleepFiber(Duration duration) {
+    FiberRuntime& runtime = disk_.runtime_;
+    runtime.SuspendFiber([&](Callback resume) { runtime.Schedule(duration, std::move(resume)); });
+  }
+
+  // Transfers `size` bytes on each of `channels` at once.
+  void Transfer(const std::vector<DiskChannel*>& channels, size_t size, IoPriority priority) {
+    const size_t request_count = 1 + ((size - 1) / kMaxIoRequestBytes);
     for (size_t index = 0; index < request_count; ++index) {
+      size_t remaining_count = channels.size();
+      Callback resume_fiber;
       disk_.runtime_.SuspendFiber([&](Callback resume) {
-        channel.StartRequest(unscaled_size / request_count, priority, std::move(resume));
+        resume_fiber = std::move(resume);
+        for (DiskChannel* channel : channels) {
+          channel->StartRequest(size / request_count, priority, [&] {
+            if (--remaining_count == 0) std::exchange(resume_fiber, nullptr)();
+          });
+        }
       });
     }
+  }
+
+  bool IsStriped(IoTag tag) const {
+    return !disk_.stripe_disks_.empty() && tag.purpose != IoPurpose::kQuerySpill;
+  }
+
+  // Returns the same sequence for all offsets in one unscaled MiB, which stands for an extent.
+  SeededRandom GetPlacementRandom(uint64_t offset) const {
+    const uint64_t disk_index =
+        std::ranges::find(disk_.stripe_disks_, &disk_) - disk_.stripe_disks_.begin();
+    return SeededRandom((disk_index << 32) + (offset * byte_scale_ / kMiB));
+  }
+
+  void TransferRemotely(const std::vector<DiskChannel*>& channels, size_t size,
+                        IoPriority priority) {
+    Transfer(channels, size, priority);
+    const std::chrono::duration<double> delay(kRoundTripSeconds +
+                                              (channels.size() * size * kNetworkSecondsPerByte));
+    SleepFiber(std::chrono::ceil<Duration>(delay));
+  }
+
+  void ReadStriped(uint64_t offset, size_t size, IoPriority priority) {
+    const std::vector<ModelDisk*>& disks = disk_.stripe_disks_;
+    SeededRandom random = GetPlacementRandom(offset);
+    std::vector<DiskChannel*> channels = {&disks[random.GenerateBelow(disks.size())]->reads_};
+    if (random.GenerateBool(disk_.options_.degraded_read_share)) {
+      channels.assign_range(disks |
+                            std::views::transform([](auto* disk) { return &disk->reads_; }));
+    }
+    TransferRemotely(channels, size, priority);
+  }
+
+  // The manifest is mirrored. A parity extent is as large as the largest one of its stripe.
+  void WriteStriped(uint64_t offset, size_t size, IoTag tag) {
+    const std::vector<ModelDisk*>& disks = disk_.stripe_disks_;
+    const size_t disk_index = GetPlacementRandom(offset).GenerateBelow(disks.size());
+    const uint32_t data_count =
+        tag.purpose == IoPurpose::kMetadata ? 1 : disk_.options_.extent_data_fragment_count;
+    parity_bytes_ = std::max(parity_bytes_, size);
+    const bool ends_stripe = ++write_count_ % data_count == 0;
+    const size_t parity_bytes = ends_stripe ? std::exchange(parity_bytes_, 0) : 0;
+    TransferRemotely({&disks[disk_index]->writes_}, size, tag.priority);
+    if (!ends_stripe) return;
+    TransferRemotely({&disks[(disk_index + 1) % disks.size()]->writes_}, parity_bytes,
+                     tag.priority);
   }
 
   template <typename Visit>
@@ -110,18 +182,21 @@ class ModelDisk::ModelFile final : public File {
   const uint32_t byte_scale_;
   std::vector<std::vector<char>> chunks_;
   uint64_t size_ = 0;
+  // Of the writes to other nodes, and the largest size among those of the unfinished stripe.
+  uint64_t write_count_ = 0;
+  size_t parity_bytes_ = 0;
 };
 
-ModelDisk::ModelDisk(FiberRuntime& runtime, const IoLimits& limits, uint32_t byte_scale,
-                     double read_cpu_nanoseconds)
+ModelDisk::ModelDisk(FiberRuntime& runtime, const ModelOptions& options)
     : runtime_(runtime),
-      byte_scale_(byte_scale),
-      reads_(runtime, limits, read_cpu_nanoseconds / 1e9),
-      writes_(runtime, limits, 0) {}
+      options_(options),
+      reads_(runtime, options.disk, options.read_cpu_nanoseconds / 1e9),
+      writes_(runtime, options.disk, 0) {}
 
 Result<std::shared_ptr<File>> ModelDisk::CreateFile(const std::string& name) {
   // The manifest describes as many extents and granules as at full size.
-  return files_[name] = std::make_shared<ModelFile>(*this, name == "tree-data" ? byte_scale_ : 1);
+  return files_[name] =
+             std::make_shared<ModelFile>(*this, name == "tree-data" ? options_.byte_scale : 1);
 }
 
 Result<std::shared_ptr<File>> ModelDisk::OpenFile(const std::string& name) {

@@ -4,11 +4,13 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "io/file_system.h"
 #include "io/io_queue.h"
 #include "tree_model/fiber_runtime.h"
+#include "tree_model/model_options.h"
 
 namespace buftree::tree_model {
 
@@ -46,8 +48,11 @@ class DiskChannel {
 // stands for `byte_scale` bytes. Holes keep their contents, and nothing fails.
 class ModelDisk final : public FileSystem {
  public:
-  ModelDisk(FiberRuntime& runtime, const IoLimits& limits, uint32_t byte_scale,
-            double read_cpu_nanoseconds);
+  ModelDisk(FiberRuntime& runtime, const ModelOptions& options);
+
+  // Sends later requests for extents and the manifest to `disks`, and adds those for their parity.
+  // Spilled queries stay on this disk. REQUIRES: options.extent_data_fragment_count > 0.
+  void StripeExtents(std::vector<ModelDisk*> disks) { stripe_disks_ = std::move(disks); }
 
   DiskChannel& reads() { return reads_; }
   DiskChannel& writes() { return writes_; }
@@ -65,7 +70,8 @@ class ModelDisk final : public FileSystem {
   class ModelFile;
 
   FiberRuntime& runtime_;
-  const uint32_t byte_scale_;
+  const ModelOptions options_;
+  std::vector<ModelDisk*> stripe_disks_;
   DiskChannel reads_;
   DiskChannel writes_;
   std::map<std::string, std::shared_ptr<File>> files_;

@@ -34,7 +34,7 @@ ModelNode::ModelNode(FiberRuntime& runtime, const ModelOptions& options, uint32_
       merges_past_horizon_(!options.respects_horizon),
       has_abandoned_result_(options.has_abandoned_result),
       ignores_gaps_(options.ignores_gaps),
-      disk_(runtime, options.disk, options.byte_scale, options.read_cpu_nanoseconds),
+      disk_(runtime, options),
       workload_(options, index == 0 ? options.imbalance : 1, runtime.GenerateRandom()) {
   TreeOptions tree_options{.memory_bytes = options.tree_memory_bytes,
                            .disk_bytes_per_second = options.disk.bytes_per_second,

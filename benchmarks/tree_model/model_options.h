@@ -33,6 +33,13 @@ struct ModelOptions {
   // Spreads the queries over both copies. With twice the delay bound, the disk then does what it
   // would if the replicas swept in turn, which no cluster does; see journal/large-trees.md.
   bool queries_both_copies = false;
+  // Of each segment of the log, beside one parity fragment. 1 is two copies.
+  uint32_t log_data_fragment_count = 1;
+  // If it is not 0, a range has one tree instead of two. Its extents lie on all nodes, with one
+  // parity extent for this many. No cluster does that; see journal/one-tree.md.
+  uint32_t extent_data_fragment_count = 0;
+  // The share of such reads that need a lost host, and so read from every remaining node.
+  double degraded_read_share = 0;
   // What a real sweep computes per byte that it reads; see docs/performance.md.
   double read_cpu_nanoseconds = 8;
   // Each second, every node gets its part of a batch of 10 uniform lookups for eight nodes.
@@ -54,6 +61,12 @@ struct ModelOptions {
 
   // As in `buftree bench flood`.
   Duration GetResultDeadline() const { return delay_bound * 9 / 10; }
+  uint32_t GetTreesPerRange() const { return extent_data_fragment_count == 0 ? 2 : 1; }
+  // These return the bytes on disk per byte of a segment, and per byte of a tree.
+  double GetLogRedundancy() const { return 1 + (1.0 / log_data_fragment_count); }
+  double GetExtentRedundancy() const {
+    return extent_data_fragment_count == 0 ? 1 : 1 + (1.0 / extent_data_fragment_count);
+  }
   uint32_t GetOperationScale() const { return byte_scale * entry_scale; }
 };
 

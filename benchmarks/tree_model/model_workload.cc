@@ -71,7 +71,8 @@ ModelWorkload::ModelWorkload(const ModelOptions& options, double weight, uint64_
 }
 
 double ModelWorkload::CountRecords() const {
-  return 2.0 * static_cast<double>(end_index_ - delete_count_) * options_.GetOperationScale();
+  return static_cast<double>(end_index_ - delete_count_) * options_.GetTreesPerRange() *
+         options_.GetOperationScale();
 }
 
 uint32_t ModelWorkload::GetMerchant(uint64_t index) const {
@@ -100,7 +101,7 @@ uint64_t ModelWorkload::ChooseIndex(double recent_probability) {
 }
 
 uint32_t ModelWorkload::ChooseQueriedHalf() {
-  return options_.queries_both_copies ? random_.GenerateBelow(2) : 0;
+  return options_.queries_both_copies ? random_.GenerateBelow(options_.GetTreesPerRange()) : 0;
 }
 
 uint64_t ModelWorkload::ChooseDeletedIndex() {
@@ -114,7 +115,7 @@ void ModelWorkload::AppendUpdates(uint64_t index, EntryKind kind, Stamp stamp,
                                   std::string& packed) {
   const size_t size = kind == EntryKind::kInsert ? put_value_bytes_ : delete_value_bytes_;
   const uint32_t merchant = GetMerchant(index);
-  for (const uint32_t half : {0, 1}) {
+  for (uint32_t half = 0; half < options_.GetTreesPerRange(); ++half) {
     AppendEntry({MakeKey(half, merchant, index), GetPadding(~stamp, size), stamp, kind}, packed);
   }
 }
