@@ -9,7 +9,7 @@
 | A narrower code for a segment whose holder is slow | Not built: whole copies are the path that already handles full disks and partitions. Later segments do use a narrower code |
 | Repair by a new fragment | Not built: 3+1 on four hosts has no spare host. Whole copies write four times as much as a repair of copies there, by calculation |
 
-## Measurements
+## Far below the peak
 
 `buftree bench flood --records-per-node 1000000 --result-delay-bound 20s --rate 400000 --warmup-seconds 5 --seconds 30 --drain-seconds 0
 --coordinator-argument=--log-data-fragments=N`, with 3 and 1 alternately. 8 nodes on 4 hosts ran on 4 cores of a shared machine whose load reached 300,
@@ -24,11 +24,60 @@ on a memory file system. Log bytes are the timeline's counters per acknowledged 
 | `--lose-host` | copies | 73.3, 71.6, 72.2 | 0.94, 0.22, 0.20 | 24.3, 21.9, 23.4 | 31.5, 35.8, 34.7 |
 | `--lose-host` | parity | 55.6, 54.6, 54.6 | 0.63, 0.18, 0.16 | 25.0, 21.9, 23.2 | 32.5, 32.7, 31.5 |
 
+## The model
+
+`tree_model --log-data-fragments 3` at the standard size holds 200,000 operations/s per node with seeds 1 to 3, at 28.3 to 29.5 MB/s written: 142 to 148 B per acknowledged operation.
+It holds 206,000 and not 212,000, where reads are the limit. With copies it holds 182,000, at 168 B. [One tree](one-tree.md) has the table.
+No standard run of real processes has been made with parity.
+
+## Near the peak
+
+`e8b4583`, before commits were paced, on an otherwise idle virtual machine with 32 cores and a memory file system. `benchmarks.side_by_side` ran the rows of each table at once.
+Each row is one run, and none had a mismatch.
+
+| Quick run, on 10 cores | Rate that the search chose | Result delay p99 | Read, written per operation | Of that, the log |
+|---|---|---|---|---|
+| `6aaa532` | 140,800 | 22.2 s | 216, 197 B | 75.1 B |
+| Copies | 149,900 | 22.8 s | 199, 194 B | 75.2 B |
+| Parity | 59,800 | 19.6 s | 374, 177 B | 50.7 B |
+
+The last rate is no limit of the log, since the next table holds twice as much. One early signal of overload would explain it, because the search then rises by only 4% per second.
+That run's timeline was not kept, so the cause is not established.
+
+| The same size, paused for 2 s in every 10 s | Offered | Completed | Acknowledgement p99 | Longest round | Written per operation |
+|---|---|---|---|---|---|
+| Copies, `--pause random` | 130,000 | 130,000 | 0.59 s | 0.63 s | 199 B |
+| Parity, `--pause random` | 130,000 | 129,700 | 0.80 s | 0.80 s | 175 B |
+| Parity, `--pause node` | 150,000 | 132,300 | 22 s | 4 s | 165 B |
+
+During these three, the virtual machine waited for its host's cores for 8% of its time. The last has no counterpart with copies.
+
+| `benchmarks.failures --bounds 7`, 230,000 operations/s, on 3 cores | Completed: copies, parity | Longest acknowledgement, s | Longest result delay after it, s |
+|---|---|---|---|
+| `none` | 101%, 99% | 0.2, 0.1 | 41, 36 |
+| `host_lost` | 100%, 94% | 0.4, 21 | 72, 83 |
+| `large_host_lost` | 65%, 68% | 98, 93 | 103, 104 |
+| `slow_disk` | 97%, 75% | 0.4, 65 | 116, 110 |
+| `rolling_restart` | 66%, 54% | 91, 125 | 194, 224 |
+
+**A wrong guess** was that the repair of fragments causes the late acknowledgements of `host_lost`. A further run with its timeline showed that it wrote 27 MB and read 20 MB per node
+within 20 s, while acknowledgements stayed below 0.2 s. They became late 30 s afterwards, behind the one node that was the slowest throughout.
+
 ## Why it is off by default
 
-That rate is under a third of the peak, and the runs end as repairs begin. The peak rate, for which a model gives +16%, was not measured, nor were faults near it.
+Three of the four faults cost more with parity. Such runs vary by 15 points, so one run each does not prove that, but nothing shows the opposite.
 
 ## Tests
 
-`ParityTest` has the directed faults. 90 random seeds of the simulator, 40 of them with drains, passed with parity and `min_fragment_bytes` set to 128
-by hand. The committed scenarios do not draw parity yet.
+- `ParityTest` has the directed faults. `scripts/check-planted-bugs` acknowledges before the parity, which one of them detects.
+- Three of four scenarios of the simulator allow fragments, from 64 or 1,024 bytes. 120 seeds and 40 with drains passed.
+- The simulator's other directed tests, except those of scale, hot ranges and random rollbacks, ran once with fragments from 32 bytes. They cover old disks, full disks, recovery and
+  salvage. 275 of 276 passed; in the other, a known failure about the space of a pin did not occur.
+
+## Other bytes
+
+| Option | Verdict |
+|---|---|
+| Replicas that sweep in turn | Not built. A shard's queries must change replica at its pass, and the two passes must be half a period apart for every shard. A sweep in key order cannot give that to arbitrary pairs of nodes. [The model](one-tree.md#result) leaves about 4% |
+| The columns that each segment repeats | Not built. An update takes 48.6 B in the log and 42.7 B in a run, so a table-wide dictionary of merchants could save about 5 B per operation with parity |
+| Spilled queries | Not built. They take 7 B per operation, and 8 of a query's 17 B are random |

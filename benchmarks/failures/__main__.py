@@ -120,7 +120,8 @@ def run_scenario(arguments: argparse.Namespace, binary: Path, name: str, index: 
         load_table(arguments, Cluster(binary, directory), host_count)
         with Cluster(binary, directory) as cluster:
             cluster.run_cluster_command(
-                "start", f"--result-deadline={deadline_milliseconds}ms", *format_disk_caps(1)
+                *("start", f"--result-deadline={deadline_milliseconds}ms", *format_disk_caps(1)),
+                *arguments.cluster_argument,
             )
             try:
                 return run_flood(arguments, scenario, cluster, output_directory)
@@ -135,6 +136,9 @@ def main() -> None:
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     parser.add_argument("--binary", type=Path, action="append", required=True, help="repeatable")
     parser.add_argument("--runs", type=int, default=1, help="per binary and scenario")
+    parser.add_argument(
+        "--cluster-argument", action="append", default=[], help="of `cluster start`; repeatable"
+    )
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--peak-rate-per-node", type=float, default=32_700, help="without a fault")
     parser.add_argument("--scale", type=float, default=1, help="of the table's size and the bound")
