@@ -8,6 +8,7 @@ Prints one JSON line per size, with the seconds of each repetition. Alternatives
 import argparse
 import collections
 import contextlib
+import itertools
 import json
 import tempfile
 import time
@@ -24,6 +25,7 @@ import buftree
 _KEY = ["merchant_id", "ts", "txn_id"]
 _INDEX_KEY = ["card_id", "ts", "txn_id"]
 _CHANGED_ROW_DIVISOR = 100
+_FLUSH_SECONDS = 8
 
 
 class Measurements:
@@ -97,6 +99,26 @@ def measure_buftree(
     client.drop_table(table)
 
 
+def measure_stored_bytes(client: buftree.Client, payments: pa.Table, results: Measurements) -> None:
+    """Compares an added column with one of create_table. Needs a short --flush-interval."""
+    generator = np.random.default_rng(1)
+    scores = generator.random(len(payments), np.float32)
+    field = pa.field("score", pa.float32())
+    for null_percent, origin in itertools.product((0, 50), ("created", "added")):
+        table = f"payments_{uuid.uuid4().hex}"
+        if origin == "added":
+            client.create_table(table, payments.schema, _KEY)
+            client.add_column(table, field)
+        else:
+            client.create_table(table, payments.schema.append(field), _KEY)
+        column = pa.array(scores, mask=generator.integers(100, size=len(scores)) < null_percent)
+        client.submit(table, payments.append_column(field, column))
+        time.sleep(_FLUSH_SECONDS)
+        (status,) = (item for item in client.get_status()["tables"] if item["table"] == table)
+        results.values[f"{origin}_{null_percent}_percent_null_bytes"].append(status["stored_bytes"])
+        client.drop_table(table)
+
+
 def measure_duckdb(payments: pa.Table, directory: Path, results: Measurements) -> None:
     """One copy, in one process, without an order. The earlier version is a copy of the table."""
     with duckdb.connect(directory / "payments.duckdb") as database:
@@ -123,6 +145,7 @@ def main() -> None:
     parser.add_argument("--cluster", required=True)
     parser.add_argument("--rows", type=int, nargs="+", default=[10_000, 5_000_000])
     parser.add_argument("--repetitions", type=int, default=3)
+    parser.add_argument("--stored-bytes", action="store_true", help="also compare sizes on disk")
     arguments = parser.parse_args()
     with buftree.connect(arguments.cluster) as client:
         for row_count in arguments.rows:
@@ -131,6 +154,8 @@ def main() -> None:
                 with tempfile.TemporaryDirectory() as directory:
                     measure_buftree(client, payments, Path(directory), results)
                     measure_duckdb(payments, Path(directory), results)
+            if arguments.stored_bytes:
+                measure_stored_bytes(client, payments, results)
             print(json.dumps({"row_count": row_count, **results.values}), flush=True)
 
 

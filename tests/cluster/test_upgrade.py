@@ -131,6 +131,33 @@ def test_directory_written_under_load_opens_whole(
     _assert_no_node_was_reset(cluster)
 
 
+@pytest.mark.parametrize("version", ["0.1.0", "0.5.0"])
+def test_released_tables_take_snapshots_and_added_columns(
+    port_lock: None, private_cluster: LocalCluster, version: str
+) -> None:
+    cluster = private_cluster
+    release_fixture.extract_archive(f"cluster-{version}", cluster)
+    cluster.start(release_fixture.NODE_COUNT)
+    with buftree.connect(cluster.directory) as client:
+        changes = {}
+        for name in _create_final_models():
+            client.create_snapshot(name, "released")
+            client.add_column(name, pa.field("added", pa.string()))
+            with client.open_export(name) as export:
+                rows = export.open_reader().read_all()
+            assert rows["added"].null_count == len(rows)
+            first_rows = rows.slice(0, 1).drop_columns("added")
+            changes[name] = first_rows.append_column("added", pa.repeat("new", len(first_rows)))
+        assert client.submit_atomic(changes).operation_count > 1
+        for name, model in _create_final_models().items():
+            with client.open_export(name) as export:
+                rows = export.open_reader().read_all()
+            assert_rows_equal(rows.drop_columns("added"), model.get_records())
+            with client.open_export(name, since="released") as export:
+                rows = export.open_reader().read_all()
+            assert rows["added"].to_pylist() == changes[name]["added"].to_pylist()
+
+
 def _create_models(batches: list[release_fixture.TableBatch]) -> dict[str, Model]:
     models = release_fixture.create_models()
     for batch in batches:
