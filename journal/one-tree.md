@@ -30,6 +30,7 @@ It has no takeover, no fencing, no paused store, and no CPU time for parity. The
 | | 1 | 206,000 | 206,000 | yes | 173 s | 31.3, 29.4 | 100 | 2.62 |
 | | 1 | 212,000 | 201,800 | no | 199 s | 31.5, 28.9 | 111 | 2.72 |
 | **One tree, log and extents 3+1** | 4 | 240,000 | 240,000 | yes | 171 s | 25.7, 30.6 | 52 | 1.86 |
+| | 4 | 250,000 | 250,000 | yes | 178 s | 25.6, 31.0 | 54 | 1.93 |
 | | 4 | 260,000 | 258,500 | no | 193 s | 25.5, 31.1 | 58 | 2.03 |
 | | 4 | 280,000 | 249,300 | no | 218 s | 26.6, 29.9 | 59 | 2.04 |
 
@@ -43,12 +44,12 @@ With a lost host (`--records 42666667 --log-data-fragments 2`), per surviving no
 
 ## Result
 
-- One tree holds 240,000 against 206,000, which is **17% more**, and its peak lies below 260,000 against 212,000. It writes 127 B per operation instead of
-  about 150, takes 28% less space, and needs half of the read requests, because a flush gives each leaf-parent twice as much.
+- One tree holds 250,000 against 206,000, which is **21% more**, and its peak lies below 260,000 against 212,000. It writes 124 B per operation instead of
+  143, takes 26% less space, and needs half of the read requests, because a flush gives each leaf-parent twice as much.
 - The calculation had promised 275,000. Writes are the limit, while a quarter of the read cap is idle. Higher merge ratios might use it; they were not tried.
 - Until a lost host is repaired, reads of whole stripes limit it to half of the repaired rate. A pass would have to decode from the extents that it reads anyway.
   Two trees before their repair are not modelled, so this has no counterpart.
 - Replicas that sweep in turn might raise the rate of two trees, which is limited by reads. `--query-both-copies --bound 400` at 200,000 read 26.7 MB/s
-  instead of 31.6 and wrote as much as before, at a space of 3.7. Writes then reach 93% of their cap at about 214,000, by extrapolation, which leaves one tree a lead of 12 to 20%.
+  instead of 31.6 and wrote as much as before, at a space of 3.7. Writes then reach 93% of their cap at about 214,000, by extrapolation, which leaves one tree a lead of 17%.
 
-The gain passes the threshold narrowly. One tree has not been built.
+The gain passes the threshold. One tree has not been built.
