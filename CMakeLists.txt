@@ -13,8 +13,8 @@ include(cmake/modules.cmake)
 enable_testing()
 
 # Each module depends only on modules before it.
-foreach(module base os security io block record tree net log control round node coordinator etcd gateway
-               flight columnar input client output sort console cluster deploy monitor bench cli)
+foreach(module base os security io block record pushdown tree net log control round node coordinator etcd
+               gateway flight columnar input client output sort console cluster deploy monitor bench cli)
   add_subdirectory(src/${module})
 endforeach()
 

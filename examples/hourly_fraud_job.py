@@ -34,25 +34,30 @@ INDEX_KEY = ["card_id", "ts", "txn_id"]
 HISTORY = timedelta(days=1)
 RETENTION = timedelta(days=90)
 ALERT_FACTOR = 10
+AGGREGATES = {"payment_count": (None, "count"), "total": ("cents", "sum")}
 
 
-def create_history_queries(payments: pa.Table, id_column: str, hour: datetime) -> pa.Table:
-    """Returns one range query per merchant or card, for the day before `hour`."""
+def read_history(
+    client: buftree.Client, table: str, id_column: str, payments: pa.Table, hour: datetime
+) -> pa.Table:
+    """Returns AGGREGATES of the day before `hour`, for each merchant or card of `payments`."""
     ids = pc.unique(payments[id_column])
     columns = {"op": "range", "ts": hour - HISTORY, "end_ts": hour}
     repeated = {name: pa.repeat(value, len(ids)) for name, value in columns.items()}
-    return pa.table({id_column: ids, **repeated})
+    queries = pa.table({id_column: ids, **repeated})
+    return client.execute(table, queries, aggregates=AGGREGATES).append_column(id_column, ids)
 
 
 def find_alerts(payments: pa.Table, history: pa.Table) -> pa.Table:
-    averages = history.group_by("merchant_id").aggregate([("cents", "mean")])
+    means = pc.divide(history["total"].cast(pa.float64()), history["payment_count"])
+    averages = pa.table({"merchant_id": history["merchant_id"], "cents_mean": means})
     is_suspicious = pc.field("cents") > pc.field("cents_mean") * ALERT_FACTOR
     return payments.join(averages, "merchant_id").filter(is_suspicious)
 
 
 def add_card_counts(alerts: pa.Table, card_history: pa.Table) -> pa.Table:
-    counts = card_history.group_by("card_id").aggregate([("txn_id", "count")])
-    alerts = alerts.join(counts.rename_columns({"txn_id_count": "card_payment_count"}), "card_id")
+    counts = card_history.select(["card_id", "payment_count"])
+    alerts = alerts.join(counts.rename_columns({"payment_count": "card_payment_count"}), "card_id")
     return alerts.sort_by([(name, "ascending") for name in KEY])
 
 
@@ -67,15 +72,15 @@ def run_job(client: buftree.Client, hour: datetime, input_path: Path, output_pat
     # One row removes the old payments of all merchants, or of all cards.
     expiry = pa.table({"op": ["expire"], "end_ts": [hour - RETENTION]})
     session.submit_atomic({TABLE: expiry, INDEX_TABLE: expiry})
-    # All queries are one batch, which the cluster answers in one sweep.
-    history = client.execute(TABLE, create_history_queries(payments, "merchant_id", hour))
+    # All queries are one batch, which the cluster answers in one sweep. Only the sums return.
+    history = read_history(client, TABLE, "merchant_id", payments, hour)
     alerts = find_alerts(payments, history)
-    card_history = client.execute(INDEX_TABLE, create_history_queries(alerts, "card_id", hour))
-    alerts = add_card_counts(alerts, card_history)
+    alerts = add_card_counts(alerts, read_history(client, INDEX_TABLE, "card_id", alerts, hour))
     temporary_path = output_path.with_name(output_path.name + ".tmp")
     pq.write_table(alerts, temporary_path)
     temporary_path.replace(output_path)
-    print(f"{len(payments)} payments, {len(history)} earlier ones read, {len(alerts)} alerts")
+    earlier_count = pc.sum(history["payment_count"], min_count=0)
+    print(f"{len(payments)} payments, {earlier_count} earlier ones read, {len(alerts)} alerts")
 
 
 def parse_hour(text: str) -> datetime:

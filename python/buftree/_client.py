@@ -35,8 +35,9 @@ from buftree._schema import (
     remove_pandas_index,
 )
 from buftree._selection import (
+    Aggregates,
+    Filters,
     KeyRange,
-    ResultColumns,
     format_export_selection,
     select_result_columns,
 )
@@ -160,11 +161,17 @@ class Client:
         *,
         result_deadline: float | None = None,
         columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> pa.Table:
         """Submits `batch`, then reads, confirms and returns its result."""
         with self._open_temporary_session(owns_results=True) as committer:
             # An invalid selection must not leave the batch applied.
-            result_columns = self._select_columns(table, columns)
+            result_columns = select_result_columns(
+                self._gateways, table, columns, filters, descending, aggregates
+            )
+            committer.has_filters = result_columns.has_filters
             acknowledgement = Session(committer, result_columns.id).submit(
                 table, batch, result_deadline=result_deadline
             )
@@ -186,13 +193,18 @@ class Client:
         max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
         columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> Pipeline:
         """Opens a pipeline whose `submit` returns futures, which complete while the caller blocks.
 
         At most `max_in_flight` batches are unsaved, and `max_pending_results` lack their result.
         """
         queue = BatchQueue(max_in_flight, result_deadline)
-        result_columns = self._select_columns(table, columns)
+        result_columns = select_result_columns(
+            self._gateways, table, columns, filters, descending, aggregates
+        )
         return Pipeline(BatchExecutor(self._gateways, result_columns, queue, max_pending_results))
 
     def execute_many(
@@ -204,6 +216,9 @@ class Client:
         max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
         columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> Iterator[pa.Table]:
         """Pipelines `batches`, and yields and confirms their results in order.
 
@@ -212,7 +227,9 @@ class Client:
         the results of the batches before it. Closing the iterator saves the batches it has taken.
         """
         queue = BatchQueue(max_in_flight, result_deadline)
-        result_columns = self._select_columns(table, columns)
+        result_columns = select_result_columns(
+            self._gateways, table, columns, filters, descending, aggregates
+        )
         executor = BatchExecutor(self._gateways, result_columns, queue, max_pending_results)
         loop = SourceLoop(batches, executor.submit_batch, queue, max_pending_results)
         with executor, loop as outcomes:
@@ -232,6 +249,9 @@ class Client:
         max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
         columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> Iterator[tuple[int, pa.Table]]:
         """Like `execute_many`, for a job that is repeated with the same arguments after a crash.
 
@@ -239,7 +259,9 @@ class Client:
         caller stores each result durably before it takes the next, which confirms it. Raises
         ResultExpiredError if a result is neither stored nor available.
         """
-        result_columns = self._select_columns(table, columns)
+        result_columns = select_result_columns(
+            self._gateways, table, columns, filters, descending, aggregates
+        )
         queue = BatchQueue(max_in_flight, result_deadline)
         executor = BatchExecutor(
             self._gateways, result_columns, queue, max_pending_results, session
@@ -253,30 +275,63 @@ class Client:
                     yield sequence, executor.take_result(outcome)
                 executor.confirm_result(outcome)
 
-    def _select_columns(self, table: str, columns: Sequence[str] | None) -> ResultColumns:
-        return select_result_columns(self.describe_table(table), columns)
-
     def open_result_stream(
-        self, table: str, *, columns: Sequence[str] | None = None
+        self,
+        table: str,
+        *,
+        columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> ResultStream:
         """Opens a stream to which batches of `table` can be added at any time."""
-        return ResultStream(self._gateways, self._select_columns(table, columns))
+        return ResultStream(
+            self._gateways,
+            select_result_columns(self._gateways, table, columns, filters, descending, aggregates),
+        )
 
     def read_result(
-        self, table: str, sequence: int, *, columns: Sequence[str] | None = None
+        self,
+        table: str,
+        sequence: int,
+        *,
+        columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> pa.Table:
         """Returns `op_index` and the table's columns, ordered by `op_index`, then key.
 
         With `columns`, here and in the other methods, only these accompany the key columns.
+        Only the records that satisfy all `filters` count. With `descending`, ranges run from their
+        upper bound. With `aggregates`, the result has `op_index` and those, in one row per query.
         """
-        return dict(self.read_results(table, [sequence], columns=columns))[sequence]
+        return dict(
+            self.read_results(
+                table,
+                [sequence],
+                columns=columns,
+                filters=filters,
+                descending=descending,
+                aggregates=aggregates,
+            )
+        )[sequence]
 
     def read_results(
-        self, table: str, sequences: Iterable[int], *, columns: Sequence[str] | None = None
+        self,
+        table: str,
+        sequences: Iterable[int],
+        *,
+        columns: Sequence[str] | None = None,
+        filters: Filters | None = None,
+        descending: bool = False,
+        aggregates: Aggregates | None = None,
     ) -> Iterator[tuple[int, pa.Table]]:
         """Yields (sequence, result) for each batch in order of completion, from one stream."""
         return _results.read_results(
-            self._gateways, self._select_columns(table, columns), sequences
+            self._gateways,
+            select_result_columns(self._gateways, table, columns, filters, descending, aggregates),
+            sequences,
         )
 
     def confirm_results(self, sequences: Iterable[int]) -> None:
@@ -328,6 +383,7 @@ class Client:
         columns: Sequence[str] | None = None,
         key_range: KeyRange | None = None,
         since: str | None = None,
+        filters: Filters | None = None,
     ) -> Export:
         """Pins `table` as of `sequence`, by default the latest acknowledged batch.
 
@@ -335,7 +391,10 @@ class Client:
         rows are the changes since that snapshot, with `insert` or `delete` in a last column `op`.
         """
         return Export(
-            self._gateways, table, sequence, format_export_selection(columns, key_range, since)
+            self._gateways,
+            table,
+            sequence,
+            format_export_selection(columns, key_range, since, filters),
         )
 
     def export_parquet(
@@ -351,6 +410,7 @@ class Client:
         columns: Sequence[str] | None = None,
         key_range: KeyRange | None = None,
         since: str | None = None,
+        filters: Filters | None = None,
     ) -> JsonObject:
         """Does what `buftree export` does, and returns the manifest.
 
@@ -363,7 +423,7 @@ class Client:
             table,
             _export_directory.parse_output_directory(output_directory),
             sequence,
-            format_export_selection(columns, key_range, since),
+            format_export_selection(columns, key_range, since, filters),
             resume,
             resume_timeout,
             part_bytes,

@@ -36,6 +36,8 @@ class BatchCommitter:
         self.gateways = gateways
         # The cluster keeps the acknowledgements from this counter on. None means `next_counter`.
         self.first_repeatable_counter = None if resume else 0
+        # The results will be filtered, which makes a batch with a range deletion invalid.
+        self.has_filters = False
         self._is_closed = False
         self._completed_close_actions: set[str] = set()
         self._commits: Future[None] | None = None
@@ -162,6 +164,8 @@ class BatchCommitter:
                 "counter": self.next_counter + index,
                 "forget_below": self.next_counter if forget_below is None else forget_below,
             }
+            if self.has_filters:
+                command["has_filters"] = True
             if queue.result_deadline is not None:
                 command["result_deadline_milliseconds"] = math.ceil(1000 * queue.result_deadline)
             attempt.uploads.append(self._start_upload(command, batches[index]))

@@ -56,6 +56,7 @@ class BatchExecutor:
             if session is None
             else BatchCommitter(gateways, session, resume=False)
         )
+        self._committer.has_filters = table.has_filters
         self._empty_result = create_empty_result(table)
         self._table = table
         # All but the last have failed.

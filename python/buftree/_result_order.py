@@ -70,3 +70,9 @@ def sort_distinct_rows(rows: pa.Table, query_columns: Sequence[str]) -> pa.Array
     is_unsorted = pc.is_in(op_indexes, pc.unique(unsorted_op_indexes))
     replacements = indices.filter(is_unsorted).take(_sort_by_comparison(rows.filter(is_unsorted)))
     return pc.replace_with_mask(indices, is_unsorted, replacements).drop_null()
+
+
+def reverse_key_order(queries: pa.Table, indices: pa.Array) -> pa.Array:
+    """Reverses the `indices` of each query, from sort_distinct_rows. `queries` has no key."""
+    indices = indices[::-1]
+    return indices.take(_sort_by_radix(queries.take(indices)))

@@ -157,7 +157,7 @@ class ResultStream:
                 "type": "results",
                 **format_table_reference(self._table.name, self._table.id),
                 "follow": True,
-                "columns": self._table.requested_names,
+                **self._table.ticket_fields,
                 "resumable": True,
                 "resume_token": self._handover.token,
                 "resume_sequences": self._handover.sequences,

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from buftree._errors import BuftreeError, ResultExpiredError, UnknownOutcomeError
 from buftree._gateways import Gateway, GatewayPool, RetryPolicy, decode_json, encode_json
-from buftree._result_order import find_run_starts, sort_distinct_rows
+from buftree._result_order import find_run_starts, reverse_key_order, sort_distinct_rows
 from buftree._schema import (
     TableInfo,
     drop_later_columns,
@@ -52,15 +52,18 @@ def _divide_by_sequence(rows: pa.Table, sequences: pa.Array) -> Iterator[tuple[i
         start = end
 
 
-def build_results(raw_results: list[RawResult], table: TableInfo) -> dict[int, pa.Table]:
+def build_results(raw_results: list[RawResult], table: ResultColumns) -> dict[int, pa.Table]:
     """Orders, deduplicates and limits the rows of several batches at once, by sequence number."""
+    results = _order_results(raw_results, table)
+    if "aggregates" in table.ticket_fields:
+        return results
     return {
         sequence: drop_later_columns(table, result, sequence)
-        for sequence, result in _order_results(raw_results, table).items()
+        for sequence, result in results.items()
     }
 
 
-def _order_results(raw_results: list[RawResult], table: TableInfo) -> dict[int, pa.Table]:
+def _order_results(raw_results: list[RawResult], table: ResultColumns) -> dict[int, pa.Table]:
     empty_result = create_empty_result(table)
     results = {raw_result.sequence: empty_result for raw_result in raw_results}
     parts = [part for raw_result in raw_results for part in raw_result.parts]
@@ -69,6 +72,8 @@ def _order_results(raw_results: list[RawResult], table: TableInfo) -> dict[int, 
     rows = pa.concat_tables(parts).combine_chunks()
     query_columns = ["sequence", "op_index"] if len(results) > 1 else ["op_index"]
     indices = sort_distinct_rows(rows.select([*query_columns, *table.key]), query_columns)
+    if table.ticket_fields.get("descending"):
+        indices = reverse_key_order(rows.select(query_columns), indices)
     if rows["limit"].null_count < rows.num_rows:
         queries = rows.select(query_columns).take(indices)
         row_indices = pa.arange(0, len(indices)).cast(pa.uint64())
@@ -162,7 +167,7 @@ def _read_result_stream(
             "type": "results",
             **format_table_reference(table.name, table.id),
             "sequences": sequences,
-            "columns": table.requested_names,
+            **table.ticket_fields,
             "schema_sequence": get_schema_sequence(table),
         }
     )

@@ -23,9 +23,10 @@ enum class Work : uint8_t {
   kScannedShards,    // Shards that were visited without being edited.
   kScannedSegments,  // Segment or batch records that were visited in a search of the control state.
   kStatusBytes,      // Of the status documents that a coordinator has built.
+  kAggregatedRows,   // Rows that have entered or left the window of an aggregator.
 };
 
-constexpr size_t kWorkKindCount = std::to_underlying(Work::kStatusBytes) + 1;
+constexpr size_t kWorkKindCount = std::to_underlying(Work::kAggregatedRows) + 1;
 
 // Indexed by Work.
 using WorkCounts = std::array<uint64_t, kWorkKindCount>;

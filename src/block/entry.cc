@@ -18,6 +18,8 @@ bool HasValidSizes(const EntryHeader& header) {
     case EntryKind::kLimitedResult:
     case EntryKind::kDeleteRange:
       return header.value_size >= sizeof(uint64_t);
+    case EntryKind::kRangePiece:
+      break;
   }
   return false;
 }

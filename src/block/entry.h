@@ -27,13 +27,14 @@ constexpr size_t kMaxEncodedKeyBytes = 4096;
 constexpr size_t kMaxEncodedValueBytes = (size_t{1} << 20) + (size_t{64} << 10);
 
 enum class EntryKind : uint8_t {
-  kInsert,         // The value holds the record's value columns.
-  kDelete,         // No value.
-  kLookup,         // No value.
-  kRange,          // The key is the lower bound; see EncodeRangeValue.
-  kResult,         // A record with the stamp of the query that returned it.
-  kLimitedResult,  // As kResult, with the range's 8-byte limit appended to the value.
-  kDeleteRange,    // The key is the lower bound; see RangeTombstone.
+  kInsert,                  // The value holds the record's value columns.
+  kDelete,                  // No value.
+  kLookup,                  // No value.
+  kRange,                   // The key is the lower bound; see EncodeRangeValue.
+  kResult,                  // A record with the stamp of the query that returned it.
+  kLimitedResult,           // As kResult, with the range's 8-byte limit appended to the value.
+  kDeleteRange,             // The key is the lower bound; see RangeTombstone.
+  kRangePiece = UINT8_MAX,  // As kRange, for a part of a query. Never stored or sent.
 };
 constexpr EntryKind kMaxEntryKind = EntryKind::kDeleteRange;
 

@@ -9,6 +9,7 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/pushdown_options.h"
 #include "console/command.h"
 #include "console/progress_bar.h"
 #include "output/export_directory.h"
@@ -23,6 +24,7 @@ struct ExportCommandOptions {
   ColumnNames columns;
   std::optional<std::string> since;
   std::vector<std::string> bounds;
+  nlohmann::json filter_fields = nlohmann::json::object();
   ExportOptions output;
 };
 
@@ -35,7 +37,7 @@ Result<ExportShare> ParseShare(std::string_view text) {
 }
 
 Result<ExportSelection> MakeSelection(const ExportCommandOptions& options) {
-  ExportSelection selection;
+  auto selection = options.filter_fields.get<ExportSelection>();
   if (options.columns) selection["columns"] = *options.columns;
   if (options.since) selection["since"] = *options.since;
   for (const std::string& bound : options.bounds) {
@@ -104,7 +106,8 @@ void AddExportCommand(CLI::App& app) {
       .add_option("--since", options->since,
                   "Write only the changes since this snapshot, as inserts and deletes")
       ->type_name("SNAPSHOT")
-      ->excludes(AddColumnsOption(command, options->columns));
+      ->excludes(AddColumnsOption(command, options->columns),
+                 AddFilterOption(command, options->filter_fields));
   command
       .add_option("--range", options->bounds,
                   "One key column or end_ column of a range operation; only its keys are written")

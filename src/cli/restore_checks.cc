@@ -152,6 +152,7 @@ Status CheckRestores(const Client& client, const TableDescription& table,
     if (saved_file_count > 0) continue;
     ExportSelection range = restored.selection;
     range.erase("columns");
+    range.erase("filters");
     if (restored.schema["key"] != table.schema["key"]) range.clear();
     ARROW_ASSIGN_OR_RAISE(const bool has_records, HasRecords(client, table.name, range));
     if (!has_records) continue;

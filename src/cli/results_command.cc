@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/pushdown_options.h"
 #include "console/command.h"
 #include "console/progress_bar.h"
 #include "output/result_directory.h"
@@ -15,6 +16,7 @@ struct ResultsOptions {
   uint64_t sequence = 0;
   std::string directory;
   ColumnNames columns;
+  nlohmann::json pushdown = nlohmann::json::object();
 };
 
 Status FetchResults(const ResultsOptions& options) {
@@ -22,7 +24,8 @@ Status FetchResults(const ResultsOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const TableDescription table, client.FindResultTable(options.sequence));
   ARROW_ASSIGN_OR_RAISE(const auto results, ResultDirectory::Open(client, table,
                                                                   {.directory = options.directory,
-                                                                   .columns = options.columns}));
+                                                                   .columns = options.columns,
+                                                                   .pushdown = options.pushdown}));
   ProgressBar progress("results:");
   progress.SetProgress(std::nullopt, "waiting for the cluster");
   results->FetchResult(options.sequence);
@@ -47,6 +50,7 @@ void AddResultsCommand(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   AddColumnsOption(command, options->columns);
+  AddPushdownOptions(command, options->pushdown);
   AddConnectionOptions(command, options->connection);
 }
 

@@ -18,6 +18,7 @@
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/pushdown_options.h"
 #include "cli/restore_checks.h"
 #include "client/session.h"
 #include "console/command.h"
@@ -44,6 +45,7 @@ struct SubmitOptions {
   std::vector<std::string> paths;
   std::string results_directory;
   ColumnNames result_columns;
+  nlohmann::json pushdown = nlohmann::json::object();
   std::string session_name;
   std::optional<Duration> result_deadline;
   InputOptions input;
@@ -152,10 +154,12 @@ class Submission {
   Status Prepare() {
     ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options_.connection));
     // First, so that an unreachable cluster is an unknown outcome if the session is a repeated one.
-    ARROW_ASSIGN_OR_RAISE(auto session,
-                          Session::Open(client, {.name = options_.session_name,
-                                                 .max_pending_batch_count = kMaxPendingFileCount,
-                                                 .result_deadline = options_.result_deadline}));
+    ARROW_ASSIGN_OR_RAISE(
+        auto session,
+        Session::Open(client, {.name = options_.session_name,
+                               .max_pending_batch_count = kMaxPendingFileCount,
+                               .result_deadline = options_.result_deadline,
+                               .has_filters = options_.pushdown.contains("filters")}));
     Status status = PrepareTable(client, *session);
     if (IsRefusal(status) && !options_.session_name.empty()) {
       return MakeUnknownOutcome(status.message());
@@ -184,7 +188,8 @@ class Submission {
     return ResultDirectory::Open(client, *table,
                                  {.directory = options_.results_directory,
                                   .accepts_existing_files = true,
-                                  .columns = options_.result_columns})
+                                  .columns = options_.result_columns,
+                                  .pushdown = options_.pushdown})
         .Value(&results_);
   }
 
@@ -357,6 +362,9 @@ void AddSubmitCommand(CLI::App& app) {
   command.add_flag("--json", options->prints_json,
                    "Print JSON lines even if standard output is a terminal");
   AddColumnsOption(command, options->result_columns)->needs("--results");
+  for (CLI::Option* option : AddPushdownOptions(command, options->pushdown)) {
+    option->needs("--results");
+  }
   AddInputOptions(command, options->input);
   AddConnectionOptions(command, options->connection);
 }

@@ -296,10 +296,10 @@ class FollowingResultStream final : public ResultStream {
 std::unique_ptr<ResultStream> ResultStream::Open(const Client& client,
                                                  const TableDescription& table,
                                                  ResultHandlers handlers,
-                                                 const ColumnNames& columns) {
+                                                 const nlohmann::json& selection) {
   nlohmann::json ticket = {
       {"type", "results"}, {"table", table.name}, {"table_id", table.id}, {"follow", true}};
-  if (columns) ticket["columns"] = *columns;
+  if (selection.is_object()) ticket.update(selection);
   // Every gateway then sends the columns of `table`, whatever is added later.
   ticket["schema_sequence"] =
       table.added_column_sequences.empty() ? 0 : table.added_column_sequences.back();
@@ -310,7 +310,7 @@ Result<std::unique_ptr<ResultStream>> ResultStream::Open(const Client& client,
                                                          const std::string& table,
                                                          ResultHandlers handlers) {
   ARROW_ASSIGN_OR_RAISE(const TableDescription description, client.DescribeTable(table));
-  return Open(client, description, std::move(handlers), std::nullopt);
+  return Open(client, description, std::move(handlers), nullptr);
 }
 
 }  // namespace buftree

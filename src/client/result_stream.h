@@ -6,6 +6,7 @@
 #include <string>
 
 #include <arrow/record_batch.h>
+#include <nlohmann/json.hpp>
 
 #include "base/status.h"
 #include "client/client.h"
@@ -36,10 +37,11 @@ struct ResultHandlers {
 // several to spread the load over gateways and threads. Thread-safe.
 class ResultStream {
  public:
-  // The rows have the key columns and `columns`. The stream never moves to a later table of the
-  // same name.
+  // `selection` has the ticket's optional fields "columns", "filters", "descending" and
+  // "aggregates". The stream never moves to a later table of the same name.
   static std::unique_ptr<ResultStream> Open(const Client& client, const TableDescription& table,
-                                            ResultHandlers handlers, const ColumnNames& columns);
+                                            ResultHandlers handlers,
+                                            const nlohmann::json& selection);
   // For all columns of the table that has this name now.
   static Result<std::unique_ptr<ResultStream>> Open(const Client& client, const std::string& table,
                                                     ResultHandlers handlers);

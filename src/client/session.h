@@ -25,6 +25,8 @@ struct SessionOptions {
   // How soon after its commit each batch's results are expected; see
   // docs/internals/architecture.md.
   std::optional<Duration> result_deadline;
+  // The results will be filtered, which makes a batch with a range deletion invalid.
+  bool has_filters = false;
 };
 
 // Receives a batch's outcome. Invalid and a refusal mean that the batch is not applied and never

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "block/stored_key.h"
 #include "control/state.pb.h"
 
 // Where keys are stored. A table key is normally its own stored key. In a striped interval, the
@@ -18,15 +19,6 @@
 namespace buftree {
 
 constexpr uint32_t kMaxStripeCount = 4096;
-
-// A stored key's prefix, which replaces the table id: that id with its top bit set, the striping's
-// id and the stripe's index, in 4, 4 and 2 big-endian bytes.
-constexpr size_t kStripePrefixBytes = 10;
-constexpr size_t kTableIdBytes = 4;
-
-inline bool IsStripedKey(std::string_view stored_key) {
-  return stored_key.size() >= kStripePrefixBytes && (stored_key.front() & 0x80) != 0;
-}
 
 // Returns the table id of a table key or a stored key.
 uint32_t GetTableId(std::string_view key);

@@ -100,14 +100,16 @@ void UsageIndex::AddBatch(const wire::BatchRecord& batch) {
   if (!batch.has_open_results()) return;
   usage_by_owner_[batch.owner()].open_batch_bytes += EstimateOpenBatchBytes(batch);
   for (const wire::Subscription& subscription : batch.subscriptions()) {
-    ++usage_by_owner_[subscription.owner()].subscription_count;
+    usage_by_owner_[subscription.owner()].subscription_count +=
+        GetSubscriptionWeight(subscription.pushdown());
   }
 }
 
 void UsageIndex::RemoveBatch(const wire::BatchRecord& batch) {
   if (!batch.has_open_results()) return;
   for (const wire::Subscription& subscription : batch.subscriptions()) {
-    --usage_by_owner_[subscription.owner()].subscription_count;
+    usage_by_owner_[subscription.owner()].subscription_count -=
+        GetSubscriptionWeight(subscription.pushdown());
     EraseIfUnused(subscription.owner());
   }
   usage_by_owner_[batch.owner()].open_batch_bytes -= EstimateOpenBatchBytes(batch);

@@ -90,6 +90,10 @@ void CountTokens(ControlState& state);
 constexpr uint64_t kBatchBytes = 400;
 constexpr uint64_t kSegmentBytes = 72;
 constexpr uint64_t kSubscriptionBytes = 320;
+// Returns the number of subscriptions that one with `pushdown` counts as in the quota.
+inline uint64_t GetSubscriptionWeight(std::string_view pushdown) {
+  return 1 + (pushdown.size() / kSubscriptionBytes);
+}
 // A listed range of an urgent batch, with its copies in range pools.
 constexpr uint64_t kQueriedRangeBytes = 400;
 constexpr uint64_t kSavedBatchBytes = 32;

@@ -75,10 +75,11 @@ Status CheckSubscriptionQuota(const ControlState& state, const wire::Subscribe& 
   const uint64_t previous_count = state.usage.GetUsage(command.owner()).subscription_count;
   uint64_t count = previous_count;
   for (const uint64_t sequence : std::set(command.sequences().begin(), command.sequences().end())) {
-    ++count;
+    count += GetSubscriptionWeight(command.pushdown());
     for (const wire::Subscription& subscription : state.batches.at(sequence).subscriptions()) {
-      if (subscription.owner() == command.owner() && IsReplaced(state, subscription, command))
-        --count;
+      if (subscription.owner() == command.owner() && IsReplaced(state, subscription, command)) {
+        count -= GetSubscriptionWeight(subscription.pushdown());
+      }
     }
   }
   const uint64_t quota = GetQuotas(state, command.owner()).subscription_count;
@@ -197,6 +198,7 @@ Status Subscribe(ControlState& state, const wire::Subscribe& command) {
     wire::Subscription& subscription = *batch.add_subscriptions();
     subscription.set_stream_id(command.stream_id());
     subscription.set_owner(command.owner());
+    subscription.set_pushdown(command.pushdown());
     if (state.entry_version >= 3) subscription.set_creation_time(state.cluster.time());
     state.usage.AddBatch(batch);
     subscription.set_pending_set(state.range_pool.AddSet(GetQueriedRanges(state, batch)));

@@ -31,8 +31,12 @@ StateSize EstimateStateSize(const ControlState& state) {
   std::map<uint64_t, uint64_t> gateway_bytes;
   uint64_t max_own_bytes = 0;
   for (const wire::BatchRecord& batch : std::views::values(state.batches)) {
-    size.total_bytes += EstimateBatchBytes(batch, batch.subscriptions_size());
-    const uint64_t bytes = kBatchBytes + (kSegmentBytes * batch.segments_size()) +
+    uint64_t pushdown_bytes = 0;
+    for (const wire::Subscription& subscription : batch.subscriptions()) {
+      pushdown_bytes += subscription.pushdown().size();
+    }
+    size.total_bytes += EstimateBatchBytes(batch, batch.subscriptions_size()) + pushdown_bytes;
+    const uint64_t bytes = kBatchBytes + (kSegmentBytes * batch.segments_size()) + pushdown_bytes +
                            (kViewSubscriptionBytes * batch.subscriptions_size());
     if (IsInRounds(state, batch)) {
       size.view_bytes += bytes;

@@ -143,6 +143,7 @@ wire::BatchRecord MakeViewRecord(const wire::BatchRecord& batch) {
     copy.set_stream_id(subscription.stream_id());
     copy.set_last_round(subscription.last_round());
     copy.set_is_complete(subscription.is_complete());
+    copy.set_pushdown(subscription.pushdown());
   }
   return record;
 }

@@ -13,6 +13,7 @@
 #include "flight/caller_scope.h"
 #include "flight/json_request.h"
 #include "flight/table_schemas.h"
+#include "pushdown/result_request.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -72,6 +73,24 @@ Reply DescribeResult(ServerContext& context, const Caller&, const JsonRequest& r
   BUFTREE_CO_ASSIGN(const TableInfo table,
                     co_await context.CallGateway(&Gateway::GetResultTable, sequence));
   co_return DescribeTableInfo(table);
+}
+
+Reply DescribeSelection(ServerContext& context, const Caller&, const JsonRequest& request) {
+  BUFTREE_CO_ASSIGN(const std::string name, request.GetString("table"));
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await context.CallGateway(&Gateway::GetTable, name));
+  BUFTREE_CO_ASSIGN(const TableSchema schema, TableSchema::Parse(table.schema));
+  BUFTREE_CO_ASSIGN(const ColumnNames names, request.GetStrings("columns"));
+  BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(schema, names));
+  BUFTREE_CO_ASSIGN(const CompiledRequest compiled, CompileRequest(schema, request.object()));
+  Json description = DescribeTableInfo(table);
+  Json& result_schema = description["result_schema"] = Json::parse(selection.output().Serialize());
+  if (!compiled.pushdown.HasAggregates()) co_return description;
+  result_schema = {{"columns", Json::array()}, {"key", Json::array()}};
+  for (const auto& field : compiled.aggregate_fields) {
+    result_schema["columns"].push_back(
+        {{"name", field->name()}, {"type", FormatTypeName(*field->type())}});
+  }
+  co_return description;
 }
 
 Reply ListTables(ServerContext& context, const Caller&, const JsonRequest&) {
@@ -269,6 +288,10 @@ const std::map<std::string, Action>& GetActions() {
       {"add_column", {AddColumn, {"table", "column", "type", "revision"}}},
       {"describe_table", {DescribeTable, {"table"}, Access::kReadOnly}},
       {"describe_result", {DescribeResult, {"sequence"}, Access::kReadOnly}},
+      {"describe_selection",
+       {DescribeSelection,
+        {"table", "columns", "filters", "descending", "aggregates"},
+        Access::kReadOnly}},
       {"list_tables", {ListTables, {}, Access::kReadOnly}},
       {"drop_table", {DropTable, {"table", "revision"}}},
       {"open_session", {OpenSession, {"session"}, Access::kReadOnly}},

@@ -40,6 +40,9 @@ Result<std::optional<BaseSnapshot>> FindBaseSnapshot(const TableInfo& table,
   if (request.Has("columns")) {
     return Status::Invalid(R"(an export with "since" has all columns, and takes no "columns")");
   }
+  if (request.Has("filters")) {
+    return Status::Invalid(R"(an export with "since" has all changes, and takes no "filters")");
+  }
   ARROW_ASSIGN_OR_RAISE(const std::string name, request.GetString("since"));
   const auto snapshot = table.snapshots.find(name);
   if (snapshot == table.snapshots.end()) {

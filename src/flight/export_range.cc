@@ -5,25 +5,16 @@
 #include <string>
 
 #include <arrow/api.h>
-#include <arrow/util/base64.h>
 
+#include "pushdown/result_request.h"
 #include "record/batch_encoder.h"
 
 namespace buftree {
 namespace {
 
-// A number becomes its text, which converts to the column's type exactly or not at all.
 Result<std::shared_ptr<arrow::Array>> MakeBoundColumn(const std::string& name, const Json& value) {
-  if (value.is_string() || value.is_number_integer() || value.is_boolean()) {
-    return arrow::MakeArrayFromScalar(
-        arrow::StringScalar(value.is_string() ? value.get<std::string>() : value.dump()), 1);
-  }
-  if (value.is_object() && value.size() == 1 && value.value("base64", Json()).is_string()) {
-    const std::string bytes = arrow::util::base64_decode(value["base64"].get<std::string>());
-    if (arrow::util::base64_encode(bytes) == value["base64"].get<std::string>()) {
-      return arrow::MakeArrayFromScalar(arrow::BinaryScalar(bytes), 1);
-    }
-  }
+  ARROW_ASSIGN_OR_RAISE(const auto column, ParseLiteral(value));
+  if (column != nullptr && !value.is_number_float()) return column;
   return Status::Invalid("the bound '", name, "' is ", FormatJson(value),
                          R"(; expected a string, an integer, a boolean or {"base64": string})");
 }
@@ -60,8 +51,8 @@ Result<KeyRange> ParseExportRange(uint32_t table_id, const TableSchema& table, c
     return Status::Invalid("the range is invalid: ", status.message());
   }
   const std::string first_key = GetTableRange(table_id).lower;
-  if (packed.queries.empty()) return KeyRange{first_key, first_key};
   const Entry entry = ReadEntry(packed.queries.data());
+  if (DecodeRangeValue(entry.value).limit == 0) return KeyRange{first_key, first_key};
   return KeyRange{std::string(entry.key), std::string(DecodeRangeValue(entry.value).upper)};
 }
 

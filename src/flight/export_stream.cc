@@ -13,6 +13,7 @@
 #include "flight/flight_data.h"
 #include "flight/message_size.h"
 #include "flight/table_id.h"
+#include "pushdown/result_request.h"
 #include "record/change_rows.h"
 #include "record/column_selection.h"
 
@@ -33,6 +34,7 @@ struct TicketScope {
     if (!snapshot_id.empty()) ticket["snapshot"] = snapshot_id;
     if (column_names) ticket["columns"] = *column_names;
     if (base) ticket.update({{"since", base->name}, {"since_sequence", base->pin.sequence}});
+    if (!filters.is_null()) ticket["filters"] = filters;
     return FormatJson(ticket);
   }
 
@@ -41,6 +43,7 @@ struct TicketScope {
   std::string snapshot_id;
   ColumnNames column_names;
   std::optional<BaseSnapshot> base;
+  Json filters;
 };
 
 Result<std::string> ParseBound(const JsonRequest& ticket, const char* name) {
@@ -59,14 +62,23 @@ Result<ColumnNames> ParseColumnNames(const JsonRequest& request) {
   return std::ranges::to<std::vector>(std::set(names->begin(), names->end()));
 }
 
+Result<Pushdown> CompileFilters(const TableSchema& table, const TicketScope& scope) {
+  ARROW_ASSIGN_OR_RAISE(CompiledRequest request,
+                        CompileRequest(table, {{"filters", scope.filters}}));
+  return std::move(request.pushdown);
+}
+
 // Removes the records of one message from the front of `packed`. `next_range` follows `packed`.
-Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const TicketScope& scope,
-                                       std::string_view& packed, KeyRange next_range) {
+Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const Pushdown& filters,
+                                       const TicketScope& scope, std::string_view& packed,
+                                       KeyRange next_range) {
   EncodedRecords records;
+  std::string scratch;
   for (MessageSizeLimiter limiter(*selection.table().GetArrowSchema());
        !packed.empty() && !limiter.IsFull();) {
     const Entry entry = ReadEntry(packed.data());
     packed.remove_prefix(GetPackedSize(entry));
+    if (!filters.Accepts(entry.key, entry.value, scratch)) continue;
     limiter.AddRow(entry);
     records.keys.push_back(entry.key);
     records.values.push_back(entry.value);
@@ -92,6 +104,8 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
   }
   BUFTREE_CO_ASSIGN(const TableSchema table, TableSchema::Parse(pin.table.schema));
   BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(table, scope.column_names));
+  scope.filters = request.object().value("filters", Json());
+  BUFTREE_CO_RETURN_NOT_OK(CompileFilters(table, scope).status());
   KeyRange keys = GetTableRange(pin.table.id);
   if (request.Has("range")) {
     BUFTREE_CO_ASSIGN(const std::string bounds, request.GetObject("range"));
@@ -126,6 +140,7 @@ Task<Status> StreamRecords(ServerContext& context, GrpcCall& call, uint64_t owne
   BUFTREE_CO_ASSIGN(const auto output, context.schemas.GetOutputSchema(
                                            owner, std::move(table.schema), scope.column_names));
   const ColumnSelection& selection = output->columns;
+  BUFTREE_CO_ASSIGN(const Pushdown filters, CompileFilters(selection.table(), scope));
   BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));
   BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
 
@@ -136,7 +151,7 @@ Task<Status> StreamRecords(ServerContext& context, GrpcCall& call, uint64_t owne
     std::string_view packed = chunk.packed ? ViewBytes(chunk.packed) : "";
     while (true) {
       BUFTREE_CO_ASSIGN(message, co_await context.RunOnWorker(owner, [&] {
-        return TakeMessage(selection, scope, packed, chunk.remaining_range);
+        return TakeMessage(selection, filters, scope, packed, chunk.remaining_range);
       }));
       if (packed.empty()) break;
       call.QueueMessage(std::move(message));
@@ -163,8 +178,8 @@ Result<JsonRequest> ParseExportDescriptor(const arrow::flight::FlightDescriptor&
         R"(the descriptor must be a command such as {"type": "export", "table": "payments"}, )"
         R"(or a path such as ["payments"])");
   }
-  ARROW_RETURN_NOT_OK(request.CheckFields(
-      {"type", "table", "sequence", "idle_timeout_seconds", "columns", "range", "since"}));
+  ARROW_RETURN_NOT_OK(request.CheckFields({"type", "table", "sequence", "idle_timeout_seconds",
+                                           "columns", "range", "since", "filters"}));
   return request;
 }
 
@@ -191,8 +206,8 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
 
 Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
                          Budget::Reservation ticket_memory) {
-  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields(
-      {"type", "export", "snapshot", "lower", "upper", "columns", "since", "since_sequence"}));
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "export", "snapshot", "lower", "upper",
+                                               "columns", "since", "since_sequence", "filters"}));
   BUFTREE_CO_ASSIGN(const uint64_t export_id, ticket.GetId("export"));
   KeyRange range;
   BUFTREE_CO_ASSIGN(range.lower, ParseBound(ticket, "lower"));
@@ -214,6 +229,7 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner,
   }
   BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
   BUFTREE_CO_ASSIGN(scope.base, FindBaseSnapshot(table, ticket));
+  scope.filters = ticket.object().value("filters", Json());
   ticket.Clear();
   ticket_memory = {};
   if (scope.base) {

@@ -30,6 +30,7 @@ class JsonRequest {
   void Clear() { object_.clear(); }
 
   bool Has(const char* name) const;
+  const Json& object() const { return object_; }
 
   // These fail if the field has another type, or is absent and has no default.
   Result<std::string> GetString(const char* name,

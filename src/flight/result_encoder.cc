@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 #include <utility>
 
 #include <arrow/array.h>
@@ -10,6 +11,7 @@
 
 #include "flight/message_size.h"
 #include "record/record_decoder.h"
+#include "record/value_codec.h"
 
 namespace buftree {
 namespace {
@@ -57,6 +59,18 @@ const BatchStamps* ResultEncoder::FindBatch(Stamp stamp) const {
   return stamp - batch->first_stamp < batch->operation_count ? batch : nullptr;
 }
 
+Result<arrow::ArrayVector> ResultEncoder::DecodeColumns(EncodedRecords records) const {
+  if (output_ != nullptr) return output_->columns.DecodeColumns(std::move(records));
+  constexpr size_t kQueryColumnCount = 3;
+  arrow::DataTypeVector types;
+  for (const auto& field :
+       empty_result_->schema()->fields() | std::views::drop(kQueryColumnCount)) {
+    types.push_back(field->type());
+  }
+  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayDataVector columns, DecodeValues(types, records.values));
+  return arrow::ArrayVector(std::from_range, std::views::transform(columns, arrow::MakeArray));
+}
+
 Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
     std::span<std::string_view>& chunks) const {
   const std::shared_ptr<arrow::Schema>& schema = GetEmptyResult().schema();
@@ -99,8 +113,7 @@ Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
   arrow::ArrayVector columns = {MakeIntegerColumn(std::move(sequences)),
                                 MakeIntegerColumn(std::move(op_indices))};
   ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), MakeLimitColumn(std::move(limits)));
-  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayVector table_columns,
-                        output_->columns.DecodeColumns(std::move(records)));
+  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayVector table_columns, DecodeColumns(std::move(records)));
   columns.append_range(table_columns);
   return arrow::RecordBatch::Make(schema, row_count, std::move(columns));
 }

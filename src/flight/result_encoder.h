@@ -19,9 +19,13 @@ namespace buftree {
 // Converts the result entries of a stream's open batches to record batches.
 class ResultEncoder {
  public:
-  explicit ResultEncoder(std::shared_ptr<const OutputSchema> output) : output_(std::move(output)) {}
+  explicit ResultEncoder(std::shared_ptr<const OutputSchema> output)
+      : output_(std::move(output)), empty_result_(output_->empty_result) {}
+  // For the entries of a PartialCombiner. `empty_result` is MakeEmptyResult of the aggregates.
+  explicit ResultEncoder(std::shared_ptr<arrow::RecordBatch> empty_result)
+      : empty_result_(std::move(empty_result)) {}
 
-  const arrow::RecordBatch& GetEmptyResult() const { return *output_->empty_result; }
+  const arrow::RecordBatch& GetEmptyResult() const { return *empty_result_; }
 
   // Does nothing if the batch is open.
   void OpenBatch(const BatchStamps& batch);
@@ -34,8 +38,10 @@ class ResultEncoder {
 
  private:
   const BatchStamps* FindBatch(Stamp stamp) const;
+  Result<arrow::ArrayVector> DecodeColumns(EncodedRecords records) const;
 
-  std::shared_ptr<const OutputSchema> output_;
+  std::shared_ptr<const OutputSchema> output_;  // Null for aggregates.
+  std::shared_ptr<arrow::RecordBatch> empty_result_;
   std::vector<BatchStamps> batches_;  // Ascending.
 };
 

@@ -5,10 +5,13 @@
 #include <utility>
 
 #include <arrow/record_batch.h>
+#include <spdlog/spdlog.h>
 
 #include "flight/flight_data.h"
 #include "flight/result_encoder.h"
 #include "flight/table_id.h"
+#include "gateway/aggregate_events.h"
+#include "pushdown/result_request.h"
 
 namespace buftree {
 namespace {
@@ -30,13 +33,14 @@ bool EndsBatches(const ResultEvents& events) {
 class ResultStream {
  public:
   ResultStream(ServerContext& context, GrpcCall& call, uint64_t owner, ResumableStream stream,
-               std::shared_ptr<const OutputSchema> output)
+               ResultEncoder encoder, std::unique_ptr<PartialCombiner> combiner)
       : context_(context),
         call_(call),
         owner_(owner),
         stream_id_(stream.id),
         is_resumed_(stream.is_resumed),
-        encoder_(std::move(output)) {}
+        encoder_(std::move(encoder)),
+        combiner_(std::move(combiner)) {}
 
   Task<Status> Serve(std::vector<uint64_t> sequences, bool is_following,
                      Budget::Reservation ticket_memory) {
@@ -67,7 +71,25 @@ class ResultStream {
     BUFTREE_CO_ASSIGN(ResultEvents events,
                       co_await context_.CallGateway(&Gateway::ReadResults, stream_id_, timeout));
     for (const BatchStamps& batch : events.subscribed) encoder_.OpenBatch(batch);
+    if (combiner_ != nullptr) BUFTREE_CO_RETURN_NOT_OK(co_await FinishAggregates(events));
     co_return events;
+  }
+
+  // Replaces the rows by final ones, and repeats the batches that still lack some.
+  Task<Status> FinishAggregates(ResultEvents& events) {
+    BUFTREE_CO_ASSIGN(const std::vector<uint64_t> incomplete_sequences,
+                      co_await context_.RunOnWorker(
+                          owner_, [&] { return CombineAggregates(*combiner_, events); }));
+    for (const uint64_t sequence : incomplete_sequences) {
+      spdlog::info("repeating the queries of sequence {} to complete their aggregates", sequence);
+      const Status status = co_await context_.CallGateway(&Gateway::SubscribeToResults, stream_id_,
+                                                          std::vector{sequence});
+      if (status.ok()) continue;
+      if (!status.IsInvalid()) co_return status;
+      events.expired_sequences.push_back(sequence);
+      combiner_->CloseBatch(sequence);
+    }
+    co_return Status::OK();
   }
 
   Task<Status> SendEvents(ResultEvents events) {
@@ -132,6 +154,8 @@ class ResultStream {
   const uint64_t stream_id_;
   const bool is_resumed_;
   ResultEncoder encoder_;
+  // Null without aggregates.
+  const std::unique_ptr<PartialCombiner> combiner_;
 };
 
 Task<Result<TableInfo>> FindTable(ServerContext& context, const JsonRequest& ticket,
@@ -168,9 +192,9 @@ Result<std::optional<StreamHandover>> ParseHandover(const JsonRequest& ticket, b
 
 Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner,
                           JsonRequest ticket, Budget::Reservation memory) {
-  BUFTREE_CO_RETURN_NOT_OK(
-      ticket.CheckFields({"type", "sequences", "table", "table_id", "follow", "columns",
-                          "schema_sequence", "resumable", "resume_token", "resume_sequences"}));
+  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields(
+      {"type", "sequences", "table", "table_id", "follow", "columns", "schema_sequence",
+       "resumable", "resume_token", "resume_sequences", "filters", "descending", "aggregates"}));
   BUFTREE_CO_ASSIGN(const bool is_following, ticket.GetBool("follow", false));
   BUFTREE_CO_ASSIGN(const bool is_resumable, ticket.GetBool("resumable", false));
   if (is_resumable && !is_following) co_return Status::Invalid(R"("resumable" requires "follow")");
@@ -188,16 +212,33 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
                                       is_following ? UINT64_MAX : std::ranges::max(sequences)));
   table.RevertSchemaTo(schema_sequence);
   BUFTREE_CO_ASSIGN(ColumnNames names, ticket.GetStrings("columns"));
-  ticket.Clear();
   BUFTREE_CO_ASSIGN(auto output,
                     context.schemas.GetOutputSchema(owner, std::move(table.schema), names));
   names.reset();
-  BUFTREE_CO_ASSIGN(
-      const ResumableStream opened,
-      co_await OpenStream(context, table.id, owner, is_resumable, std::move(handover)));
+  BUFTREE_CO_ASSIGN(CompiledRequest request,
+                    CompileRequest(output->columns.table(), ticket.object()));
+  ticket.Clear();
+  std::string pushdown = request.pushdown.Serialize();
+  ResultEncoder encoder(std::move(output));
+  std::unique_ptr<PartialCombiner> combiner;
+  if (request.pushdown.HasAggregates()) {
+    BUFTREE_CO_ASSIGN(auto empty_result, MakeEmptyResult(request.aggregate_fields));
+    encoder = ResultEncoder(std::move(empty_result));
+    combiner = std::make_unique<PartialCombiner>(
+        std::make_shared<Pushdown>(std::move(request.pushdown)),
+        arrow::Schema(request.aggregate_fields).field_names(), context.partial_aggregates);
+  }
+  request = {};
+  // Another gateway would lack the partial aggregates.
+  BUFTREE_CO_ASSIGN(const ResumableStream opened,
+                    co_await OpenStream(context, table.id, owner,
+                                        is_resumable && combiner == nullptr, std::move(handover)));
+  if (!pushdown.empty()) {
+    co_await context.CallGateway(&Gateway::SetPushdown, opened.id, std::move(pushdown));
+  }
   const uint64_t stream_id = opened.id;
   context.stream_owners[stream_id] = owner;
-  ResultStream stream(context, call, owner, opened, std::move(output));
+  ResultStream stream(context, call, owner, opened, std::move(encoder), std::move(combiner));
   const Status status =
       co_await stream.Serve(std::move(sequences), is_following, std::move(memory));
   context.stream_owners.erase(stream_id);

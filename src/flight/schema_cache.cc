@@ -28,15 +28,15 @@ Result<std::shared_ptr<Value>> FindOrMakeValue(std::map<Key, std::weak_ptr<Value
   return shared_value;
 }
 
-Result<std::shared_ptr<arrow::RecordBatch>> MakeEmptyResult(const ColumnSelection& columns) {
+}  // namespace
+
+Result<std::shared_ptr<arrow::RecordBatch>> MakeEmptyResult(const arrow::FieldVector& columns) {
   arrow::FieldVector fields = {arrow::field(kSequenceColumn, arrow::uint64(), /*nullable=*/false),
                                arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false),
                                arrow::field(kLimitColumn, arrow::uint64())};
-  fields.append_range(columns.output().GetArrowSchema()->fields());
+  fields.append_range(columns);
   return arrow::RecordBatch::MakeEmpty(arrow::schema(std::move(fields)));
 }
-
-}  // namespace
 
 Result<std::shared_ptr<const TableSchema>> SchemaCache::GetTableSchema(std::string serialized) {
   return FindOrMakeValue(tables_, std::move(serialized), &TableSchema::Parse);
@@ -50,7 +50,8 @@ Result<std::shared_ptr<const OutputSchema>> SchemaCache::GetOutputSchema(uint64_
       outputs_, {table, names, names ? owner : 0}, [&](const auto&) -> Result<OutputSchema> {
         ARROW_ASSIGN_OR_RAISE(ColumnSelection columns, ColumnSelection::Make(*table, names));
         ARROW_ASSIGN_OR_RAISE(Budget::Reservation memory, ReserveSelectionMemory(owner, names));
-        ARROW_ASSIGN_OR_RAISE(auto empty_result, MakeEmptyResult(columns));
+        ARROW_ASSIGN_OR_RAISE(auto empty_result,
+                              MakeEmptyResult(columns.output().GetArrowSchema()->fields()));
         return OutputSchema{std::move(columns), std::move(empty_result), std::move(memory)};
       });
 }

@@ -25,6 +25,9 @@ struct OutputSchema {
   Budget::Reservation memory;
 };
 
+// Returns no rows of `sequence`, `op_index`, `limit` and `columns`.
+Result<std::shared_ptr<arrow::RecordBatch>> MakeEmptyResult(const arrow::FieldVector& columns);
+
 // Shares parsed schemas among the open calls, because that of a wide table takes several times a
 // call's memory. An entry lasts while a call holds it. The schema quota bounds the entries of whole
 // tables, and `selection_bytes` those of named columns.

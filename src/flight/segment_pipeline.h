@@ -54,6 +54,7 @@ class SegmentPipeline {
   Task<Status> WaitForStores();
 
   BatchSummary GetSummary() const;
+  bool HasRangeDeletions() const { return encoder_.GetRangeDeletionCount() > 0; }
 
  private:
   struct SegmentInput {

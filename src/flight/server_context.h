@@ -15,6 +15,7 @@
 #include "flight/budget.h"
 #include "flight/schema_cache.h"
 #include "gateway/gateway.h"
+#include "pushdown/partial_combiner.h"
 #include "security/token_list.h"
 
 namespace buftree {
@@ -73,6 +74,7 @@ class ServerContext {
   Budget outgoing;       // Bytes of results and exports.
 
   SchemaCache schemas;
+  CombinerMemory partial_aggregates;
 
   // GetOwnerId of the caller of each open result stream, by the stream's id.
   std::map<uint64_t, uint64_t> stream_owners;

@@ -151,7 +151,7 @@ class Upload {
     ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(descriptor->cmd));
     ARROW_RETURN_NOT_OK(
         request.CheckFields({"table", "table_id", "tables", "table_ids", "session", "attempt",
-                             "counter", "forget_below", kDeadlineField}));
+                             "counter", "forget_below", "has_filters", kDeadlineField}));
     ARROW_RETURN_NOT_OK(ParseTableNames(request));
     ARROW_ASSIGN_OR_RAISE(const std::string session, request.GetString("session", ""));
     if (session.size() > kMaxNameBytes) {
@@ -163,6 +163,7 @@ class Upload {
     ARROW_ASSIGN_OR_RAISE(batch_id_.attempt, request.GetInteger("attempt", default_value));
     ARROW_ASSIGN_OR_RAISE(batch_id_.counter, request.GetInteger("counter", default_value));
     ARROW_ASSIGN_OR_RAISE(batch_id_.forget_below, request.GetInteger("forget_below", 0));
+    ARROW_ASSIGN_OR_RAISE(has_filters_, request.GetBool("has_filters", false));
     if (!request.Has(kDeadlineField)) return Status::OK();
     ARROW_ASSIGN_OR_RAISE(const uint64_t milliseconds, request.GetInteger(kDeadlineField));
     result_deadline_ = std::chrono::milliseconds(std::min(milliseconds, kMaxDeadlineMilliseconds));
@@ -329,6 +330,11 @@ class Upload {
       co_return Status::Invalid(
           R"(the batch was discarded, because it did not end with the metadata {"commit": true})");
     }
+    if (has_filters_ && pipeline_->HasRangeDeletions()) {
+      co_return Status::Invalid(
+          "filters select only what queries return, not what 'delete_range' or 'expire' removes; "
+          "submit those rows without filters");
+    }
     co_await pipeline_->ReleaseEncoder();
     co_return Status::OK();
   }
@@ -375,6 +381,7 @@ class Upload {
   size_t table_index_ = 0;
   BatchId batch_id_;
   std::optional<Duration> result_deadline_;
+  bool has_filters_ = false;
   std::optional<SegmentPipeline> pipeline_;
   Budget::Reservation dictionary_memory_;
   // Exists from the commit marker on. Pending messages stop when it is destroyed.

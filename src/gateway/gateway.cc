@@ -174,6 +174,10 @@ class GatewayProcess final : public Gateway {
 
   Task<> HandOverStreams() override { return router_.HandOverStreams(); }
 
+  Task<> SetPushdown(uint64_t stream_id, std::string pushdown) override {
+    co_return router_.SetPushdown(stream_id, std::move(pushdown));
+  }
+
   Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) override {
     return router_.Subscribe(stream_id, std::move(sequences));
   }

@@ -248,6 +248,9 @@ class Gateway {
   // Prepares the end of the process: ends each resumable stream with a handover, and refuses new
   // ones. Returns once they are closed, or after a few seconds.
   virtual Task<> HandOverStreams() = 0;
+  // Sets the serialized Pushdown of a stream, before its first subscription. With aggregates, its
+  // rows are the input of a PartialCombiner.
+  virtual Task<> SetPushdown(uint64_t stream_id, std::string pushdown) = 0;
   // Has the results of `sequences` computed and sent to the stream. All or nothing.
   virtual Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) = 0;
   // Returns as soon as there is an event other than rows, or enough rows for a message, and at the

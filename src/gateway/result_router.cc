@@ -151,6 +151,10 @@ Result<std::shared_ptr<ResultRouter::Stream>> ResultRouter::FindStream(uint64_t 
   return stream->second;
 }
 
+void ResultRouter::SetPushdown(uint64_t stream_id, std::string pushdown) {
+  streams_.at(stream_id)->pushdown = std::move(pushdown);
+}
+
 Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences) {
   if (!sequences.empty() && std::ranges::max(sequences) > link_.state().cluster.last_sequence()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
@@ -171,6 +175,7 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
   command.set_stream_id(stream_id);
   command.set_table_id(stream->table_id);
   command.set_owner(stream->owner);
+  command.set_pushdown(stream->pushdown);
   command.mutable_sequences()->Assign(sequences.begin(), sequences.end());
   BUFTREE_CO_RETURN_NOT_OK(CheckSubscribe(open, command));
   std::vector<uint64_t> earlier_sequences;

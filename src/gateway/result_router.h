@@ -29,6 +29,7 @@ class ResultRouter {
   Task<Result<ResumableStream>> OpenResumableStream(uint32_t table_id, uint64_t owner,
                                                     std::optional<StreamHandover> handover);
   Task<> HandOverStreams();
+  void SetPushdown(uint64_t stream_id, std::string pushdown);
   Task<Status> Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences);
   Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout);
   void CloseStream(uint64_t stream_id);
@@ -45,6 +46,7 @@ class ResultRouter {
     // The active request id that keeps the stream open: its own id, unless it has been resumed.
     uint64_t lease_id = 0;
     bool is_resumable = false;
+    std::string pushdown;
     Attachment attachment = Attachment::kAttached;
     ResultEvents events;
     size_t queued_bytes = 0;

@@ -51,9 +51,11 @@ class QueryClipper {
         for (const KeyRange& piece : ResolveRangeQuery(range, layout_, ranges)) {
           if (piece.upper <= next_lower_) continue;
           const std::string piece_value = EncodeRangeValue({piece.upper, value.limit});
-          if (!append_entry(
-                  {std::max(piece.lower, next_lower_), piece_value, query.stamp, query.kind}))
-            return output;
+          const std::string& lower = std::max(piece.lower, next_lower_);
+          const bool is_whole =
+              lower == range.lower && piece.upper == range.upper && !IsStripedKey(lower);
+          const EntryKind kind = is_whole ? EntryKind::kRange : EntryKind::kRangePiece;
+          if (!append_entry({lower, piece_value, query.stamp, kind})) return output;
           next_lower_ = piece.upper;
         }
         next_lower_.clear();
@@ -125,6 +127,7 @@ Task<> RoundApplier::Run() {
       co_return;
     }
     reset_count_ = local_.reset_count();
+    RemoveUnusedPushdowns();
     co_await AdoptDirectory(*round);
     round_timer_.BeginInterval(rpc_.runtime().GetTime());
     co_await ApplyRound(*round);
@@ -414,12 +417,25 @@ const RangeSet& RoundApplier::GetAnswerableRanges(Progress& progress,
   return ranges->second;
 }
 
+void RoundApplier::AddPushdown(const wire::Subscription& subscription) {
+  if (subscription.pushdown().empty() || pushdowns_.contains(subscription.stream_id())) return;
+  pushdowns_[subscription.stream_id()] = Pushdown::Parse(subscription.pushdown());
+  local_.tree().SetPushdowns(pushdowns_);
+}
+
+void RoundApplier::RemoveUnusedPushdowns() {
+  if (std::erase_if(pushdowns_, [&](const auto& entry) { return state_.IsFenced(entry.first); })) {
+    local_.tree().SetPushdowns(pushdowns_);
+  }
+}
+
 Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
   const Round& round = progress.round;
   const wire::RoundItem& item = GetItem(round, part.item_index);
   if (!IsNeeded(round, item)) co_return;
   const wire::BatchRecord& batch = *state_.FindBatch(item.sequence());
   const auto layout = state_.GetLayout(batch.layout_id());
+  AddPushdown(*state_.FindSubscription(item.sequence(), item.stream_id()));
   // Queries that are repeated, or have waited for a copy, are due sooner.
   const Duration sweep_deadline = local_.result_deadline();
   const Duration own_deadline(batch.urgency().result_deadline());

@@ -80,6 +80,8 @@ class RoundApplier {
   Task<> WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck);
   const RangeSet& GetAnswerableRanges(Progress& progress, const wire::RoundItem& item) const;
   void AddUpdates(const Progress& progress, const SlicePart& part);
+  void AddPushdown(const wire::Subscription& subscription);
+  void RemoveUnusedPushdowns();
   Task<> AddQueries(Progress& progress, SlicePart part);
 
   Rpc& rpc_;
@@ -95,6 +97,7 @@ class RoundApplier {
   BusyTimer round_timer_;
   BusyTimer tree_wait_timer_;
   std::shared_ptr<const Directory> directory_;
+  PushdownMap pushdowns_;
 };
 
 }  // namespace buftree

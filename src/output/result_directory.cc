@@ -12,15 +12,18 @@
 #include <parquet/file_reader.h>
 #include <parquet/schema.h>
 
+#include "client/gateway_pool.h"
 #include "os/files.h"
 #include "os/local_file.h"
 #include "os/machine.h"
 #include "output/part_writer.h"
+#include "pushdown/result_request.h"
 
 namespace buftree {
 namespace {
 
 constexpr const char* kTableIdKey = "buftree.table_id";
+constexpr const char* kPushdownKey = "buftree.pushdown";
 
 // Rows beyond this memory are sorted twice, and stop the stream while they are spilled.
 size_t GetSorterMemoryBytes() {
@@ -40,30 +43,38 @@ Result<std::unique_ptr<ResultDirectory>> ResultDirectory::Open(const Client& cli
                                                                Options options) {
   ARROW_ASSIGN_OR_RAISE(const TableSchema table_schema, TableSchema::Parse(table.schema.dump()));
   ARROW_ASSIGN_OR_RAISE(const auto selection, ColumnSelection::Make(table_schema, options.columns));
-  const TableSchema& schema = selection.output();
+  nlohmann::json ticket_fields = options.pushdown;
+  if (options.columns) ticket_fields["columns"] = *options.columns;
+  ARROW_ASSIGN_OR_RAISE(const CompiledRequest request, CompileRequest(table_schema, ticket_fields));
+  const bool has_aggregates = request.pushdown.HasAggregates();
+  const auto schema = has_aggregates ? arrow::schema(request.aggregate_fields)
+                                     : selection.output().GetArrowSchema();
   ARROW_RETURN_NOT_OK(PrepareOutputDirectory(options.directory));
   std::unique_ptr<ResultDirectory> results(new ResultDirectory());
   results->table_ = table;
+  if (!options.pushdown.empty()) results->pushdown_text_ = SerializeJson(options.pushdown);
   ARROW_ASSIGN_OR_RAISE(results->staging_directory_, StagingDirectory::Create(options.directory));
   const size_t memory_bytes = GetSorterMemoryBytes();
-  results->sorter_ = ResultSorter::Make(
-      schema.GetKeyIndices(), {.spill_directory = options.directory, .memory_bytes = memory_bytes});
+  results->sorter_ =
+      ResultSorter::Make(has_aggregates ? std::vector<int>() : selection.output().GetKeyIndices(),
+                         {.spill_directory = options.directory,
+                          .memory_bytes = memory_bytes,
+                          .is_descending = request.pushdown.is_descending});
   results->max_writer_count_ = ComputeWriterCount(memory_bytes);
   ARROW_ASSIGN_OR_RAISE(
       results->writer_threads_,
       arrow::internal::ThreadPool::Make(static_cast<int>(results->max_writer_count_)));
   results->options_ = std::move(options);
-  ARROW_ASSIGN_OR_RAISE(results->file_schema_,
-                        schema.GetArrowSchema()->AddField(
-                            0, arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false)));
+  ARROW_ASSIGN_OR_RAISE(
+      results->file_schema_,
+      schema->AddField(0, arrow::field(kOpIndexColumn, arrow::uint64(), /*nullable=*/false)));
 
   ResultHandlers handlers;
   handlers.handle_rows = [self = results.get()](const std::shared_ptr<arrow::RecordBatch>& rows) {
     return self->sorter_->AddRows(rows);
   };
   handlers.handle_completion = std::bind_front(&ResultDirectory::HandleCompletion, results.get());
-  results->stream_ =
-      ResultStream::Open(client, table, std::move(handlers), results->options_.columns);
+  results->stream_ = ResultStream::Open(client, table, std::move(handlers), ticket_fields);
   return results;
 }
 
@@ -100,8 +111,9 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
         outcome.IsInvalid() && options_.accepts_existing_files && PathExists(GetPath(sequence));
     first_batch_error_ &= outcome.WithMessage(
         "sequence ", sequence, ": ", outcome.message(),
-        has_other_file ? "; the existing file is damaged, or has another table or other columns"
-                       : "");
+        has_other_file
+            ? "; the existing file is damaged, or has another table or other columns or options"
+            : "");
     return Status::OK();
   }
   ++file_count_;
@@ -109,6 +121,7 @@ Status ResultDirectory::HandleCompletion(uint64_t sequence, const Status& outcom
 }
 
 std::shared_ptr<arrow::Schema> ResultDirectory::GetFileSchema(uint64_t sequence) const {
+  if (options_.pushdown.contains("aggregates")) return file_schema_;
   arrow::FieldVector fields = file_schema_->fields();
   const nlohmann::json& columns = table_.schema["columns"];
   for (size_t count = 1; count <= table_.CountLaterColumns(sequence); ++count) {
@@ -127,6 +140,7 @@ bool ResultDirectory::HasResultFile(uint64_t sequence) const {
     }
     if (column_names != GetFileSchema(sequence)->field_names()) return false;
     const auto& metadata = footer->key_value_metadata();
+    if ((metadata ? metadata->Get(kPushdownKey).ValueOr("") : "") != pushdown_text_) return false;
     // The files of versions before 0.3.0 have no id.
     return metadata == nullptr || metadata->Get(kTableIdKey).ValueOr(table_.id) == table_.id;
   } catch (const parquet::ParquetException&) {
@@ -137,9 +151,13 @@ bool ResultDirectory::HasResultFile(uint64_t sequence) const {
 Status ResultDirectory::WriteResultFile(uint64_t sequence) {
   const std::filesystem::path path = GetPath(sequence);
   const std::shared_ptr<arrow::Schema> schema = GetFileSchema(sequence);
-  ARROW_ASSIGN_OR_RAISE(const auto writer,
-                        PartWriter::Create(staging_directory_->path() / path.filename(), schema, {},
-                                           {.metadata = {{kTableIdKey, table_.id}}}));
+  ParquetOptions options{.metadata = {{kTableIdKey, table_.id}}};
+  if (!pushdown_text_.empty()) {
+    options.metadata.insert(options.metadata.end(), {kPushdownKey, pushdown_text_});
+  }
+  ARROW_ASSIGN_OR_RAISE(
+      const auto writer,
+      PartWriter::Create(staging_directory_->path() / path.filename(), schema, {}, options));
   ARROW_RETURN_NOT_OK(sorter_->FinishBatch(sequence, [&](const auto& rows) {
     arrow::ArrayDataVector columns = rows->column_data();
     columns.resize(schema->num_fields());

@@ -31,6 +31,8 @@ class ResultDirectory {
     // exists, as it does when a session is repeated.
     bool accepts_existing_files = false;
     ColumnNames columns;
+    // The ticket's fields "filters", "descending" and "aggregates", if any.
+    nlohmann::json pushdown = nlohmann::json::object();
   };
 
   // Creates the directory if necessary.
@@ -64,6 +66,8 @@ class ResultDirectory {
 
   Options options_;
   TableDescription table_;
+  // Identifies `options_.pushdown`; empty if there is none.
+  std::string pushdown_text_;
   std::unique_ptr<StagingDirectory> staging_directory_;
   std::shared_ptr<arrow::Schema> file_schema_;
   size_t max_writer_count_ = 0;

@@ -91,6 +91,15 @@ void SortByKey(std::vector<Row>& rows) {
   }
 }
 
+// Inverts the bytes after op_index. That reverses their order, since no key is a prefix of another.
+void ReverseKeyOrder(arrow::BinaryArray& keys) {
+  uint8_t* bytes = keys.value_data()->mutable_data();
+  for (int64_t row = 0; row < keys.length(); ++row) {
+    std::for_each(bytes + keys.value_offset(row) + sizeof(uint64_t),
+                  bytes + keys.value_offset(row + 1), [](uint8_t& byte) { byte = ~byte; });
+  }
+}
+
 // Sorted rows of one batch.
 using Run = std::deque<SpilledBlock>;
 
@@ -187,6 +196,7 @@ class ExternalResultSorter final : public ResultSorter {
  public:
   ExternalResultSorter(std::vector<int> key_indices, ResultSorterOptions options)
       : key_indices_(std::move(key_indices)),
+        is_descending_(options.is_descending),
         memory_limit_bytes_(options.memory_bytes),
         spill_file_(std::move(options.spill_directory)) {}
 
@@ -272,6 +282,7 @@ class ExternalResultSorter final : public ResultSorter {
     }
     auto chunk = std::make_unique<Chunk>(rows);
     ARROW_ASSIGN_OR_RAISE(chunk->keys, EncodeKeys(key_columns));
+    if (is_descending_) ReverseKeyOrder(*chunk->keys);
     for (const auto& column : rows->column_data()) chunk->columns.emplace_back(*column);
     chunk->row_sizes = ComputeRowSizes(chunk->columns);
     chunk->has_limits = rows->column(kResultLimitColumn)->null_count() < rows->num_rows();
@@ -361,6 +372,7 @@ class ExternalResultSorter final : public ResultSorter {
   }
 
   const std::vector<int> key_indices_;
+  const bool is_descending_;
   const size_t memory_limit_bytes_;
   std::atomic<size_t> memory_bytes_ = 0;
   std::mutex spill_mutex_;

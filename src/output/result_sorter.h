@@ -19,6 +19,8 @@ struct ResultSorterOptions {
   std::filesystem::path spill_directory;
   // For the rows of all open batches together. Each merge takes up to half as much again.
   size_t memory_bytes = 128 * kMiB;
+  // The order of the keys of one query.
+  bool is_descending = false;
 };
 
 // Turns the raw rows of a ResultStream into final results: ordered by op_index and key, without

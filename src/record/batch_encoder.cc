@@ -115,6 +115,19 @@ char* ExtendString(std::string& text, size_t size) {
   return text.data() + old_size;
 }
 
+// Omits the ranges that have no rows, as the digests of releases before 0.6.0 do.
+void HashQueries(std::string_view packed, XXH3_state_t& state) {
+  size_t begin = 0;
+  size_t end = 0;
+  for (const Entry entry : EntryRange(packed)) {
+    const size_t offset = std::exchange(end, end + GetPackedSize(entry));
+    if (entry.kind != EntryKind::kRange || DecodeRangeValue(entry.value).limit != 0) continue;
+    XXH3_64bits_update(&state, packed.data() + begin, offset - begin);
+    begin = end;
+  }
+  XXH3_64bits_update(&state, packed.data() + begin, end - begin);
+}
+
 // Writes the entries of valid rows: sizes first, then headers, then one column at a time.
 class EntryWriter {
  public:
@@ -209,14 +222,15 @@ class EntryWriter {
       return;
     }
     KeyRange bounds = EncodeBounds(row);
-    const uint64_t limit = (*rows_.limits)[row].value_or(kNoLimit);
-    if (bounds.IsEmpty() || limit == 0) return;
     if (rows_.kinds[row] == OpKind::kDeleteRange) {
-      RangeTombstone{std::move(bounds), first_stamp_ + row}.AppendTo(packed);
-    } else {
-      const std::string value = EncodeRangeValue({bounds.upper, limit});
-      AppendEntry({bounds.lower, value, first_stamp_ + row, EntryKind::kRange}, packed);
+      if (!bounds.IsEmpty()) RangeTombstone{std::move(bounds), first_stamp_ + row}.AppendTo(packed);
+      return;
     }
+    const uint64_t limit = bounds.IsEmpty() ? 0 : (*rows_.limits)[row].value_or(kNoLimit);
+    // A range without rows still has a row of aggregates, which some node must return.
+    if (limit == 0) bounds.upper = bounds.lower + '\0';
+    const std::string value = EncodeRangeValue({bounds.upper, limit});
+    AppendEntry({bounds.lower, value, first_stamp_ + row, EntryKind::kRange}, packed);
   }
 
   std::string EncodeRanges() {
@@ -374,8 +388,7 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
 
   XXH3_64bits_update(update_hash_.get(), output.updates.data() + update_offset,
                      output.updates.size() - update_offset);
-  XXH3_64bits_update(query_hash_.get(), output.queries.data() + query_offset,
-                     output.queries.size() - query_offset);
+  HashQueries(std::string_view(output.queries).substr(query_offset), *query_hash_);
   operation_count_ += row_count;
   table_row_count_ += row_count;
   has_queries_ = has_queries_ || std::ranges::count_if(operations.kinds, [](OpKind kind) {

@@ -41,7 +41,7 @@ class BatchEncoder {
                size_t step_bytes = kMaxStepBytes);
 
   // Appends the entries of some rows of `rows`, starting at `begin_row`, and returns the index of
-  // the row to continue with. A range that can return nothing has no entry. An Invalid error names
+  // the row to continue with. A range that can return nothing has limit 0. An Invalid error names
   // the row of the batch, the column and the value, and the encoder must not be used afterwards.
   // REQUIRES: ValidateBatchSchema and ValidateLayout accept `rows`; begin_row < rows.num_rows().
   Result<int64_t> EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row,
@@ -53,7 +53,8 @@ class BatchEncoder {
 
   uint64_t GetOperationCount() const { return operation_count_; }
 
-  // Whether a row was a lookup or a range, with or without an entry.
+  uint64_t GetRangeDeletionCount() const { return range_deletion_count_; }
+
   bool HasQueries() const { return has_queries_; }
 
   // Depends on the operations only, and not on Arrow types or record batch boundaries.

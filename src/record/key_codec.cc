@@ -19,7 +19,6 @@ namespace buftree {
 namespace {
 
 // A byte b <= kEscape of a variable-length value is written as kEscape, b + 1.
-constexpr char kTerminator = 0;
 constexpr char kEscape = 1;
 
 bool NeedsEscape(char byte) { return static_cast<uint8_t>(byte) <= kEscape; }
@@ -59,7 +58,7 @@ char* WriteEscaped(std::string_view value, char* output) {
     if (needs_escape) *output++ = kEscape;
     *output++ = static_cast<char>(byte + (needs_escape ? 1 : 0));
   }
-  *output++ = kTerminator;
+  *output++ = kKeyTerminator;
   return output;
 }
 
@@ -98,14 +97,12 @@ Result<std::shared_ptr<arrow::ArrayData>> ReadVariableColumn(
   std::vector<std::string_view> values;
   values.reserve(keys.size());
   for (std::string_view& key : keys) {
-    const size_t size = key.find(kTerminator);
+    const size_t size = key.find(kKeyTerminator);
     if (size == std::string_view::npos) return MakeCorruption("a key column has no terminator");
     std::string_view& value = values.emplace_back(key.substr(0, size));
     if (value.contains(kEscape)) {
       const char* begin = output;
-      for (size_t index = 0; index < size; ++index) {
-        *output++ = key[index] == kEscape ? static_cast<char>(key[++index] - 1) : key[index];
-      }
+      output = UnescapeKeyColumn(value, output);
       value = {begin, output};
     }
     key.remove_prefix(size + 1);
@@ -154,6 +151,14 @@ void AppendKeyColumn(const ColumnView& column, uint32_t row, std::string& key) {
   key.resize(key.size() + size);
   char* output = key.data() + key.size() - size;
   WriteKeyColumn(column, {&row, 1}, {&output, 1});
+}
+
+char* UnescapeKeyColumn(std::string_view escaped, char* output) {
+  for (size_t index = 0; index < escaped.size(); ++index) {
+    const bool is_escape = escaped[index] == kEscape && index + 1 < escaped.size();
+    *output++ = is_escape ? static_cast<char>(escaped[++index] - 1) : escaped[index];
+  }
+  return output;
 }
 
 std::string GetPrefixEnd(std::string prefix) {

@@ -34,6 +34,13 @@ void WriteKeyColumn(const ColumnView& column, RowIndices rows, std::span<char*> 
 // Appends the encoding of column[row] to `key`. REQUIRES: the value is not null.
 void AppendKeyColumn(const ColumnView& column, uint32_t row, std::string& key);
 
+// Ends a variable-length key column, and occurs nowhere in it.
+constexpr char kKeyTerminator = 0;
+
+// Decodes a variable-length key column without its terminator. Writes at most `escaped.size()`
+// bytes, and returns their end.
+char* UnescapeKeyColumn(std::string_view escaped, char* output);
+
 // Returns the least key that is greater than every key with `prefix`.
 // REQUIRES: `prefix` has a byte other than 0xFF.
 std::string GetPrefixEnd(std::string prefix);

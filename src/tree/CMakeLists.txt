@@ -1,1 +1,1 @@
-add_buftree_module(tree buftree_io buftree_record)
+add_buftree_module(tree buftree_io buftree_pushdown)

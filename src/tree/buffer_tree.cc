@@ -139,6 +139,11 @@ class BufferTreeImpl final : public BufferTree {
 
   bool CanAddQueries() const override { return queries_.CanAddQueries(); }
 
+  void SetPushdowns(PushdownMap pushdowns) override {
+    context_.pushdowns =
+        pushdowns.empty() ? nullptr : std::make_shared<const PushdownMap>(std::move(pushdowns));
+  }
+
   void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed,
                   Duration age) override {
     queries_.AddQueries(round, stream_id, packed, age);

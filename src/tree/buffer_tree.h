@@ -17,6 +17,7 @@
 #include "block/entry.h"
 #include "block/range_tombstone.h"
 #include "io/file_system.h"
+#include "pushdown/pushdown.h"
 #include "tree/horizon.h"
 #include "tree/queries/query_suspension_policy.h"
 
@@ -253,10 +254,15 @@ class BufferTree {
 
   virtual bool CanAddQueries() const = 0;
 
-  // Copies packed kLookup and kRange entries, in any order. Each is answered with the versions
-  // below its own stamp. A range with a limit may return extra rows, but never omits one of its
-  // first `limit` rows. `age` is how much of the result deadline has passed, for a repeated query.
-  // REQUIRES: CanAddQueries(); the size limit of AddUpdates; every update below the queries'
+  // Replaces the pushdowns. A stream's results are then filtered, and with aggregates they are the
+  // entries of pushdown/aggregate_entries.h. REQUIRES: a stream's pushdown is set before its
+  // queries are added, and stays while their results are needed.
+  virtual void SetPushdowns(PushdownMap pushdowns) = 0;
+
+  // Copies packed kLookup, kRange and kRangePiece entries, in any order. Each is answered with the
+  // versions below its own stamp. A range with a limit may return extra rows, but never omits one
+  // of its first `limit` rows. `age` is how much of the result deadline has passed, for a repeated
+  // query. REQUIRES: CanAddQueries(); the size limit of AddUpdates; every update below the queries'
   // stamps has been added; `round` is at least that of earlier calls.
   virtual void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed,
                           Duration age = {}) = 0;

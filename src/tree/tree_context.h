@@ -70,6 +70,8 @@ class TreeContext {
   Notifier changed;
   // Workers may use it too.
   ExtentCache cache;
+  // Null if no stream has one.
+  std::shared_ptr<const PushdownMap> pushdowns;
 
   // The MemoryDivider sets these: the part of their limits that updates and passes may use, and
   // the factor by which the flush interval is longer while updates arrive.

@@ -51,6 +51,7 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   index_bytes = 7 * percent;
   result_bytes = 2 * percent;
   active_range_bytes = 2 * percent / pass_count;
+  window_bytes = pass_read_bytes / 4;
 
   // Each batch becomes a run, and a flush or pass reads all resident runs at once.
   staging_bytes = std::min(memory / 48, std::clamp(memory / 128, 4 * kMiB, 32 * kMiB));

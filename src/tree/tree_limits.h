@@ -22,6 +22,9 @@ struct TreeLimits {
   size_t index_bytes;         // The metadata of all extents.
   size_t result_bytes;        // Results that have not been taken.
   size_t active_range_bytes;  // Range queries that one pass has started and not finished.
+  // Each for the rows, the open queries and the finished queries of one pass's WindowJoin. They are
+  // taken from the node's slack, and only while a stream has a pushdown.
+  size_t window_bytes;
   // The part of `index_bytes` that makes room for filters. The passes have it while it is unused.
   size_t filter_bytes = 0;
   // Memory up to this is never spare. Above it, updates and passes yield to the extent cache.

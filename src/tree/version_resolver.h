@@ -46,6 +46,7 @@ class VersionResolver {
       // The tree stores none of these as a version.
       case EntryKind::kLookup:
       case EntryKind::kRange:
+      case EntryKind::kRangePiece:
       case EntryKind::kResult:
       case EntryKind::kLimitedResult:
       // A MergingCursor presents it as a kDelete for each key.

@@ -13,12 +13,12 @@ import pytest
 from buftree import InvalidInputError
 from buftree._export_reader import ExportReader
 from buftree._results import RawResult, RawRows, build_results, take_group
-from buftree._schema import TableInfo
+from buftree._selection import ResultColumns
 from buftree._threads import DaemonPool
 
 
 def test_batches_built_together_keep_their_own_rows_and_limits() -> None:
-    table = TableInfo("t", pa.schema([pa.field("id", pa.uint64(), nullable=False)]), ("id",))
+    table = ResultColumns("t", pa.schema([pa.field("id", pa.uint64(), nullable=False)]), ("id",))
     names = ["sequence", "op_index", "limit", "id"]
     rows = [(8, 0, 2, 9), (7, 0, 2, 5), (8, 0, 2, 6), (7, 0, 2, 4), (8, 0, 2, 5), (7, 0, 2, 4)]
     columns = [pa.array(values, pa.uint64()) for values in zip(*rows, strict=True)]
@@ -80,7 +80,7 @@ def test_large_results_are_sorted_distinct_and_limited(
     raw_rows = RawRows()
     raw_rows.add_rows(pa.record_batch(columns))
 
-    table = TableInfo("t", schema, ("first", "second"))
+    table = ResultColumns("t", schema, ("first", "second"))
     results = build_results(list(map(raw_rows.take_rows, sequences)), table)
 
     expected_rows = []

@@ -209,6 +209,7 @@ class FakeGateway final : public Gateway {
   }
 
   Task<> HandOverStreams() override { co_return; }
+  Task<> SetPushdown(uint64_t, std::string) override { co_return; }
   Task<Status> HandOverQueries(std::vector<uint32_t>) override { co_return Status::OK(); }
 
   Task<Status> SetNodeMode(uint32_t, NodeMode, std::optional<uint64_t>) override {

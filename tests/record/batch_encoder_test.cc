@@ -1,7 +1,10 @@
 #include "record/batch_encoder.h"
 
+#include <array>
 #include <format>
 #include <map>
+
+#include <xxhash.h>
 
 #include "record/arrow_helpers.h"
 #include "record/operation_rows.h"
@@ -188,6 +191,8 @@ TEST_F(OperationTest, SeparatesUpdatesFromQueries) {
   AppendEntry({key, "\0\x02hi"s, 0, EntryKind::kInsert}, expected.updates);
   AppendEntry({key, "", 4, EntryKind::kDelete}, expected.updates);
   AppendEntry({key, "\x01\0"s, 5, EntryKind::kInsert}, expected.updates);
+  AppendEntry({"\0\0\0\xff\x01"s, EncodeRangeValue({"\0\0\0\xff\x01\0"s, 0}), 1, EntryKind::kRange},
+              expected.queries);
   AppendEntry({key, "", 2, EntryKind::kLookup}, expected.queries);
   AppendEntry({"\0\0\0\xff\xff"s, EncodeRangeValue({"\0\0\x01"s, 7}), 3, EntryKind::kRange},
               expected.queries);
@@ -196,7 +201,12 @@ TEST_F(OperationTest, SeparatesUpdatesFromQueries) {
 
   const EncodedBatch inverted = *EncodeJson(R"([{"op": "range", "a": 2, "end_a": 2}])");
   EXPECT_TRUE(inverted.has_queries);
-  EXPECT_EQ(inverted.packed.queries, "");
+  ASSERT_FALSE(inverted.packed.queries.empty());
+  EXPECT_EQ(DecodeRangeValue(ReadEntry(inverted.packed.queries.data()).value).limit, 0);
+  // Sessions of earlier releases have digests without such entries.
+  const uint64_t empty_hash = XXH3_64bits("", 0);
+  const std::array<uint64_t, 3> digest_parts = {empty_hash, empty_hash, 1};
+  EXPECT_EQ(inverted.digest, XXH3_64bits(digest_parts.data(), sizeof digest_parts));
 }
 
 TEST_F(OperationTest, RangesMatchAModelOfTheirBounds) {
@@ -237,7 +247,8 @@ TEST_F(OperationTest, RangesMatchAModelOfTheirBounds) {
       const std::string packed = EncodeJson(row)->packed.queries;
       KeyRange range{"", ""};
       for (const Entry entry : EntryRange(packed)) {
-        range = {std::string(entry.key), std::string(DecodeRangeValue(entry.value).upper)};
+        const auto [upper_key, limit] = DecodeRangeValue(entry.value);
+        if (limit != 0) range = {std::string(entry.key), std::string(upper_key)};
       }
       for (const auto& [key, encoded_key] : keys) {
         const bool is_expected = upper.empty() ? std::equal(lower.begin(), lower.end(), key.begin())

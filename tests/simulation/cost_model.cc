@@ -43,6 +43,8 @@ double GetUnitCost(Work work, double data_scale) {
       return 300;
     case Work::kStatusBytes:
       return 60;
+    case Work::kAggregatedRows:
+      return 10;
   }
   std::unreachable();
 }

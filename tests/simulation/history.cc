@@ -9,8 +9,22 @@ namespace {
 
 using Table = std::map<std::string, std::string>;
 
-BatchResult ApplyBatch(const std::vector<Operation>& operations, Table& table) {
-  BatchResult result;
+Records AnswerQuery(const Operation& query, const Table& table, const Selection& selection) {
+  const bool is_range = query.type == Operation::Type::kRange;
+  const std::string end_key = is_range ? std::max(query.end_key, query.key) : query.key + '\0';
+  const uint64_t limit = is_range ? query.limit.value_or(table.size()) : 1;
+  Records records;
+  for (auto first = table.lower_bound(query.key), last = table.lower_bound(end_key);
+       first != last && records.size() < limit;) {
+    const auto& [key, value] = selection.is_descending ? *--last : *first++;
+    if (selection.Accepts(key, value)) records.emplace_back(key, value);
+  }
+  return selection.has_aggregates ? Records{{"", Selection::AggregateRecords(records)}} : records;
+}
+
+// Fills each element of `results`.
+void ApplyBatch(const std::vector<Operation>& operations, Table& table,
+                std::map<Selection, BatchResult>& results) {
   for (uint64_t index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
     switch (operation.type) {
@@ -29,19 +43,12 @@ BatchResult ApplyBatch(const std::vector<Operation>& operations, Table& table) {
         });
         break;
       case Operation::Type::kLookup:
-        if (table.contains(operation.key)) result[index].emplace_back(*table.find(operation.key));
-        break;
-      case Operation::Type::kRange: {
-        uint64_t remaining_count = operation.limit.value_or(table.size());
-        for (auto record = table.lower_bound(operation.key);
-             record != table.end() && record->first < operation.end_key && remaining_count > 0;
-             ++record, --remaining_count) {
-          result[index].emplace_back(*record);
+      case Operation::Type::kRange:
+        for (auto& [selection, result] : results) {
+          result[index] = AnswerQuery(operation, table, selection);
         }
-      }
     }
   }
-  return result;
 }
 
 // Values start with a name that is unique to the operation that wrote them.
@@ -84,9 +91,19 @@ std::vector<std::string> CheckHistory(const History& history) {
           std::format("sequence {} was saved but not acknowledged", last_sequence));
       return violations;
     }
-    BatchResult expected = ApplyBatch(batch.operations, tables[batch.table]);
-    ApplyBatch(batch.further_operations, tables[batch.further_table]);
-    for (BatchResult actual : FindAll(history.results, sequence)) {
+    std::vector actual_results(std::from_range, FindAll(history.selected_results, sequence));
+    for (const BatchResult& result : FindAll(history.results, sequence)) {
+      actual_results.emplace_back(Selection(), result);
+    }
+    std::map<Selection, BatchResult> expected_results;
+    for (const Selection& selection : std::views::keys(actual_results)) {
+      expected_results.try_emplace(selection);
+    }
+    ApplyBatch(batch.operations, tables[batch.table], expected_results);
+    std::map<Selection, BatchResult> no_results;
+    ApplyBatch(batch.further_operations, tables[batch.further_table], no_results);
+    for (auto& [selection, actual] : actual_results) {
+      BatchResult& expected = expected_results[selection];
       for (uint64_t index = 0; index < batch.operations.size(); ++index) {
         if (actual[index] == expected[index]) continue;
         violations.push_back(std::format("sequence {}, operation {}: {}", sequence, index,

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "simulation/selection.h"
+
 namespace buftree {
 
 // What clients sent and got back, in terms that share nothing with the engine. Keys have no table
@@ -54,6 +56,8 @@ struct History {
   // By sequence number.
   std::map<uint64_t, SavedBatch> batches;
   std::multimap<uint64_t, BatchResult> results;
+  // Those of streams with options. A row of aggregates has an empty key.
+  std::multimap<uint64_t, std::pair<Selection, BatchResult>> selected_results;
   std::multimap<uint64_t, TableExport> exports;
   // Broken promises that a client has noticed by itself.
   std::vector<std::string> violations;

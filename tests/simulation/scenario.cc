@@ -94,6 +94,7 @@ class Scenario {
   Scenario(uint64_t seed, bool has_drains)
       : has_drains_(has_drains),
         changes_tables_(seed % 4 >= 2),
+        has_selections_(seed % 3 != 0),
         cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1),
@@ -142,7 +143,11 @@ class Scenario {
     report.counts["changes since snapshots"] = administrator_.change_count();
     report.counts["batches"] = history_.batches.size();
     report.counts["refused batches"] = refused_count_;
-    report.counts["results"] = history_.results.size();
+    report.counts["results"] = history_.results.size() + history_.selected_results.size();
+    report.counts["selected results"] = history_.selected_results.size();
+    for (const SimulatedClient& client : clients_) {
+      report.counts["repeated aggregates"] += client.repeated_batch_count();
+    }
     report.counts["stripings"] = striping_ids_.size();
     report.counts["unstripings"] = unstriping_ids_.size();
     report.counts.insert_range(tree_event_counts_);
@@ -220,6 +225,10 @@ class Scenario {
 
   Task<> FetchResults(SimulatedClient& client) {
     while (submitting_count_ > 0 || client.HasOutstandingResults()) {
+      if (has_selections_) {
+        client.set_selection(
+            {random_.GenerateBool(0.4), random_.GenerateBool(0.4), random_.GenerateBool(0.6)});
+      }
       co_await client.FetchResults(random_.GenerateBool(0.9)
                                        ? Duration::zero()
                                        : random_.GenerateDuration({}, milliseconds(300)));
@@ -409,6 +418,7 @@ class Scenario {
 
   const bool has_drains_;
   const bool changes_tables_;
+  const bool has_selections_;
   History history_;
   std::list<SimulatedClient> clients_;
   // Each has a table of its own. Those in `side_tables_` are in use.

@@ -13,6 +13,7 @@
 
 #include "block/range_tombstone.h"
 #include "control/layout.h"
+#include "gateway/aggregate_events.h"
 
 namespace buftree {
 namespace {
@@ -22,6 +23,8 @@ using Role = SimulatedCluster::Role;
 
 constexpr size_t kTablePrefixBytes = sizeof(uint32_t);
 constexpr Duration kCallTimeout = seconds(12);
+// Large batches exceed it, and single queries do not.
+constexpr size_t kCombinerBytes = 256 * kKiB;
 
 void AppendOperation(const Operation& operation, uint64_t op_index, const std::string& prefix,
                      std::string& packed) {
@@ -119,14 +122,15 @@ class ResultCollector {
       row.value.remove_suffix(sizeof(uint64_t));
       std::memcpy(&limits_[op_index], row.value.data() + row.value.size(), sizeof(uint64_t));
     }
-    const std::string key(row.key.substr(kTablePrefixBytes));
+    const std::string key(row.key.empty() ? "" : row.key.substr(kTablePrefixBytes));
     return rows_[op_index].try_emplace(key, row.value).first->second == row.value;
   }
 
-  BatchResult GetResult() const {
+  BatchResult GetResult(bool is_descending) const {
     BatchResult result;
     for (const auto& [op_index, rows] : rows_) {
       Records& records = result[op_index] = {rows.begin(), rows.end()};
+      if (is_descending) std::ranges::reverse(records);
       if (limits_.contains(op_index)) records.resize(std::min(rows.size(), limits_.at(op_index)));
     }
     return result;
@@ -242,12 +246,13 @@ void SimulatedClient::RecordAcknowledgement(const Batch& batch, uint64_t sequenc
 struct SimulatedClient::ResultRead {
   std::set<uint64_t> incomplete_sequences;
   Duration interval{};
+  Selection selection;
   std::map<uint64_t, ResultCollector> collectors;
   std::optional<StreamHandover> handover;
 };
 
 Task<> SimulatedClient::FetchResults(Duration read_interval) {
-  const auto read = std::make_shared<ResultRead>(outstanding_sequences_, read_interval);
+  const auto read = std::make_shared<ResultRead>(outstanding_sequences_, read_interval, selection_);
   for (bool is_due = HasOutstandingResults(); is_due;) {
     SimulatedCluster::Process& process = cluster_.PickProcess(Role::kGateway);
     const uint64_t start_count = process.start_count;
@@ -284,12 +289,37 @@ Task<> SimulatedClient::ConfirmResults() {
   for (const uint64_t sequence : fetched) unconfirmed_sequences_.erase(sequence);
 }
 
+Task<Result<ResultEvents>> SimulatedClient::ReadEvents(Gateway& gateway, uint64_t stream_id,
+                                                       PartialCombiner* combiner) {
+  BUFTREE_CO_ASSIGN(ResultEvents events, co_await gateway.ReadResults(stream_id, seconds(1)));
+  if (combiner == nullptr) co_return events;
+  const Result<std::vector<uint64_t>> sequences = CombineAggregates(*combiner, events);
+  if (!sequences.ok()) history_.violations.push_back(sequences.status().message());
+  BUFTREE_CO_RETURN_NOT_OK(sequences.status());
+  repeated_batch_count_ += sequences->size();
+  if (!sequences->empty()) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(stream_id, *sequences));
+  }
+  co_return events;
+}
+
 Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runtime,
                                                 std::shared_ptr<ResultRead> read) {
   BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetTable(table_name_));
-  BUFTREE_CO_ASSIGN(const ResumableStream stream,
-                    co_await gateway.OpenResumableStream(table.id, /*owner=*/0, read->handover));
+  const auto pushdown = std::make_shared<Pushdown>(read->selection.MakePushdown());
+  CombinerMemory memory{.limit_bytes = kCombinerBytes};
+  std::unique_ptr<PartialCombiner> combiner;
+  ResumableStream stream;
+  if (pushdown->HasAggregates()) {
+    combiner = std::make_unique<PartialCombiner>(
+        pushdown, std::vector<std::string>(pushdown->aggregates.size()), memory);
+    BUFTREE_CO_ASSIGN(stream.id, co_await gateway.OpenResultStream(table.id, /*owner=*/0));
+  } else {
+    BUFTREE_CO_ASSIGN(stream,
+                      co_await gateway.OpenResumableStream(table.id, /*owner=*/0, read->handover));
+  }
   const uint64_t stream_id = stream.id;
+  co_await gateway.SetPushdown(stream_id, pushdown->Serialize());
   auto& collectors = read->collectors;
   std::vector sequences(std::from_range, read->incomplete_sequences);
   if (const auto handover = std::exchange(read->handover, {}); handover && stream.is_resumed) {
@@ -302,7 +332,7 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runti
     history_.violations.push_back(session_ + ": " + status.message());
   }
   while (status.ok() && !read->incomplete_sequences.empty() && !read->handover) {
-    const auto events = co_await gateway.ReadResults(stream_id, seconds(1));
+    const auto events = co_await ReadEvents(gateway, stream_id, combiner.get());
     if (!events.ok()) break;
     for (const BatchStamps& stamps : events->subscribed)
       collectors.emplace(stamps.sequence, stamps);
@@ -316,7 +346,12 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runti
       }
     }
     for (const uint64_t sequence : events->completed_sequences) {
-      history_.results.emplace(sequence, collectors.extract(sequence).mapped().GetResult());
+      BatchResult result = collectors.extract(sequence).mapped().GetResult(pushdown->is_descending);
+      if (read->selection == Selection()) {
+        history_.results.emplace(sequence, std::move(result));
+      } else {
+        history_.selected_results.emplace(sequence, std::pair(read->selection, std::move(result)));
+      }
       if (outstanding_sequences_.erase(sequence) == 1) unconfirmed_sequences_.insert(sequence);
       read->incomplete_sequences.erase(sequence);
     }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "pushdown/partial_combiner.h"
 #include "simulation/history.h"
 #include "simulation/simulated_cluster.h"
 
@@ -37,6 +38,11 @@ class SimulatedClient {
   // Applies to the batches that are submitted later.
   void set_result_deadline(std::optional<Duration> deadline) { result_deadline_ = deadline; }
 
+  // Applies to the later calls of FetchResults.
+  void set_selection(Selection selection) { selection_ = selection; }
+  // The batches that were subscribed again to complete their aggregates.
+  uint64_t repeated_batch_count() const { return repeated_batch_count_; }
+
   // Keeps each later upload open for this long after its last segment is stored.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
 
@@ -64,6 +70,8 @@ class SimulatedClient {
   void RecordAcknowledgement(const Batch& batch, uint64_t sequence, uint64_t earlier_sequence);
   Task<Result<bool>> ReadResults(Gateway& gateway, Runtime& runtime,
                                  std::shared_ptr<ResultRead> read);
+  Task<Result<ResultEvents>> ReadEvents(Gateway& gateway, uint64_t stream_id,
+                                        PartialCombiner* combiner);
   Task<> ConfirmResults();
 
   SimulatedCluster& cluster_;
@@ -74,6 +82,8 @@ class SimulatedClient {
   std::optional<uint64_t> attempt_;
   std::optional<Duration> result_deadline_;
   Duration commit_delay_{};
+  Selection selection_;
+  uint64_t repeated_batch_count_ = 0;
   uint64_t next_counter_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t received_row_count_ = 0;

@@ -171,8 +171,10 @@ QueryJoin::QueryJoin(QueryBatch batch, size_t read_bytes, StampInterval stamps,
       min_stamp_(batch.min_stamp),
       max_output_bytes_(std::min(limits.result_bytes / 3, kMiB)),
       max_active_bytes_(limits.active_range_bytes),
+      pushdowns_(std::move(batch.pushdowns)),
       queries_(std::move(batch), read_bytes, limits),
-      active_ranges_(queries_.range().upper) {
+      active_ranges_(queries_.range().upper),
+      windows_(limits.window_bytes, max_output_bytes_, output_, output_bytes_) {
   LoadQuery();
 }
 
@@ -180,6 +182,7 @@ void QueryJoin::SetFilter(std::shared_ptr<const QuerySuspensionPolicy> filter) {
   if (filter == filter_) return;
   filter_ = std::move(filter);
   if (filter_ == nullptr) return;
+  windows_.RemoveQueries([this](const StoredQuery& query) { return !ApplyFilter(query); });
   for (auto range = active_ranges_.begin(); range != active_ranges_.end();) {
     const std::string key = GetResumeKey(range);
     const bool is_kept = key < range->second.upper && ApplyFilter(GetRemainder(range, key));
@@ -222,6 +225,7 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     current_key_.Assign(version.key);
     active_ranges_.StartKey(version.key);
   }
+  if (windows_.IsActive() && !windows_.AdvanceToKey(version.key)) return false;
 
   for (; version.key != deleted_key_ && IsQueryBefore(versions); AdvanceQuery()) {
     if (IsOutputFull()) return false;
@@ -231,6 +235,13 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     if (!AdmitQuery(query)) continue;
     // The versions may not serve a lower stamp.
     BUFTREE_CHECK(query.stamp >= min_stamp_);
+    if (const Pushdown* pushdown = FindPushdown(pushdowns_.get(), query.origin.stream_id)) {
+      if (!windows_.AddQuery(query, *pushdown, version.key)) {
+        if (!overflow_key_) overflow_key_ = query.key;
+        DeferQuery(query);
+      }
+      continue;
+    }
     if (is_hit) AppendRow(version, query.stamp, query.origin.stream_id, kNoLimit);
     if (!query.is_range || query.upper <= version.key) continue;
     if (active_ranges_.memory_bytes() < max_active_bytes_) {
@@ -247,6 +258,7 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     }
   }
   if (versions.IsPlaceholder()) return true;
+  if (windows_.IsActive() && !windows_.AddVersion(versions)) return false;
 
   if (!is_record) active_ranges_.MatchReaders(version.stamp);
   while (active_ranges_.HasReader(version.stamp)) {
@@ -270,6 +282,7 @@ bool QueryJoin::IsUnaffectedByDrops(const StoredQuery& query) {
     StoredQuery part = query;
     part.key = range.lower;
     part.upper = range.upper;
+    part.is_whole = false;
     DeferQuery(part);
   }
   return false;
@@ -300,6 +313,8 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
 
 bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
   const std::string& end_key = queries_.range().upper;
+  if (has_seen_all_versions && !windows_.AdvanceToKey(end_key)) return false;
+  if (!windows_.DeferQueries()) return false;
   for (auto range = active_ranges_.begin(); range != active_ranges_.end();
        range = active_ranges_.RemoveRange(range)) {
     if (IsOutputFull()) return false;
@@ -311,8 +326,12 @@ bool QueryJoin::FinishQueries(bool has_seen_all_versions) {
     StoredQuery query = StoredQuery::FromEntry(queries_.entry());
     if (!AdmitQuery(query)) continue;
     if (has_seen_all_versions) {
+      if (const Pushdown* pushdown = FindPushdown(pushdowns_.get(), query.origin.stream_id)) {
+        windows_.SkipKeys(query, *pushdown, end_key);
+      }
       if (!query.is_range || query.upper <= end_key) continue;
       query.key = end_key;
+      query.is_whole = false;
     }
     DeferQuery(query);
   }

@@ -11,8 +11,10 @@
 #include <vector>
 
 #include "tree/passes/active_ranges.h"
+#include "tree/passes/join_output.h"
 #include "tree/passes/merging_cursor.h"
 #include "tree/passes/query_cursor.h"
+#include "tree/passes/window_join.h"
 #include "tree/queries/query_buffer.h"
 #include "tree/queries/query_suspension_policy.h"
 #include "tree/queries/stored_query.h"
@@ -48,11 +50,7 @@ std::unique_ptr<SparseReader> MakeSparseReader(const ReadPlan& plan,
 // whatever remains after the versions became unreadable.
 class QueryJoin {
  public:
-  struct Output {
-    std::map<uint64_t, std::string> rows_by_stream;
-    std::string deferred_queries;
-    std::map<uint64_t, std::string> suspended_by_stream;
-  };
+  using Output = JoinOutput;
 
   // `read_bytes` is the memory for reading the batch. Queries outside `stamps` are skipped.
   QueryJoin(QueryBatch batch, size_t read_bytes, StampInterval stamps, const TreeLimits& limits);
@@ -64,13 +62,13 @@ class QueryJoin {
   // is full or a read failed; the call may then be repeated after TakeOutput.
   bool MatchVersion(MergingCursor& versions) {
     // Most versions that a merge reads concern no query.
-    return (active_ranges_.IsEmpty() && !IsQueryBefore(versions)) || MatchQueries(versions);
+    return (!HasActiveQueries() && !IsQueryBefore(versions)) || MatchQueries(versions);
   }
 
   // Moves the cursor to the next version that a query can need.
   // REQUIRES: MatchVersion has succeeded.
   void SkipVersions(MergingCursor& versions) const {
-    if (!active_ranges_.IsEmpty() || (has_query_ && queries_.CompareKeys(versions) <= 0)) {
+    if (HasActiveQueries() || (has_query_ && queries_.CompareKeys(versions) <= 0)) {
       versions.Next();
     } else {
       versions.Seek(has_query_ ? queries_.entry().key : kEndKey);
@@ -98,6 +96,7 @@ class QueryJoin {
             VersionResolver::PrecedesReader(versions.entry().stamp, queries_.entry().stamp));
   }
 
+  bool HasActiveQueries() const { return !active_ranges_.IsEmpty() || windows_.IsActive(); }
   bool IsOutputFull() const { return output_bytes_ >= max_output_bytes_; }
   bool MatchQueries(MergingCursor& versions);
   // Moves to the first query within `stamps_` from the current one on.
@@ -121,6 +120,7 @@ class QueryJoin {
   const size_t max_output_bytes_;
   const size_t max_active_bytes_;
   std::shared_ptr<const QuerySuspensionPolicy> filter_;
+  const std::shared_ptr<const PushdownMap> pushdowns_;
   QueryCursor queries_;
   bool has_query_ = false;
 
@@ -135,6 +135,8 @@ class QueryJoin {
   size_t output_bytes_ = 0;
   // The element of `output_.rows_by_stream` that took the last row, or null.
   std::pair<const uint64_t, std::string>* last_rows_ = nullptr;
+  // Takes the queries of streams that have a pushdown.
+  WindowJoin windows_;
 };
 
 }  // namespace buftree::tree

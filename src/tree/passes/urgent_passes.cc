@@ -126,20 +126,31 @@ Seconds UrgentPasses::EstimateReadCost(const KeyRange& range, uint64_t row_limit
   return ComputeCost(request_count, byte_count);
 }
 
+bool UrgentPasses::HasPushdown(const std::string& query) const {
+  return FindPushdown(context_.pushdowns.get(), ParseQuery(query).origin.stream_id) != nullptr;
+}
+
 Seconds UrgentPasses::EstimateCost(const std::vector<std::string>& queries, Seconds limit) const {
   // Queries that lie close together share their reads, but each range returns its own rows.
   KeyRange hull{std::string(kGetKey(queries.back())), GetSuccessor(kGetKey(queries.front()))};
+  const bool has_pushdown = HasPushdown(queries.back());
+  if (has_pushdown) {
+    for (const std::string& packed : queries) {
+      hull.upper = std::max(hull.upper, GetQueriedRange(ParseQuery(packed)).upper);
+    }
+  }
   const Seconds scan_cost = EstimateReadCost(hull, kNoLimit);
   Seconds lookup_cost{};
   Seconds cost = kPassOverhead + (kQueryOverhead * queries.size());
   for (const std::string& packed : queries) {
     if (cost + std::min(lookup_cost, scan_cost) > limit) break;
     const StoredQuery query = ParseQuery(packed);
-    if (query.is_range) {
+    if (query.is_range && !has_pushdown) {
       cost += EstimateReadCost(GetQueriedRange(query), query.limits.limit) +
               (kPassOverhead / kMaxPassRangeCount);
     } else if (lookup_cost < scan_cost) {
-      lookup_cost += EstimateReadCost(GetQueriedRange(query), kNoLimit);
+      lookup_cost +=
+          EstimateReadCost(GetQueriedRange(query), query.is_range ? query.limits.limit : kNoLimit);
     }
   }
   return cost + std::min(lookup_cost, scan_cost);
@@ -163,8 +174,10 @@ bool UrgentPasses::AddQueries(const UrgentRequest& request, std::string_view pac
   size_t memory_bytes = job.memory_bytes;
   for (const auto& other : jobs_) memory_bytes += other->memory_bytes;
   if (memory_bytes > context_.limits.query_bytes / 4) return false;
+  const Pushdown* pushdown = FindPushdown(context_.pushdowns.get(), request.stream_id);
   for (const Entry entry : EntryRange(packed)) {
-    if (const auto query = StoredQuery::FromRequest(entry, {request.stream_id, request.round})) {
+    if (const auto query =
+            StoredQuery::FromRequest(entry, {request.stream_id, request.round}, pushdown)) {
       query->AppendTo(job.queries.emplace_back());
     }
   }
@@ -271,7 +284,7 @@ std::pair<std::string, KeyRange> UrgentPasses::TakePassQueries(Job& job) const {
        static_cast<double>(count) < max_count && range_count < kMaxPassRangeCount;
        ++count, job.queries.pop_back()) {
     const StoredQuery query = ParseQuery(job.queries.back());
-    range_count += query.is_range ? 1 : 0;
+    range_count += query.is_range && !HasPushdown(job.queries.back()) ? 1 : 0;
     range.upper = std::max(range.upper, GetQueriedRange(query).upper);
     packed += job.queries.back();
   }
@@ -287,7 +300,8 @@ Task<> UrgentPasses::RunPass(std::shared_ptr<Job> job) {
   const auto [packed, range] = TakePassQueries(*job);
   if (packed.empty()) co_return LeaveToSweep(job);
 
-  QueryBatch batch{.range = range, .dropped_ranges = {job->dropped_ranges}};
+  QueryBatch batch{
+      .range = range, .dropped_ranges = {job->dropped_ranges}, .pushdowns = context_.pushdowns};
   Stamp max_stamp = 0;
   for (const Entry query : EntryRange(packed)) {
     batch.min_stamp = std::min(batch.min_stamp, query.stamp);

@@ -63,6 +63,8 @@ class UrgentPasses {
 
   Seconds ComputeCost(uint64_t request_count, uint64_t byte_count) const;
   Seconds EstimateReadCost(const KeyRange& range, uint64_t row_limit) const;
+  // The ranges of a stream with a pushdown share their reads and their work.
+  bool HasPushdown(const std::string& query) const;
   // May return any cost above `limit` instead of a higher one.
   Seconds EstimateCost(const std::vector<std::string>& queries, Seconds limit) const;
   Seconds GetTokens() const;

@@ -56,8 +56,9 @@ void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_vie
   const Time arrival_time = context_.runtime.GetTime() - age;
   arrival_rate_ = EstimateArrivalRate();
   rate_time_ = context_.runtime.GetTime();
+  const Pushdown* pushdown = FindPushdown(context_.pushdowns.get(), stream_id);
   for (const Entry entry : EntryRange(packed)) {
-    const std::optional<StoredQuery> query = StoredQuery::FromRequest(entry, {stream_id, round});
+    const auto query = StoredQuery::FromRequest(entry, {stream_id, round}, pushdown);
     if (!query) continue;
     ++unsealed_.count;
     arrival_rate_ += 1 / kRateTimeConstant.count();
@@ -207,7 +208,7 @@ bool QueryBuffer::HasReturnedQueries(std::string_view key) const {
 }
 
 QueryBatch QueryBuffer::TakeQueries(const KeyRange& range, bool takes_only_returned) {
-  QueryBatch batch{.range = range};
+  QueryBatch batch{.range = range, .pushdowns = context_.pushdowns};
   const bool is_range_blocked = blocked_ranges_.Contains(range.lower);
   const auto is_taken = [&](const QueryRun& item) {
     return !(item.is_blocked && is_range_blocked) && (item.is_returned || !takes_only_returned);

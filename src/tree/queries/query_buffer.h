@@ -26,7 +26,8 @@ struct QueryBatch {
   uint64_t min_round = UINT64_MAX;
   Stamp min_stamp = kMaxStamp;  // A lower bound.
   Time arrival_time = Time::max();
-  uint64_t query_count = 0;  // An estimate.
+  uint64_t query_count = 0;                      // An estimate.
+  std::shared_ptr<const PushdownMap> pushdowns;  // May be null.
 };
 
 // The waiting queries, in runs that are sorted by lower key. Runs start in memory and are merged

@@ -9,6 +9,7 @@
 
 #include "base/key_range.h"
 #include "block/entry.h"
+#include "pushdown/pushdown.h"
 
 namespace buftree::tree {
 
@@ -24,19 +25,27 @@ struct StoredQuery {
     uint64_t round;
   } origin{};
   struct Limits {
+    // A descending range must be read to its end, so it has its limit only in `remaining_count`.
     uint64_t limit;
     uint64_t remaining_count;  // Less than the limit if rows below `key` have been returned.
   } limits{};
   std::string_view upper;
+  // Whether these are all keys of the client's query. Maintained only for streams with a pushdown.
+  bool is_whole = true;
 
-  // Takes a kLookup or kRange entry. Returns nothing for a range that can have no rows.
-  static std::optional<StoredQuery> FromRequest(const Entry& entry, Origin origin) {
-    StoredQuery query{entry.key, entry.stamp, entry.kind == EntryKind::kRange, origin};
+  // Takes a kLookup, kRange or kRangePiece entry, and its stream's pushdown or null. Returns
+  // nothing for a range that has no results.
+  static std::optional<StoredQuery> FromRequest(const Entry& entry, Origin origin,
+                                                const Pushdown* pushdown) {
+    StoredQuery query{entry.key, entry.stamp, entry.kind != EntryKind::kLookup, origin};
     if (!query.is_range) return query;
     const RangeValue range = DecodeRangeValue(entry.value);
     query.upper = std::min(range.upper, kEndKey);
-    query.limits = {range.limit, range.limit};
-    if (range.limit == 0 || query.upper <= query.key) return std::nullopt;
+    query.is_whole = entry.kind == EntryKind::kRange;
+    const bool is_descending = pushdown != nullptr && pushdown->is_descending;
+    query.limits = {is_descending ? kNoLimit : range.limit, range.limit};
+    const bool has_aggregates = pushdown != nullptr && pushdown->HasAggregates();
+    if ((range.limit == 0 && !has_aggregates) || query.upper <= query.key) return std::nullopt;
     return query;
   }
 
@@ -46,7 +55,9 @@ struct StoredQuery {
     std::memcpy(&query.origin, entry.value.data(), sizeof query.origin);
     if (query.is_range) {
       std::memcpy(&query.limits, entry.value.data() + sizeof query.origin, sizeof query.limits);
-      query.upper = entry.value.substr(sizeof query.origin + sizeof query.limits);
+      const std::string_view rest = entry.value.substr(sizeof query.origin + sizeof query.limits);
+      query.is_whole = rest.front() != 0;
+      query.upper = rest.substr(1);
     }
     return query;
   }
@@ -58,7 +69,8 @@ struct StoredQuery {
       return;
     }
     std::string value(origin_bytes);
-    value.append(reinterpret_cast<const char*>(&limits), sizeof limits).append(upper);
+    value.append(reinterpret_cast<const char*>(&limits), sizeof limits);
+    value.append(1, is_whole ? '\1' : '\0').append(upper);
     AppendEntry({key, value, stamp, EntryKind::kRange}, packed);
   }
 };

@@ -1,0 +1,1 @@
+add_buftree_test(pushdown buftree_pushdown)
