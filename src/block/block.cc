@@ -169,6 +169,7 @@ Status BlockDecoder::DecodeKeys(std::string_view block, uint64_t checksum_mask) 
     return MakeCorruption("block has an invalid entry count or packed size");
   }
   has_values_ = false;
+  prefix_bytes_ = 0;
   packed_bytes_ = header.packed_bytes;
   version_ = header.version;
   headers_.reserve(header.entry_count + 1);  // Version 1 may write a spare element.
@@ -296,6 +297,14 @@ Status BlockDecoder::DecodeValueSection() {
   if (input_.GetRemainingSize() != 0)
     return MakeCorruption("block has ", input_.GetRemainingSize(), " trailing bytes");
   has_values_ = true;
+  return Status::OK();
+}
+
+Status BlockDecoder::DecodePrefixes(size_t byte_count) {
+  if (version_ == 1 || byte_count > value_decoder_.GetPrefixBytes()) return DecodeValueSection();
+  const WorkspaceLease lease;
+  ARROW_RETURN_NOT_OK(value_decoder_.DecodePrefixes(input_, value_offsets_, values_.data()));
+  prefix_bytes_ = value_decoder_.GetPrefixBytes();
   return Status::OK();
 }
 

@@ -55,6 +55,11 @@ class BlockDecoder {
   // Decodes the values of the current block, unless that has been done.
   Status DecodeValues() { return has_values_ ? Status::OK() : DecodeValueSection(); }
 
+  // As DecodeValues, but may leave all but the first `byte_count` bytes of each value unspecified.
+  Status DecodeValuePrefixes(size_t byte_count) {
+    return has_values_ || byte_count <= prefix_bytes_ ? Status::OK() : DecodePrefixes(byte_count);
+  }
+
   // DecodeKeys, then DecodeValues.
   Status Decode(std::string_view block);
 
@@ -103,6 +108,7 @@ class BlockDecoder {
   Status AssignSizes(const FieldDecoder& key_decoder, const uint32_t* key_sizes,
                      const uint32_t* value_sizes);
   Status DecodeValueSection();
+  Status DecodePrefixes(size_t byte_count);
 
   std::vector<EntryHeader> headers_;
   // Each has one more element than headers_.
@@ -115,6 +121,7 @@ class BlockDecoder {
   uint32_t version_ = 0;
   size_t packed_bytes_ = 0;
   bool has_values_ = false;
+  size_t prefix_bytes_ = 0;  // Decoded of each value, unless `has_values_`.
 };
 
 }  // namespace buftree

@@ -232,6 +232,24 @@ Status FieldDecoder::DecodeMatrix(ByteReader& input, size_t width, char* output)
   return Status::OK();
 }
 
+size_t FieldDecoder::GetPrefixBytes() const {
+  return row_count_ == 0 || stride_ != 0 ? 0 : layout_.fixed_widths.front();
+}
+
+Status FieldDecoder::DecodePrefixes(ByteReader input, std::span<const uint32_t> offsets,
+                                    char* output) const {
+  const size_t width = layout_.GetFixedWidth();
+  char* fixed = TakeRowBytes(row_count_ * width);
+  ARROW_RETURN_NOT_OK(DecodeMatrix(input, width, fixed));
+  const size_t prefix_bytes = GetPrefixBytes();
+  for (size_t index = 0; index + 1 < offsets.size(); ++index) {
+    if (offsets[index] == offsets[index + 1]) continue;
+    CopyWithOverrun({fixed, prefix_bytes}, output + offsets[index]);
+    fixed += width;
+  }
+  return Status::OK();
+}
+
 Status FieldDecoder::DecodeContents(ByteReader& input, char* output) const {
   if (row_count_ == 0) return Status::OK();
   if (stride_ != 0) return DecodeMatrix(input, stride_, output);

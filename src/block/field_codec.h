@@ -61,6 +61,12 @@ class FieldDecoder {
   // Continues after DecodeSizes.
   Status DecodeContents(ByteReader& input, char* output) const;
 
+  // Returns how many leading bytes of each field are cheaper to decode than its strings; 0 if none.
+  size_t GetPrefixBytes() const;
+  // Decodes only those, instead of DecodeContents. Field i starts at `output + offsets[i]`, and
+  // equal neighbours in `offsets` are entries without a field. REQUIRES: GetPrefixBytes() > 0.
+  Status DecodePrefixes(ByteReader input, std::span<const uint32_t> offsets, char* output) const;
+
  private:
   Status DecodePaddings(ByteReader& input, std::span<uint32_t> sizes) const;
   Status DecodeMatrix(ByteReader& input, size_t width, char* output) const;

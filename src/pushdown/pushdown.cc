@@ -12,6 +12,7 @@
 #include "block/stored_key.h"
 #include "block/string_length.h"
 #include "pushdown/pushdown.pb.h"
+#include "pushdown/raw_bytes.h"
 #include "record/added_columns.h"
 #include "record/key_codec.h"
 
@@ -75,6 +76,11 @@ wire::Pushdown::Column ToWire(const ColumnReader& reader) {
 
 void AppendCell(Encoding encoding, std::string_view bytes, std::string& cells) {
   cells.push_back(kCellMarker);
+  if (bytes.size() == sizeof(uint64_t) && encoding != Encoding::kBytes &&
+      encoding != Encoding::kFloat) {
+    const uint64_t sign_bit = encoding == Encoding::kUnsigned ? 0 : uint64_t{1} << 63;
+    return AppendRaw(std::byteswap(TakeRaw<uint64_t>(bytes) ^ sign_bit), cells);
+  }
   const std::span<char> cell = AppendBytes(bytes, cells);
   if (encoding == Encoding::kBytes) return;
   if (encoding == Encoding::kFloat) {
@@ -189,9 +195,16 @@ bool Pushdown::Accepts(std::string_view key, std::string_view value, std::string
   });
 }
 
-bool Pushdown::ReadsValues() const {
-  return !HasAggregates() || !std::ranges::all_of(aggregated_columns, &ColumnReader::is_key) ||
-         !std::ranges::all_of(conditions, &ColumnReader::is_key, &Condition::column);
+size_t Pushdown::GetValuePrefixBytes() const {
+  size_t byte_count = HasAggregates() ? 0 : SIZE_MAX;
+  const auto add_column = [&](const ColumnReader& column) {
+    if (column.is_key) return;
+    const bool is_fixed = column.width != 0 && !column.is_added && column.skipped_widths.empty();
+    byte_count = std::max(byte_count, is_fixed ? size_t{column.offset} + column.width : SIZE_MAX);
+  };
+  std::ranges::for_each(aggregated_columns, add_column);
+  std::ranges::for_each(conditions, add_column, &Condition::column);
+  return byte_count;
 }
 
 }  // namespace buftree

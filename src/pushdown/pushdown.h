@@ -80,8 +80,8 @@ struct Pushdown {
   // Returns whether all conditions hold. Overwrites `scratch`.
   bool Accepts(std::string_view key, std::string_view value, std::string& scratch) const;
   bool HasAggregates() const { return !aggregates.empty(); }
-  // Returns whether the results depend on more than the keys of records.
-  bool ReadsValues() const;
+  // Returns how many leading bytes of a value the results depend on; SIZE_MAX for all.
+  size_t GetValuePrefixBytes() const;
 
   std::vector<Condition> conditions;
   bool is_descending = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <type_traits>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -14,6 +15,24 @@ namespace {
 
 bool IsExtreme(AggregateFunction function) {
   return function == AggregateFunction::kMin || function == AggregateFunction::kMax;
+}
+
+// Gives equal cells equal ids, and nulls UINT32_MAX. `get_key` takes a cell without its marker.
+// Returns the number of ids.
+template <typename GetKey>
+size_t NumberCells(const RowBuffer& rows, size_t column_index, GetKey get_key,
+                   std::vector<uint32_t>& cell_ids) {
+  constexpr uint32_t kMaxReservedCount = 16384;
+  using Key = std::remove_cvref_t<std::invoke_result_t<GetKey, std::string_view>>;
+  absl::flat_hash_map<Key, uint32_t> ids;
+  ids.reserve(std::min(rows.GetRowCount(), kMaxReservedCount));
+  cell_ids.assign(rows.GetRowCount(), UINT32_MAX);
+  for (uint32_t row = 0; row < cell_ids.size(); ++row) {
+    const std::string_view cell = rows.GetCell(row, column_index);
+    if (cell.empty()) continue;
+    cell_ids[row] = ids.try_emplace(get_key(cell.substr(1)), ids.size()).first->second;
+  }
+  return ids.size();
 }
 
 }  // namespace
@@ -39,13 +58,11 @@ void WindowAggregator::BuildIndex(size_t aggregate_index) {
   auto& [cell_ids, row_counts, extreme_rows] = indexes_[aggregate_index];
   const uint32_t row_count = rows_.GetRowCount();
   if (function == AggregateFunction::kCountDistinct) {
-    absl::flat_hash_map<std::string_view, uint32_t> ids(std::min<uint32_t>(row_count, 4096));
-    cell_ids.reserve(row_count);
-    for (uint32_t row = 0; row < row_count; ++row) {
-      const std::string_view cell = GetCell(aggregate_index, row);
-      cell_ids.push_back(cell.empty() ? kNone : ids.try_emplace(cell, ids.size()).first->second);
-    }
-    row_counts.resize(ids.size());
+    const uint32_t column_index = pushdown_.aggregates[aggregate_index].column_index.value_or(0);
+    const bool is_word = pushdown_.aggregated_columns[column_index].width == sizeof(uint64_t);
+    const auto get_word = [](std::string_view bytes) { return TakeRaw<uint64_t>(bytes); };
+    row_counts.resize(is_word ? NumberCells(rows_, column_index, get_word, cell_ids)
+                              : NumberCells(rows_, column_index, std::identity(), cell_ids));
   } else if (IsExtreme(function)) {
     extreme_rows.resize(size_t{2} * row_count);
     for (size_t node = extreme_rows.size(); node-- > 1;) {

@@ -39,6 +39,7 @@ class MergingCursor {
   const KeyPrefix& GetKeyPrefix() const { return prefixes_[winner_]; }
   size_t GetSourceIndex() const { return winner_; }
   bool LoadValue() { return cursors_[winner_].LoadValue(); }
+  bool LoadValuePrefix(size_t byte_count) { return cursors_[winner_].LoadValuePrefix(byte_count); }
 
   void Next() {
     cursors_[winner_].Next();

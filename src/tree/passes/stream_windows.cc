@@ -28,7 +28,7 @@ StoredQuery StreamWindows::Window::GetQuery() const {
 StreamWindows::StreamWindows(uint64_t stream_id, const Pushdown& pushdown)
     : stream_id_(stream_id),
       pushdown_(pushdown),
-      reads_values_(pushdown.ReadsValues()),
+      value_prefix_bytes_(pushdown.GetValuePrefixBytes()),
       rows_(pushdown.HasAggregates() ? pushdown.aggregated_columns.size() : 1) {}
 
 uint64_t StreamWindows::GetLimit(const Window& window) const {

@@ -37,8 +37,9 @@ class StreamWindows {
 
   // The query sees the records that are added from now on.
   void OpenWindow(const StoredQuery& query);
-  bool NeedsValue(const RowBuffer::Readers& readers) const {
-    return reads_values_ && MayBeRead(readers);
+  // Returns how many leading bytes of the value AddRecord reads.
+  size_t GetNeededBytes(const RowBuffer::Readers& readers) const {
+    return MayBeRead(readers) ? value_prefix_bytes_ : 0;
   }
   void AddRecord(const Entry& record, const RowBuffer::Readers& readers);
   // Closes the windows that end at or before `key`.
@@ -93,7 +94,7 @@ class StreamWindows {
 
   const uint64_t stream_id_;
   const Pushdown& pushdown_;
-  const bool reads_values_;
+  const size_t value_prefix_bytes_;
   // With aggregates, the columns are theirs, and only windows with a limit need keys. Without, the
   // one column is the encoded value.
   RowBuffer rows_;

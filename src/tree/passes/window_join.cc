@@ -115,7 +115,7 @@ bool WindowJoin::AddVersion(MergingCursor& versions) {
   if (VersionResolver::IsRecord(versions.entry())) {
     // A failed read must leave every stream without the version.
     for (const auto& stream : streams_) {
-      if (stream->NeedsValue(readers) && !versions.LoadValue()) return false;
+      if (!versions.LoadValuePrefix(stream->GetNeededBytes(readers))) return false;
     }
     for (const auto& stream : streams_) stream->AddRecord(versions.entry(), readers);
   }

@@ -63,6 +63,13 @@ class RunCursor {
     return status.ok();
   }
 
+  // As LoadValue, for only the first `byte_count` bytes.
+  bool LoadValuePrefix(size_t byte_count) {
+    const Status status = decoder_.DecodeValuePrefixes(byte_count);
+    if (!status.ok()) Fail(status);
+    return status.ok();
+  }
+
   // REQUIRES: !IsAtEnd().
   void Next() {
     if (++entry_index_ < entry_count_) [[likely]] {
