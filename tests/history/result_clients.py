@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from client_context import RETRY_DELAY_SECONDS, ClientContext
 from events import BUCKET_SIZE, KEY_COUNT, Batch, Cancellation, Export
 from flight_clients import (
@@ -27,6 +28,7 @@ import buftree
 _URGENT_THREAD_COUNT = 4
 _RESULT_DEADLINES = (None, None, 0.001, 0.5, 1.5, 600)  # in seconds
 _COLUMN_SELECTIONS = (["version"], ["payload"], ["payload", "version"], ["item"])
+_AGGREGATES = [("item", "count"), ("item", "sum"), ("item", "count_distinct"), ("version", "max")]
 _LARGE_RESULT_INTERVAL_SECONDS = 15
 _MAX_READER_PAUSE_SECONDS = 6
 _LARGE_RESULT_TIMEOUT_SECONDS = 60
@@ -101,7 +103,7 @@ def run_urgent_client(context: ClientContext, name: str) -> None:
 
 
 def run_selection_client(context: ClientContext, name: str) -> None:
-    """Compares selected columns with a read of all columns, which the history records."""
+    """Compares selected columns and aggregates with a read of all columns, which the history records."""
     with context.connect() as client:
         for session in _iterate_sessions(context, name, max_delay=2):
             batch = context.workload.generate_mixed_batch()
@@ -131,7 +133,19 @@ def _check_result_columns(
         with contextlib.suppress(buftree.RefusedError, buftree.UnknownOutcomeError):
             selected = client.read_result(TABLE, sequence, columns=columns)
             _compare_columns(context, f"the result {sequence}", selected, full, columns)
+            _compare_aggregates(context, client, sequence, full)
         _call_until_success(context, lambda: client.confirm_results([sequence]))
+
+
+def _compare_aggregates(
+    context: ClientContext, client: buftree.Client, sequence: int, full: pa.Table
+) -> None:
+    aggregates = {f"{column}_{function}": (column, function) for column, function in _AGGREGATES}
+    actual = client.read_result(TABLE, sequence, aggregates=aggregates)
+    expected = full.group_by("op_index").aggregate(_AGGREGATES).sort_by("op_index")
+    if actual.filter(pc.field("item_count") > 0).to_pylist() != expected.to_pylist():
+        context.record_anomaly(f"the aggregates of the result {sequence} differ from its rows")
+    context.record_note("aggregated results")
 
 
 def _generate_key_range(context: ClientContext) -> tuple[int, int, dict[str, int]]:

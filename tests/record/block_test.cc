@@ -62,7 +62,15 @@ size_t ExpectRoundTrip(std::string_view packed, BlockEncoder& encoder, BlockDeco
   const std::vector<char> input(packed.begin(), packed.end());
   const std::vector<char> block(std::from_range,
                                 EncodeBlock({input.data(), input.size()}, encoder));
-  const Status status = decoder.Decode({block.data(), block.size()});
+  EXPECT_EQ(decoder.DecodeKeys({block.data(), block.size()}), Status::OK());
+  for (const size_t byte_count : {1, 9, 30}) {
+    EXPECT_EQ(decoder.DecodeValuePrefixes(byte_count), Status::OK());
+    for (size_t index = 0; const Entry entry : EntryRange(packed)) {
+      EXPECT_EQ(decoder.GetEntry(index++).value.substr(0, byte_count),
+                entry.value.substr(0, byte_count));
+    }
+  }
+  const Status status = decoder.DecodeValues();
   EXPECT_EQ(status, Status::OK());
   std::string decoded;
   if (status.ok()) decoder.AppendEntries(decoded);

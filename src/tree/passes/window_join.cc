@@ -34,7 +34,7 @@ bool WindowJoin::AdvanceToKey(std::string_view key) {
     const bool is_cut =
         row_bytes > memory_bytes_ && stream->GetRowBytes() >= row_bytes / streams_.size();
     if (is_cut) stream->CutWindows(key, last_stamp_);
-    if (is_cut || !stream->HasOpenWindows() || closed_bytes > memory_bytes_) {
+    if (is_cut || !stream->HasOpenWindows() || closed_bytes > memory_bytes_ / 2) {
       stream->BeginResults();
       has_results_ = true;
     }
@@ -78,7 +78,7 @@ bool WindowJoin::AddQuery(const StoredQuery& query, const Pushdown& pushdown,
   }
   size_t open_bytes = 0;
   for (const auto& stream : streams_) open_bytes += stream->open_bytes();
-  if (open_bytes > memory_bytes_) return false;
+  if (open_bytes > memory_bytes_ / 2) return false;
   if (streams_.empty()) {
     key_.Assign(key);
     last_stamp_ = Visibility::kUnbounded;
