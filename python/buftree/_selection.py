@@ -55,7 +55,7 @@ def select_result_columns(
     action = "describe_selection" if fields else "describe_table"
     description = gateways.call_action(action, table=table, **fields)
     info = parse_table_info(description)
-    schema = description.get("result_schema", description["schema"])
+    schema = description["result_schema" if fields else "schema"]
     return ResultColumns(
         info.name,
         parse_schema(schema),

@@ -82,7 +82,7 @@ Reply DescribeSelection(ServerContext& context, const Caller&, const JsonRequest
   BUFTREE_CO_ASSIGN(const ColumnNames names, request.GetStrings("columns"));
   BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(schema, names));
   BUFTREE_CO_ASSIGN(const CompiledRequest compiled, CompileRequest(schema, request.object()));
-  Json description = DescribeTableInfo(table);
+  BUFTREE_CO_ASSIGN(Json description, DescribeTableInfo(table));
   Json& result_schema = description["result_schema"] = Json::parse(selection.output().Serialize());
   if (!compiled.pushdown.HasAggregates()) co_return description;
   result_schema = {{"columns", Json::array()}, {"key", Json::array()}};

@@ -67,7 +67,8 @@ Result<arrow::ArrayVector> ResultEncoder::DecodeColumns(EncodedRecords records) 
        empty_result_->schema()->fields() | std::views::drop(kQueryColumnCount)) {
     types.push_back(field->type());
   }
-  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayDataVector columns, DecodeValues(types, records.values));
+  ARROW_ASSIGN_OR_RAISE(const arrow::ArrayDataVector columns,
+                        DecodeValues(types, /*added_count=*/0, records.values));
   return arrow::ArrayVector(std::from_range, std::views::transform(columns, arrow::MakeArray));
 }
 

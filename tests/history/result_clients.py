@@ -103,7 +103,7 @@ def run_urgent_client(context: ClientContext, name: str) -> None:
 
 
 def run_selection_client(context: ClientContext, name: str) -> None:
-    """Compares selected columns and aggregates with a read of all columns, which the history records."""
+    """Compares selected columns and aggregates with a full read, which the history records."""
     with context.connect() as client:
         for session in _iterate_sessions(context, name, max_delay=2):
             batch = context.workload.generate_mixed_batch()
