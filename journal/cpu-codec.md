@@ -41,6 +41,39 @@ The variants of a row ran at the same time on the same loaded cores. No change a
 The check of the order read the key that had just been copied, at other offsets, and so waited for those stores. It still
 precedes the encoding of its block.
 
+With all but the first row, the flood of 2 nodes took 15.4 and 16.6 CPU-seconds in its nodes, instead of 16.9 and 17.2.
+
+## All together
+
+Simultaneous pairs on the same 4 loaded cores. The later build also has range deletions, which these runs do not use.
+
+| | Before | After |
+|---|---|---|
+| The flood of 2 nodes, operations per server CPU-second | 284,000; 276,000; 276,000 | 292,000; 295,000; 297,000 |
+| `benchmarks.text_table` with 40 batches, nodes' µs per insert | 4.1; 4.1; 4.3 | 3.8; 3.6; 3.9 |
+| `benchmarks.wide --interfaces flight --nodes 2 --scale 0.3`, servers' CPU-seconds for the mixed batches of `record-4k` | 2.71; 2.50 | 2.38; 2.24 |
+| Of `batch-10` | 4.09; 4.59 | 3.50; 3.53 |
+| Of `nullable-40` | 2.06; 2.26 | 1.82; 2.23 |
+
+**That is 3% to 8% in the flood and about 10% for text, far from the targets of 500,000 and of twice the rate.** No run had a mismatch.
+
+Neither link-time optimization nor the scaling to 8 cores was measured: the builds for the one run on an idle machine exceeded their timeout.
+With 8 threads at 500,000 operations/s, a node's event loop took 190 of its 1,320 ns per operation, and its network thread 140. Those two therefore allow
+about 5 million operations/s, which is more than the [3 million](node-scaling.md) that were reached. `benchmarks.node_scaling` now prints how long
+the node was applying rounds, how long those waited for the tree, and the busiest gateway's load.
+
+## No gain, and removed
+
+| Change | Result |
+|---|---|
+| A cursor computes its next key's prefix one step early, off the tournament's critical path | A flush in `pass_benchmark` took 144, 123 and 142 ns, against 122, 123 and 143 |
+| `Seek` and ties in the tournament compare keys inline | A sweep took 97, 123 and 130 ns, against 96, 127 and 134 |
+| A decoder assigns both sizes and both offsets as one word each | 21 ns per operation in the flood's profile, against 17 |
+| It prefetches the next block, a line per entry | The checksum, which reads a block first, took 46 ns against 47 |
+| `ChooseMainDictionary` compares 16 bytes at once, and `SymbolSet::Collect` stops at 65 symbols | 852 ns to encode a row of `nullable-40`, against 848 |
+
+The strings' change itself gains nothing in encoding that table, whose strings have at most 5 bytes: 838 ns before. It decodes 12% faster.
+
 ## Filters do not cost 19%
 
 [One run](sparse-passes.md#a-flood-on-one-node) had suggested that. In a profile of one node with 1 GiB and 12 million records at 500,000
@@ -54,7 +87,8 @@ These are estimates from the profile, per operation of 3,500 ns.
 | Option | Gain | Objection |
 |---|---|---|
 | Transposing planes with AVX-512 | under 30 ns | 57% of its samples wait for the stores, and rows of 106 bytes would split every one |
-| Merging in windows | 70 ns: 5.8 steps at 28 ns instead of 40 | Tombstones of ranges and patches are resolved entry by entry, in the same cursor |
+| Merging in windows | 70 ns: 5.8 steps at 28 ns instead of 40 | A window ends with any run's block, so it has about 140 entries of up to 150 runs, unless each cursor decodes several blocks. Range tombstones are resolved entry by entry, in the same cursor |
+| Estimating a node's stored bytes less than 4 times per second | up to 45 ns, and more with more runs | Levelling extrapolates from the round of each estimate |
 | Forwarding blocks undecoded | under 100 ns | Each replica would decode what one holder decodes now, and slices are smaller than blocks in a large cluster |
 | Buffered reads of small frames | 10 ns | |
 | DATA frames without nghttp2's copy | 15 ns | |
