@@ -16,12 +16,14 @@ Result<std::string_view> ReadWindow::Read(const Source& source, uint64_t offset,
   if (source.id != source_id_ || offset < offset_ || offset + size > offset_ + buffer_.size()) {
     ARROW_RETURN_NOT_OK(Fill(source, offset, size));
   }
+  requested_end_ = offset + size;
   return std::string_view(buffer_.data() + (offset - offset_), size);
 }
 
 Status ReadWindow::Fill(const Source& source, uint64_t offset, size_t size) {
+  // Measured from the end of `buffer_`, a gap would shrink by the read-ahead, and so sustain it.
   const bool is_sequential = source.id == source_id_ && offset >= offset_ &&
-                             offset <= offset_ + buffer_.size() + kSeekEquivalentBytes;
+                             offset <= requested_end_ + kSeekEquivalentBytes;
   const size_t window_bytes = std::clamp(is_sequential ? kGrowthFactor * buffer_.size() : 0,
                                          kMinWindowBytes, kMaxIoRequestBytes);
   const uint64_t start = offset - offset % kIoAlignment;

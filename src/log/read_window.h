@@ -38,6 +38,8 @@ class ReadWindow {
   uint64_t source_id_ = 0;
   uint64_t offset_ = 0;
   AlignedBuffer buffer_;
+  // The end offset of the latest Read.
+  uint64_t requested_end_ = 0;
 };
 
 }  // namespace buftree

@@ -185,6 +185,15 @@ TEST_F(SegmentLogTest, RecoveryReadsLittleOfALogOfLargeSegments) {
   EXPECT_LT(disk.GetCounters().read_bytes, disk.GetUsedBytes() / 5);
 }
 
+TEST_F(SegmentLogTest, RecoveryStopsReadingAheadAfterSmallSegments) {
+  for (int number = 0; number < 80; ++number) {
+    ASSERT_TRUE(Append(MakeId(number, (number % 20 < 5 ? 20 : 200) * kKiB)).ok());
+  }
+  Restart();
+  EXPECT_EQ(log->ListSegments().size(), 80);
+  EXPECT_LT(disk.GetCounters().read_bytes, disk.GetUsedBytes() / 2);
+}
+
 // A log with one full file, which holds `ids_`.
 class FullLogFileTest : public SegmentLogTest {
  protected:
