@@ -33,11 +33,12 @@ struct CoordinatorOptions {
   uint32_t group_size = 0;
   // A segment is stored as up to this many data fragments and replication_factor - 1 parity
   // fragments. 3 saves a third of the log's bytes; use it if disk bandwidth limits the rate. The
-  // default, whole copies, remains because faults at the peak rate have not been measured with
-  // parity, whose repair writes more. See journal/log-parity.md.
+  // default, whole copies, remains because faults near the peak rate have cost more with parity in
+  // most runs. See journal/log-parity.md.
   uint32_t max_data_fragment_count = 1;
-  // Smaller fragments would save too few bytes for their disk requests.
-  uint32_t min_fragment_bytes = 64 * kKiB;
+  // Smaller fragments would save too few bytes for their disk requests, and a node's recovery
+  // would read them instead of skipping them; see ReadWindow::kSeekEquivalentBytes.
+  uint32_t min_fragment_bytes = 192 * kKiB;
 
   // Taken from the active coordinator.
 
