@@ -81,11 +81,21 @@ represented its host, so B was one of two. One entry earlier, as a member with a
 | Option | Result |
 |---|---|
 | A node that reenters always counts | Unsafe with two copies. A later log drops A without a sync, and C then goes on alone while B is down |
-| Such a node leaves only after a sync | Needs another holder state. It prevents nothing that the log of one entry earlier does not allow |
-| It counts like a member with an empty directory: as a response, and as a missing host | Chosen. It serves only where that earlier log would. With two copies nothing changes. Seed 21 passes at a696006 with it |
+| It counts like a member with an empty directory: as a response, and as a missing host | Built in 2757a5d, and reverted. Unsafe with three copies; see below |
+| It counts, and leaves only after a sync | Not built. The removal needs an entry that is later than any copy with A as reentering, and so another holder state: a leaving node is admitted, and may take segments |
+| It does not count, as in 0.5.0 | Chosen. The takeover waits until the operator starts C on empty directories, or recovers |
+
+The argument for 2757a5d was that it serves only where the log of one entry earlier would. That was wrong: the earlier log serves only if A's directory is empty or outdated,
+and the rule also served with an intact one. A review found this execution. etcd is copied while A reenters. A and B go down, and A leaves the set without a sync.
+C is then half of {B, C}, admits D and E alone, and the three commit batches. After a restore of the copy, A and B completed the fence and served old data.
+`TermFenceTest.OldLogIsNotFencedWithoutTheOnlyMemberThatHasSyncedALaterAdmission` has that execution.
+
+A variant remains, as in 0.5.0, and is a [documented limit](../docs/known-issues.md#faults). The copy is from before A's registration, so A is a member in it, and A starts
+with an empty or outdated directory. Leaving only after a sync would not end that: A and C can also sync the admissions together, as half of three or four hosts, before A loses its disk.
+The disks then equal those of a current log with C lost and A's disk replaced. Refusing there is possible, but makes that double fault need the operator although B has every record.
 
 The fault injector had stopped combining drains with a destroyed host on three hosts. That leaves one of two hosts, which the next section shows to need
-the operator. It combines them again. If the destroyed host has been one of two in a fence, or one of `replication_factor` missing ones, for 30 s, the simulated operator
+the operator. It combines them again. If the destroyed host has been one of two with members in a fence, or one of `replication_factor` missing ones, for 30 s, the simulated operator
 starts it on empty disks, as the manual says. Every other outage fails the scenario.
 
 Scenarios with only drains, kills, power losses, destroyed hosts and hung, old or empty disks found one more. With two copies and three hosts, one was destroyed, and a drained one

@@ -1,11 +1,15 @@
 #include "coordinator/sequencing/term_fence.h"
 
+#include <chrono>
 #include <cstdint>
 #include <set>
 #include <string>
 #include <vector>
 
 #include <gtest/gtest.h>
+
+#include "control/directory.h"
+#include "control/holder_set.h"
 
 namespace buftree {
 namespace {
@@ -36,22 +40,52 @@ bool CanFenceThreeHosts(uint32_t replication_factor, wire::HolderState state_of_
                           is_node_2_rejected ? std::set<NodeId>{2} : std::set<NodeId>{});
 }
 
-TEST(TermFenceTest, ReenteringNodeCountsLikeAMemberWithAnEmptyDirectory) {
+TEST(TermFenceTest, MemberWithAnEmptyDirectoryCountsForTheMajorityAndAsMissing) {
   for (const uint32_t factor : {1, 2, 3}) {
     SCOPED_TRACE(factor);
     EXPECT_EQ(CanFenceThreeHosts(factor, wire::HOLDER_STATE_MEMBER, true), factor == 3);
-    EXPECT_EQ(CanFenceThreeHosts(factor, wire::HOLDER_STATE_REENTERING, true), factor == 3);
-    EXPECT_EQ(CanFenceThreeHosts(factor, wire::HOLDER_STATE_REENTERING, false), factor == 3);
   }
 }
 
-TEST(TermFenceTest, NodeThatEntersOrLeavesDoesNotCountForTheMajority) {
+TEST(TermFenceTest, NodeThatEntersReentersOrLeavesDoesNotCountForTheMajority) {
   for (const uint32_t factor : {1, 2, 3}) {
     SCOPED_TRACE(factor);
     EXPECT_TRUE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_MEMBER, false));
     EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_ENTERING, false));
     EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_LEAVING, false));
+    EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_REENTERING, false));
+    EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_REENTERING, true));
   }
+}
+
+// In the later log, nodes 0 and 1 are down, and node 2 alone admits nodes 3 and 4. Those three can
+// then commit batches, of which nodes 0 and 1 store no position.
+TEST(TermFenceTest, OldLogIsNotFencedWithoutTheOnlyMemberThatHasSyncedALaterAdmission) {
+  const ControlState old_state = MakeState(
+      3, {wire::HOLDER_STATE_REENTERING, wire::HOLDER_STATE_MEMBER, wire::HOLDER_STATE_MEMBER});
+  ControlState later_state = MakeState(
+      3, {wire::HOLDER_STATE_REENTERING, wire::HOLDER_STATE_MEMBER, wire::HOLDER_STATE_MEMBER,
+          wire::HOLDER_STATE_OUTSIDE, wire::HOLDER_STATE_OUTSIDE});
+  later_state.cluster.set_last_table_id(1);
+  for (auto& [node, record] : later_state.nodes) {
+    record.set_mode(wire::NODE_MODE_ACTIVE);
+    record.set_state(node < 2 ? wire::NODE_STATE_DOWN : wire::NODE_STATE_UP);
+  }
+  for (uint64_t index = kTermStartIndex + 1; index <= kTermStartIndex + 3; ++index) {
+    const auto get_synced_index = [&](NodeId node) {
+      return node < 2 ? kTermStartIndex : index - 1;
+    };
+    const auto has_checkpoint = [](NodeId) { return true; };
+    const auto changes =
+        PlanHolderChanges(later_state, get_synced_index, has_checkpoint, std::chrono::hours(1));
+    later_state.cluster.set_index(index);
+    for (const auto& change : changes) SetHolderState(later_state, change.node(), change.state());
+  }
+  ASSERT_TRUE(IsAdmittedHolder(later_state.nodes.at(3)));
+  ASSERT_TRUE(IsAdmittedHolder(later_state.nodes.at(4)));
+
+  const auto get_fenced_index = [](NodeId node) { return node < 2 ? kTermStartIndex : 0; };
+  EXPECT_FALSE(CanCompleteFence(old_state, get_fenced_index, {}));
 }
 
 TEST(TermFenceTest, SetWithoutMembersIsFencedOnceNoHostIsSilent) {

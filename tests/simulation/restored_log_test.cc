@@ -497,7 +497,7 @@ TEST_F(RestoredLogTest, EmptyDirectoryIsAdmittedBesideALostHostWithThreeCopies) 
   ExpectService();
 }
 
-TEST_F(RestoredLogTest, TakeoverDuringTheReentryOfANodeServesBesideALostHostWithThreeCopies) {
+TEST_F(RestoredLogTest, TakeoverDuringTheReentryOfANodeWaitsForALostHostWithThreeCopies) {
   StartClusterWithBatch(3, /*replication_factor=*/3);
   KillNodes(1);
   KillNodes(2);
@@ -510,6 +510,11 @@ TEST_F(RestoredLogTest, TakeoverDuringTheReentryOfANodeServesBesideALostHostWith
   CutAllPower();
   GetNode(0).disk.SetHung(false);
   RestartWithoutNodes({1});
+  // Node 1 is one of two members, so it may have continued alone in a later log.
+  ExpectRefusal();
+  GetNode(1).disk.Wipe();
+  cluster_->StartProcess(GetNode(1));
+  WaitForStatus([](const Json& status) { return status["is_log_unverified"] == false; });
   ASSERT_EQ(OpenSession(), Status::OK());
   EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
 }

@@ -370,7 +370,7 @@ class Scenario {
     injector_.ReplaceDestroyedHost();
   }
 
-  // Drains can leave it as one of two hosts, or as one of replication_factor missing ones.
+  // Drains can leave it as one of two hosts with members, or of replication_factor missing ones.
   bool IsDestroyedHostRequired() {
     bool is_in_holder_set = false;
     std::set<uint32_t> other_hosts;
@@ -382,7 +382,6 @@ class Scenario {
         missing_hosts.insert(host);
       } else if (record.holder_state() == wire::HOLDER_STATE_REENTERING) {
         missing_hosts.insert(host);
-        other_hosts.insert(host);
       } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
         other_hosts.insert(host);
       }

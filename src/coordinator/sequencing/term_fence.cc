@@ -18,10 +18,6 @@ size_t GetEvidenceHostCount(const ControlState& state) {
   return std::max(state.cluster.replication_factor(), 2U);
 }
 
-bool IsReentering(const wire::NodeRecord& record) {
-  return record.holder_state() == wire::HOLDER_STATE_REENTERING;
-}
-
 // Decides when a change that has started is synced on enough hosts.
 class ChangeQuorum {
  public:
@@ -47,7 +43,7 @@ class ChangeQuorum {
     size_t host_count = std::min(copy_count, indexes_by_host_.size());
     // Old logs wait for such a node already, but it has forgotten what it has fenced. It suffices
     // that the other hosts are too few to have taken a batch of another log.
-    if (IsReentering(record)) {
+    if (record.holder_state() == wire::HOLDER_STATE_REENTERING) {
       host_count = std::min(host_count, known_hosts_.size() - copy_count + 1);
     }
     return CountSyncedHosts(record, &SyncedIndexes::admitted) >= host_count ||
@@ -102,22 +98,15 @@ class ChangeQuorum {
 };
 
 // Returns whether the hosts on which a member has responded outnumber the other hosts with a silent
-// node, which could otherwise have changed the set in a later log. A node that enters or leaves is
-// no member, because that log may have counted the hosts without it. One that reenters is a member
-// with an empty directory, as in the log before its registration, if its host may be missing too.
+// node, which could otherwise have changed the set in a later log. A node that enters, reenters or
+// leaves is no member, because that log may have counted the hosts without it.
 bool HasHostMajority(const ControlState& state, const std::vector<NodeId>& unfenced_nodes,
-                     const std::set<NodeId>& rejected_nodes,
-                     std::set<std::string_view> missing_hosts) {
-  for (const wire::NodeRecord& record : std::views::values(state.nodes)) {
-    if (IsReentering(record)) missing_hosts.insert(record.process().host());
-  }
-  const bool counts_reentering_nodes = missing_hosts.size() < GetEvidenceHostCount(state);
+                     const std::set<NodeId>& rejected_nodes) {
   std::map<std::string_view, bool> has_response_by_host;
   for (const auto& [node, record] : state.nodes) {
     if (std::ranges::binary_search(unfenced_nodes, node) && !rejected_nodes.contains(node)) {
       has_response_by_host.emplace(record.process().host(), false);
-    } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER ||
-               (IsReentering(record) && counts_reentering_nodes)) {
+    } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
       has_response_by_host[record.process().host()] = true;
     }
   }
@@ -150,10 +139,9 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
            (missing_nodes.size() == 1 ? node != missing_nodes.front()
                                       : !missing_hosts.contains(record.process().host()));
   };
-  return missing_hosts.empty() ||
-         (missing_hosts.size() < GetEvidenceHostCount(state) &&
-          std::ranges::any_of(state.nodes, is_witness) &&
-          HasHostMajority(state, missing_nodes, rejected_nodes, missing_hosts));
+  return missing_hosts.empty() || (missing_hosts.size() < GetEvidenceHostCount(state) &&
+                                   std::ranges::any_of(state.nodes, is_witness) &&
+                                   HasHostMajority(state, missing_nodes, rejected_nodes));
 }
 
 std::vector<wire::SetHolderState> PlanHolderChanges(
