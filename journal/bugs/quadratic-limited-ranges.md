@@ -28,6 +28,25 @@
 
 - **Tests.** `TreeQueryTest.LimitedRangesCrossDeletedKeysInFewPasses` bounds the bytes read.
   `TreePropertyTest.MatchesModelWhenRangesWithoutMemoryCrossDeletedKeys` checks the answers.
-- **Left.** The cost per range still grows with the table, as the last rows show. A tombstone that is newer than any query of the pass is
-  crossed as before: when deletes of the first key alternate with ranges, 20,000 ranges took 22 µs each and 100,000 took 93 µs.
-  `tests/cluster/test_known_issues_ranges.py` shows that case, and is expected to fail.
+
+## Ranges that alternate with deletes
+
+- **Symptom.** A queue deletes its first key and reads the next one, many times in one batch. The time per range grew with their number.
+- **Cause.** Each tombstone is newer than some query of the pass, so the rule above did not apply. The ranges with memory were the latest ones,
+  which crossed all tombstones, while the others advanced by one key.
+- **Fix.** The join records what those ranges cross as a `DeletedSpan`: a sample of keys, each with the highest tombstone stamp up to it. In the next
+  pass, a range without memory skips to the last sampled key below its stamp. That spreads the ranges over the samples, so the third pass has memory for all.
+- **Not chosen.** Giving the memory to the earliest ranges ends them sooner, but the others still advance by one key per pass. A second cursor that looks
+  ahead would need a pass's read memory again.
+- **Result.** The nodes' CPU time per range with `--memory 64MiB`, on a shared machine. The first run of each column was simultaneous:
+
+  | Ranges | Before | After |
+  |---|---|---|
+  | 20,000 | 24 µs | 18 and 16 µs |
+  | 100,000 | 90 µs | 39 and 25 µs |
+  | 400,000 | 258 µs | 37 and 37 µs |
+
+- **Tests.** `TreeQueryTest.LimitedRangesThatAlternateWithDeletesTakeFewPasses` bounds the bytes read to 8 times the tree; without the skip they are 27 times.
+  `TreePropertyTest.MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes` checks the answers.
+- **Left.** Queries arrive in portions, and the passes for each portion cross the tombstones again, so the cost per range still grows slowly with the table.
+  That is from reading the code. `tests/cluster/test_known_issues_ranges.py` allows a factor of 2 between the first two rows, and failed in two of three runs.

@@ -384,6 +384,31 @@ TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryCrossDeletedKeys) {
   harness.AwaitResults();
 }
 
+TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes) {
+  constexpr uint64_t kUsedKeyCount = 600;
+  const TreeOptions options = MakeOptions(256 * kKiB);
+  tree::TreeLimits limits(options);
+  limits.active_range_bytes = 1 + (600 * GetParam());
+  TreeHarness harness(GetParam(), options, limits);
+  for (int round = 0; round < 20 && !HasFailure(); ++round) {
+    harness.WriteRecords(0, kUsedKeyCount, 20);
+    const uint64_t first_number = harness.DrawBelow(kUsedKeyCount / 2);
+    for (uint64_t count = 1; count < kUsedKeyCount / 2; ++count) {
+      const auto draw_key = [&] { return MakeKey(first_number + harness.DrawBelow(count + 5)); };
+      harness.Write(MakeKey(first_number + count - 1), std::nullopt);
+      const uint64_t choice = harness.DrawBelow(200);
+      if (choice < 20) harness.Write(draw_key(), std::nullopt);
+      if (choice == 20) harness.Write(draw_key(), harness.MakeValue(20));
+      if (choice % 10 == 1) harness.ReadRange({MakeKey(first_number), draw_key()});
+      harness.ReadRange({choice % 3 == 0 ? draw_key() : MakeKey(first_number)},
+                        1 + harness.DrawBelow(3));
+    }
+    harness.SendRound();
+    if (round % 2 == 0) harness.AwaitResults();
+  }
+  harness.AwaitResults();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest,
                          testing::Range<uint64_t>(0, kFirstRangeDeletionSeed + 6));
 

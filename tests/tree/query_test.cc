@@ -90,6 +90,27 @@ TEST(TreeQueryTest, LimitedRangesCrossDeletedKeysInFewPasses) {
   EXPECT_LT(GetReadBytes(harness) - before, 5 * stored_bytes);
 }
 
+TEST(TreeQueryTest, LimitedRangesThatAlternateWithDeletesTakeFewPasses) {
+  constexpr uint64_t kDeletedCount = 10000;
+  TreeHarness harness(1, MakeOptions(kMiB));
+  harness.WriteRecords(0, kDeletedCount + 1, 100);
+  const Stamp first_stamp = harness.next_stamp;
+  for (uint64_t number = 0; number < kDeletedCount; ++number) {
+    harness.Write(MakeKey(number), std::nullopt);
+    ++harness.next_stamp;
+  }
+  harness.SendUpdates();
+  harness.simulator.RunFor(std::chrono::seconds(60));
+  const uint64_t stored_bytes = harness.tree().GetStatistics().disk_bytes;
+  const uint64_t before = GetReadBytes(harness);
+  for (Stamp stamp = first_stamp + 1; stamp < harness.next_stamp; stamp += 2) {
+    harness.AddQueryAt(stamp, {MakeKey(0)}, 1);
+  }
+  harness.AwaitResults();
+  EXPECT_EQ(harness.row_count, kDeletedCount);
+  EXPECT_LT(GetReadBytes(harness) - before, 8 * stored_bytes);
+}
+
 TEST(TreeQueryTest, OneKeyWithMoreVersionsThanMemoryHolds) {
   TreeHarness harness(1, MakeOptions(kMemoryBytes));
   harness.WriteRecords(0, 100, 100);

@@ -226,6 +226,8 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
     active_ranges_.StartKey(version.key);
   }
   if (windows_.IsActive() && !windows_.AdvanceToKey(version.key)) return false;
+  // Without an active range, versions may have been skipped.
+  if (span_ != nullptr && active_ranges_.IsEmpty()) span_->EndSpan();
 
   for (; version.key != deleted_key_ && IsQueryBefore(versions); AdvanceQuery()) {
     if (IsOutputFull()) return false;
@@ -260,6 +262,7 @@ bool QueryJoin::MatchQueries(MergingCursor& versions) {
   if (versions.IsPlaceholder()) return true;
   if (windows_.IsActive() && !windows_.AddVersion(versions)) return false;
 
+  if (span_ != nullptr) span_->AddVersion(version);
   if (!is_record) active_ranges_.MatchReaders(version.stamp);
   while (active_ranges_.HasReader(version.stamp)) {
     if (IsOutputFull() || !versions.LoadValue()) return false;
@@ -298,6 +301,8 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
   }
   std::string next_key(version.key);
   if (!overflow_key_) overflow_key_ = next_key;
+  if (span_ == nullptr) span_ = std::make_unique<DeletedSpan>(next_key, max_active_bytes_ / 4);
+  span_->AddReader(query.stamp);
   if (VersionResolver::PrecedesReader(version.stamp, query.stamp)) {
     if (VersionResolver::IsRecord(version)) {
       if (!versions.LoadValue()) return false;
@@ -305,6 +310,9 @@ bool QueryJoin::DeferExcessRange(StoredQuery query, MergingCursor& versions) {
       --query.limits.remaining_count;
     }
     next_key = GetSuccessor(next_key);
+  }
+  if (previous_span_ != nullptr) {
+    next_key = previous_span_->SkipDeletedKeys(std::move(next_key), query.stamp);
   }
   query.key = next_key;
   if (query.limits.remaining_count != 0 && query.key < query.upper) DeferQuery(query);

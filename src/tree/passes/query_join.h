@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "tree/passes/active_ranges.h"
+#include "tree/passes/deleted_span.h"
 #include "tree/passes/join_output.h"
 #include "tree/passes/merging_cursor.h"
 #include "tree/passes/query_cursor.h"
@@ -58,6 +59,9 @@ class QueryJoin {
   // Applies `filter`, which may be null, to the active ranges and to all later queries.
   void SetFilter(std::shared_ptr<const QuerySuspensionPolicy> filter);
 
+  // Lets the ranges without memory skip the keys of `span`, which may be null, and is not copied.
+  void SetPreviousSpan(const DeletedSpan* span) { previous_span_ = span; }
+
   // Answers the queries that see the cursor's entry, without moving it. Returns false if the output
   // is full or a read failed; the call may then be repeated after TakeOutput.
   bool MatchVersion(MergingCursor& versions) {
@@ -85,6 +89,8 @@ class QueryJoin {
   const Status& status() const { return queries_.status(); }
   // The first key at which a range was deferred for lack of memory.
   const std::optional<std::string>& overflow_key() const { return overflow_key_; }
+  // Returns the deleted keys that follow overflow_key, or null. REQUIRES: the join has ended.
+  std::unique_ptr<DeletedSpan> TakeDeletedSpan() { return std::move(span_); }
 
  private:
   // A placeholder's stamp is only a bound, so it lets no query with its key pass.
@@ -128,6 +134,9 @@ class QueryJoin {
   // Unspecified while there is no active range.
   KeyBuffer current_key_;
   std::optional<std::string> overflow_key_;
+  const DeletedSpan* previous_span_ = nullptr;
+  // Starts at the first call of DeferExcessRange.
+  std::unique_ptr<DeletedSpan> span_;
   // The latest key that the unread queries have passed as if it had no versions.
   std::optional<std::string> deleted_key_;
 

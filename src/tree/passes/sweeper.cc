@@ -144,14 +144,16 @@ bool Sweeper::StartPass() {
 
 Task<> Sweeper::RunPass(KeyRange range) {
   SweepMeter::PassRecord record = meter_.BeginPass(range.lower, context_.runtime.GetTime());
-  std::optional<std::string> overflow_key = co_await SweepRange(range, false, record);
+  std::unique_ptr<DeletedSpan> span;
+  std::optional<std::string> overflow_key = co_await SweepRange(range, false, record, span);
   for (int count = 0; overflow_key && count < kMaxRepeatedPassCount; ++count) {
-    overflow_key = co_await SweepRange(FindPassRange(*overflow_key).Intersect(range), true, record);
+    overflow_key =
+        co_await SweepRange(FindPassRange(*overflow_key).Intersect(range), true, record, span);
   }
   // Ranges that continue into a pass that has started without them must not wait for a cycle.
   while (position_ != range.upper && queries_.HasReturnedQueries(range.upper)) {
     range = FindPassRange(range.upper);
-    co_await SweepRange(range, true, record);
+    co_await SweepRange(range, true, record, span);
   }
   meter_.EndPass(std::move(record), context_.runtime.GetTime());
   context_.NotifyChange();
@@ -166,10 +168,12 @@ KeyRange Sweeper::FindPassRange(const std::string& key) const {
 }
 
 Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_only_returned,
-                                                     SweepMeter::PassRecord& record) {
+                                                     SweepMeter::PassRecord& record,
+                                                     std::unique_ptr<DeletedSpan>& span) {
   QueryBatch batch = queries_.TakeQueries(range, takes_only_returned);
-  Pass& pass = passes_.emplace_back(batch.min_round, batch.arrival_time, batch.query_count,
-                                    RangeSet(), store_.blocked_ranges().Contains(range.lower));
+  Pass& pass =
+      passes_.emplace_back(batch.min_round, batch.arrival_time, batch.query_count, RangeSet(),
+                           store_.blocked_ranges().Contains(range.lower), span);
   context_.NotifyChange();
   Run data = FindLargestRun(store_, range);
   // Any query is dense in a few extents, which says nothing about the keys that follow.
@@ -245,6 +249,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
       if (!join) {
         const size_t query_bytes = ComputeQueryReadBytes(batch, snapshot, read_bytes);
         join.emplace(std::move(batch), query_bytes, stamps, limits);
+        join->SetPreviousSpan(pass.span.get());
         std::vector<ExtentList> sources = snapshot.TakeSources(limits);
         size_t version_bytes = read_bytes - query_bytes;
         auto sparse_reader = MakeSparseReader(plan, sources, version_bytes);
@@ -278,6 +283,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
     store_.AddDamage(versions->context().damaged_range, versions->status(), drop_count);
   }
   if (join && !join->status().ok()) RecordQueryLoss(pass, join->status());
+  if (auto span = join ? join->TakeDeletedSpan() : nullptr) pass.span = std::move(span);
   co_return join ? join->overflow_key() : std::nullopt;
 }
 

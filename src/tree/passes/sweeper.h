@@ -56,6 +56,8 @@ class Sweeper {
     uint64_t query_count;
     RangeSet dropped_ranges;  // Since the pass began.
     bool is_blocked = false;
+    // From the previous pass over these keys, and then from the latest join of this one.
+    std::unique_ptr<DeletedSpan>& span;
     bool is_discarded = false;
   };
 
@@ -68,7 +70,8 @@ class Sweeper {
   Task<> RunPass(KeyRange range);
   // These three return QueryJoin::overflow_key.
   Task<std::optional<std::string>> SweepRange(KeyRange range, bool takes_only_returned,
-                                              SweepMeter::PassRecord& record);
+                                              SweepMeter::PassRecord& record,
+                                              std::unique_ptr<DeletedSpan>& span);
   // Runs one join for each frozen snapshot that the batch may need, and one for the current runs.
   Task<std::optional<std::string>> AnswerBatch(Pass& pass, QueryBatch batch, ReadPlan plan);
   // Answers the queries with `stamps`. Ends `merge`, which may be null.
