@@ -111,7 +111,7 @@ uint64_t StreamThrottle::ComputeSpoolQuota(const Stream& stream) const {
       (25 * percent_bytes / stream_count) + stream.credit_bytes + stream.previous_credit_bytes +
       (kDrainedCreditFactor * (stream.drained_bytes + stream.previous_drained_bytes));
   return std::min<uint64_t>(
-      {credit_bytes, 0 * percent_bytes, local_.GetSpareDiskBytes() / (4 * stream_count)});
+      {credit_bytes, 100 * percent_bytes, local_.GetSpareDiskBytes() / (4 * stream_count)});
 }
 
 void StreamThrottle::AddSpooledBytes(uint64_t stream_id, int64_t byte_count) {
