@@ -84,16 +84,22 @@ Result<bool> HasRecords(const Client& client, const std::string& table,
 // The cluster does not know which export a table was restored from, so only a predecessor in the
 // same command is checked.
 Status CheckContinuesChain(const RestoredExport& changes, const RestoredExport* previous) {
-  if (previous == nullptr ||
-      (previous->table_id == changes.table_id && previous->sequence == changes.since_sequence)) {
-    return Status::OK();
+  if (previous == nullptr) return Status::OK();
+  const auto make_error = [&](const std::string& difference) {
+    return Status::Invalid("'", changes.directory, "' has the changes since sequence ",
+                           changes.since_sequence.value_or(0), ", but '", previous->directory,
+                           "' is ", difference);
+  };
+  if (previous->table_id != changes.table_id) return make_error("of another table");
+  if (previous->sequence != changes.since_sequence) {
+    return make_error("as of sequence " + std::to_string(previous->sequence));
   }
-  return Status::Invalid("'", changes.directory, "' has the changes since sequence ",
-                         changes.since_sequence.value_or(0), ", but '", previous->directory,
-                         "' is ",
-                         previous->table_id == changes.table_id
-                             ? "as of sequence " + std::to_string(previous->sequence)
-                             : "of another table");
+  const auto remove_since = [](ExportSelection selection) {
+    selection.erase("since");
+    return selection;
+  };
+  if (remove_since(previous->selection) == remove_since(changes.selection)) return Status::OK();
+  return make_error("an export with another --range, --columns or --filter");
 }
 
 }  // namespace

@@ -114,6 +114,12 @@ def test_chain_of_exports_restores_the_table_with_its_added_columns(
     assert "does not exist" in cluster.run("submit", copy, first, expected_exit_code=2).stderr
     error = cluster.run("submit", copy, full, second, expected_exit_code=2).stderr
     assert f"changes since sequence {tuesday}, but '{full}' is as of sequence {monday}" in error
+    partial = tmp_path / "partial"
+    client.export_parquet(
+        changed_table, partial, since="monday", sequence=tuesday, key_range={"id": 0}
+    )
+    for chain in ([full, partial], [partial, second]):
+        assert "another --range" in cluster.run("submit", copy, *chain, expected_exit_code=2).stderr
     cluster.run("submit", copy, full, first)
     cluster.run("submit", copy, second, empty)
     assert _read_rows(client, copy) == _read_rows(client, changed_table)
