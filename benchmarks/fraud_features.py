@@ -13,6 +13,7 @@ import socket
 import struct
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -146,6 +147,21 @@ def _count_received_bytes() -> int:
     return byte_count
 
 
+def _read_clocks(pids: list[int]) -> tuple[float, float]:
+    """Returns the wall time, and the CPU time of this process and of `pids`."""
+    statistics = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    tick_count = sum(int(fields[11]) + int(fields[12]) for fields in statistics)
+    return time.monotonic(), time.process_time() + tick_count / os.sysconf("SC_CLK_TCK")
+
+
+@contextlib.contextmanager
+def _record_times(pids: list[int], times: dict[str, list[float]]) -> Iterator[None]:
+    start_times = _read_clocks(pids)
+    yield
+    for name, start, end in zip(("wall", "cpu"), start_times, _read_clocks(pids), strict=True):
+        times.setdefault(name, []).append(round(end - start, 3))
+
+
 def _write_payments(peer: duckdb.DuckDBPyConnection, row_count: int, directory: Path) -> list[Path]:
     """Writes one file per day, and creates the view `payments` of them."""
     scored_count = row_count // _SCORED_DIVISOR
@@ -166,15 +182,16 @@ def _measure_job(
     job: Job, client: buftree.Client, peer: duckdb.DuckDBPyConnection, repeat_count: int
 ) -> dict[str, object]:
     batch = peer.sql(job.batch_query).to_arrow_table()
-    seconds, peer_seconds = [], []
+    pids = [process["pid"] for process in client.get_status()["processes"]]
+    seconds: dict[str, list[float]] = {}
+    peer_seconds: dict[str, list[float]] = {}
     for _ in range(repeat_count):
-        start_bytes, start_time = _count_received_bytes(), time.monotonic()
-        result = client.execute(_TABLE, batch, **job.options)
-        seconds.append(round(time.monotonic() - start_time, 3))
+        start_bytes = _count_received_bytes()
+        with _record_times(pids, seconds):
+            result = client.execute(_TABLE, batch, **job.options)
         received_bytes = _count_received_bytes() - start_bytes
-        start_time = time.monotonic()
-        expected = peer.sql(job.peer_query).to_arrow_table()
-        peer_seconds.append(round(time.monotonic() - start_time, 3))
+        with _record_times([], peer_seconds):
+            expected = peer.sql(job.peer_query).to_arrow_table()
         columns = result.drop_columns("op_index")
         if not columns.equals(pa.table(expected.columns, schema=columns.schema)):
             raise AssertionError(f"the result of {job.name!r} differs from DuckDB's")

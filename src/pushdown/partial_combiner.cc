@@ -289,6 +289,7 @@ Result<bool> PartialCombiner::FinishBatch(uint64_t sequence, std::string& output
   auto& [first_stamp, batch] = *entry;
   bool is_complete = std::exchange(batch.evicted_index, UINT64_MAX) == UINT64_MAX;
   std::vector<QueryBounds> queries;
+  queries.reserve(batch.partial_queries.size());
   for (const auto& [op_index, query] : batch.partial_queries) {
     queries.push_back(GetQueryBounds(op_index, query.entries));
   }

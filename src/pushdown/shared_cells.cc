@@ -87,7 +87,8 @@ void DistinctCounter::MoveSource(const SharedCells& cells, Source& source,
       const std::string_view cell = source.rows.GetCell(row, 0);
       if (cell.empty() || !source.cursor->IsVisible(row)) continue;
       const auto entry = row_counts.try_emplace(cell).first;
-      if ((entry->second += sign) == 0) row_counts.erase(entry);
+      entry->second += sign;
+      if (entry->second == 0) row_counts.erase(entry);
     }
   };
   source.cursor->MoveToWindow(window, add_rows, [](uint32_t) {});

@@ -94,7 +94,7 @@ class Scenario {
   Scenario(uint64_t seed, bool has_drains)
       : has_drains_(has_drains),
         changes_tables_(seed % 4 >= 2),
-        has_selections_(seed % 3 != 0),
+        has_selections_(seed % 3 != 1),
         cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1),

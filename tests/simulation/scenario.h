@@ -42,7 +42,7 @@ struct ScenarioReport {
 // history. The outcome depends on the arguments alone. `has_drains` adds drains and slow uploads.
 // Odd seeds also delete ranges and expire keys.
 // Seeds that are 2 or 3 modulo 4 also have atomic batches, added columns and named snapshots.
-// Those that are no multiple of 3 also read with filters, aggregates and descending ranges.
+// Those that are 0 or 2 modulo 3 also read with filters, aggregates and descending ranges.
 ScenarioReport RunScenario(uint64_t seed, bool has_drains = false);
 
 }  // namespace buftree

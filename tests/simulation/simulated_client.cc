@@ -294,8 +294,10 @@ Task<Result<ResultEvents>> SimulatedClient::ReadEvents(Gateway& gateway, uint64_
   BUFTREE_CO_ASSIGN(ResultEvents events, co_await gateway.ReadResults(stream_id, seconds(1)));
   if (combiner == nullptr) co_return events;
   const Result<std::vector<uint64_t>> sequences = CombineAggregates(*combiner, events);
-  if (!sequences.ok()) history_.violations.push_back(sequences.status().message());
-  BUFTREE_CO_RETURN_NOT_OK(sequences.status());
+  if (!sequences.ok()) {
+    history_.violations.push_back(sequences.status().message());
+    co_return sequences.status();
+  }
   repeated_batch_count_ += sequences->size();
   if (!sequences->empty()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(stream_id, *sequences));
