@@ -144,6 +144,15 @@ void PrintSummary(const json& status) {
                      FormatField(range, "stripe_count"), range.value("nodes", json::array()).size(),
                      FormatField(range, "state"))});
   }
+  for (const json& range : status.at("busiest_ranges") | std::views::take(3)) {
+    const json& nodes = range.at("nodes");
+    rows.push_back(
+        {"busiest",
+         std::format("a range in table {}, {}% of the latest traffic, on {}",
+                     FormatField(range, "table"), FormatField(range, "traffic_percent"),
+                     range.at("hot_range_id").is_null() ? "nodes " + nodes.dump()
+                                                        : std::format("{} nodes", nodes.size()))});
+  }
   PrintTextTable(rows);
 }
 

@@ -64,6 +64,10 @@ class LargeClusterMock(flight.FlightServerBase):
                 {"id": 3, "table": MARKUP, "stripe_count": 8, "state": "striped"}
                 | {"nodes": list(range(20)), "traffic_bytes": 7}
             ],
+            "busiest_ranges": [
+                {"table": MARKUP, "hot_range_id": None, "traffic_percent": 31.5}
+                | {"query_percent": 12, "nodes": [923, 40]}
+            ],
             "tables": [
                 dict.fromkeys(_TABLE_COUNTERS, 0) | {"table": f"t{index}", "stored_bytes": index}
                 for index in range(1000)
@@ -268,6 +272,7 @@ def test_page_shows_a_hot_range_without_its_keys(
         client.submit("cards", pa.table([cards, range(row_count)], schema))
         browser.get(url)
         wait_for_text(browser, "#hot-ranges tbody", "cards\tstriped")
+        wait_for_text(browser, "#busiest-ranges tbody", "cards")
         assert fetch_metrics(url)["buftree_hot_ranges"][""] > 0
         assert "in table cards" in cluster.run("status").stdout
         assert card_number[:8] not in fetch_text(url + "/status.json")
@@ -284,6 +289,8 @@ def test_page_of_1000_nodes(large_cluster: str, browser: webdriver.Chrome) -> No
         assert len(read_texts(browser, "#load-map span")) == 1000
         assert read_node_names()[:4] == ["node700", "node701", "node702", "node0"]
         assert len(read_node_names()) == 32
+        busiest_texts = read_texts(browser, "#busiest-ranges td")
+        assert busiest_texts == [MARKUP, "31.5%", "12%", "none", "923, 40"]
         wait_for_text(browser, "#hot-ranges td", "cold")
         node_list = ", ".join(map(str, range(20)))
         assert read_texts(browser, "#hot-ranges td") == [

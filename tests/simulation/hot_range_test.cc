@@ -123,6 +123,25 @@ TEST_F(HotRangeTest, StripingWaitsUntilEveryShardHasItsCopies) {
   ReadWholeTable();
 }
 
+TEST_F(HotRangeTest, StatusNamesTheBusiestRangeAndItsNodes) {
+  for (const HotRangePolicy policy : {HotRangePolicy::kNone, HotRangePolicy::kMixed}) {
+    StartLoadedCluster(policy);
+    SubmitAppends(50);
+    const Json status = GetStatus();
+    const Json& ranges = status["busiest_ranges"];
+    ASSERT_THAT(ranges, testing::SizeIs(8));
+    EXPECT_EQ(ranges[0]["table"], status["tables"][0]["table"]);
+    EXPECT_GT(ranges[0]["traffic_percent"], 3 * ranges[1]["traffic_percent"].get<double>());
+    if (policy == HotRangePolicy::kNone) {
+      EXPECT_TRUE(ranges[0]["hot_range_id"].is_null());
+      EXPECT_THAT(ranges[0]["nodes"], testing::SizeIs(2));
+    } else {
+      EXPECT_EQ(ranges[0]["hot_range_id"], status["hot_ranges"][0]["id"]);
+      EXPECT_EQ(ranges[0]["nodes"], status["hot_ranges"][0]["nodes"]);
+    }
+  }
+}
+
 TEST_F(HotRangeTest, AppendsAreStriped) {
   for (const uint32_t group_size : {0, 4}) {
     StartLoadedCluster(HotRangePolicy::kMixed, group_size);

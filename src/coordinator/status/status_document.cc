@@ -18,6 +18,7 @@
 #include "control/copies.h"
 #include "control/handover_transitions.h"
 #include "control/holder_set.h"
+#include "coordinator/status/range_status.h"
 #include "coordinator/status/table_status.h"
 
 namespace buftree {
@@ -239,7 +240,8 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
        FindUnderreplicatedSegments(state, has_all_segments).size()},
       {"processes", DescribeProcesses(state, monitor, options, now)},
   };
-  AddTableStatus(state, monitor, traffic, document);
+  AddTableStatus(state, monitor, document);
+  AddRangeStatus(state, traffic, document);
   std::string text = document.dump(-1, ' ', false, Json::error_handler_t::replace);
   CountWork(Work::kStatusBytes, text.size());
   return text;

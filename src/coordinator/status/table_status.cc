@@ -1,11 +1,9 @@
 #include "coordinator/status/table_status.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <ranges>
 #include <set>
-#include <string_view>
 
 #include "control/table_ranges.h"
 
@@ -89,40 +87,9 @@ void AddSizes(const ControlState& state, const ProcessMonitor& monitor,
   }
 }
 
-std::set<NodeId> FindStripeNodes(const Directory& directory, const wire::Striping& striping) {
-  std::set<NodeId> nodes;
-  for (const size_t index : directory.FindShards(GetStripeArea(striping))) {
-    for (const wire::Replica& replica : directory.GetShard(index).replicas()) {
-      nodes.insert(replica.node());
-    }
-  }
-  return nodes;
-}
-
-Json DescribeHotRanges(const ControlState& state, const TrafficMonitor& traffic) {
-  std::map<uint32_t, Json> ranges;
-  const auto add_range = [&](const wire::Striping& striping, std::string_view state_name) {
-    ranges[striping.id()] = {
-        {"id", striping.id()},
-        {"table", state.FindTable(GetTableId(striping.range().lower()))->name()},
-        {"stripe_count", std::max(striping.stripe_count(), 1U)},
-        {"state", state_name},
-        {"nodes", FindStripeNodes(*state.directory, striping)},
-        {"traffic_bytes", std::llround(traffic.GetStripingWeight(striping.id()))}};
-  };
-  const std::shared_ptr<const Layout> layout = state.GetLayout();
-  for (const wire::Striping& striping : layout->stripings()) add_range(striping, "striped");
-  for (const wire::LayoutChange& change : state.layout_changes) {
-    if (state.IsReady(change)) continue;
-    add_range(change.striping(), change.striping().stripe_count() <= 1 ? "merging" : "migrating");
-  }
-  return ranges | std::views::values | std::ranges::to<Json::array_t>();
-}
-
 }  // namespace
 
-void AddTableStatus(const ControlState& state, const ProcessMonitor& monitor,
-                    const TrafficMonitor& traffic, Json& document) {
+void AddTableStatus(const ControlState& state, const ProcessMonitor& monitor, Json& document) {
   const Duration deadline = monitor.GetAdmissionLimits().result_deadline;
   std::map<uint32_t, TableFigures> tables;
   AddSizes(state, monitor, tables);
@@ -149,7 +116,6 @@ void AddTableStatus(const ControlState& state, const ProcessMonitor& monitor,
              {"shard_count", figures.shard_count},
              {"operation_count", table.operation_count()}}));
   }
-  document["hot_ranges"] = DescribeHotRanges(state, traffic);
 }
 
 }  // namespace buftree

@@ -109,6 +109,16 @@ function describeHotRange(range) {
   };
 }
 
+function describeBusiestRange(range) {
+  return {
+    table: range.table,
+    trafficShare: `${range.traffic_percent}%`,
+    queryShare: `${range.query_percent}%`,
+    stripedRange: range.hot_range_id ?? "none",
+    nodeList: range.nodes.join(", "),
+  };
+}
+
 function drawCard(id, figure, details) {
   const card = document.getElementById(id);
   card.querySelector(".figure").textContent = figure;
@@ -221,6 +231,14 @@ const HOT_RANGE_COLUMNS = [
   ["Nodes", "nodeList"],
 ];
 
+const BUSIEST_RANGE_COLUMNS = [
+  ["Table", "table"],
+  ["Traffic", "trafficShare"],
+  ["Of it queries", "queryShare"],
+  ["Striped range", "stripedRange"],
+  ["Nodes", "nodeList"],
+];
+
 function drawLoadMap(nodes) {
   const squares = nodes.map((node) => {
     const title = `${node.name} on ${node.host}: ${node.state}, disk busy ${formatOptional(node.diskLoad, formatPercent)}`;
@@ -242,6 +260,7 @@ function drawTables() {
   drawLoadMap(nodes);
   drawTable("tables", TABLE_COLUMNS, status.tables.map(describeTable), "There is no table.");
   drawTable("nodes", NODE_COLUMNS, matchingNodes, "No node matches.");
+  drawTable("busiest-ranges", BUSIEST_RANGE_COLUMNS, status.busiest_ranges.map(describeBusiestRange), "The active coordinator has seen no batch yet.");
   drawTable("hot-ranges", HOT_RANGE_COLUMNS, status.hot_ranges.map(describeHotRange), "No key range is hot enough to be striped over several nodes.");
   drawTable("services", SERVICE_COLUMNS, services, "");
 }
