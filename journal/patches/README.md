@@ -10,6 +10,3 @@ None has had a full test run, and they have not been tested together. Apply one 
 | `admission-pacing` | Throttling before the commit; unfinished |
 | `range-deletes` | `delete_range` and `expire` |
 | `log-parity` | Large segments as fragments with parity |
-
-The copy of a hot range at the disks' pace is commit `d58e6d9`, which a later commit reverts until it has had a full test run.
-The journal's figures for hot ranges on real nodes include it.

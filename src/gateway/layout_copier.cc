@@ -15,6 +15,9 @@ constexpr Duration kScanInterval = std::chrono::milliseconds(100);
 // A range that does not advance for this long passes to one more gateway.
 constexpr Duration kTakeoverTimeout = std::chrono::seconds(4);
 constexpr size_t kMaxRunningJobs = 3;
+// A round takes about one segment of copies per this many stripes, which leaves the clients a share
+// of the targets' disks.
+constexpr uint32_t kStripesPerWaitingCopy = 2;
 
 }  // namespace
 
@@ -35,7 +38,8 @@ std::vector<LayoutCopier::Job> LayoutCopier::ListJobs() const {
         if (!state_.directory->GetShard(index).has_query_node()) continue;
         jobs.push_back({layout_id,
                         {change.first_stamp(), *round},
-                        state_.directory->GetRange(index).Intersect(range)});
+                        state_.directory->GetRange(index).Intersect(range),
+                        change.striping().stripe_count() / kStripesPerWaitingCopy});
       }
     }
   }
@@ -77,12 +81,21 @@ Task<> LayoutCopier::StartJobs() {
 
 Task<> LayoutCopier::RunJob(Job job) {
   uint64_t copy_number = 0;
-  while (!job.range.IsEmpty() && (co_await CopySegment(job, copy_number)).ok()) {
+  Status status;
+  for (Result<Part> part = co_await ReadPart(job); part.ok() && status.ok();) {
+    const bool is_last = job.range.IsEmpty();
+    std::vector<Task<>> tasks;
+    tasks.push_back(CommitPart(*std::exchange(part, Part()), job.window_size, copy_number, status));
+    if (!is_last) tasks.push_back(ReadPart(job, part));
+    co_await AwaitAll(rpc_.runtime(), std::move(tasks));
+    if (is_last) break;
   }
   running_ids_.erase({job.layout_id, job.range.upper});
 }
 
-Task<Status> LayoutCopier::CopySegment(Job& job, uint64_t& copy_number) {
+Task<> LayoutCopier::ReadPart(Job& job, Result<Part>& part) { part = co_await ReadPart(job); }
+
+Task<Result<LayoutCopier::Part>> LayoutCopier::ReadPart(Job& job) {
   const size_t segment_bytes = uploader_.GetSegmentBytes();
   const size_t chunk_bytes = segment_bytes / 4;
   // Leaves room for the last chunk, which can exceed `chunk_bytes` by one entry.
@@ -105,22 +118,26 @@ Task<Status> LayoutCopier::CopySegment(Job& job, uint64_t& copy_number) {
     packed.replace(offset + offsetof(EntryHeader, stamp), sizeof(Stamp), sizeof(Stamp), '\0');
     offset += size;
   }
-  std::optional<Segment> segment;
+  Part part;
   if (!packed.empty()) {
-    segment = co_await Offload(rpc_.runtime(), [&] { return BuildSegment(packed, 0); });
+    part.segment = co_await Offload(rpc_.runtime(), [&] { return BuildSegment(packed, 0); });
   }
-
-  // One copy at a time waits for a round, which leaves the clients their share of the rounds.
-  co_await link_.changed().WaitUntil(
-      [&] { return state_.cluster.planned_copy_number() >= copy_number; });
-  wire::CommitCopy copy;
-  copy.set_layout_id(job.layout_id);
-  *copy.mutable_range() =
+  part.copy.set_layout_id(job.layout_id);
+  *part.copy.mutable_range() =
       ToWire(KeyRange{job.range.lower, std::min(remaining_range.lower, job.range.upper)});
-  BUFTREE_CO_RETURN_NOT_OK(co_await uploader_.CommitCopy(std::move(copy), std::move(segment)));
-  copy_number = state_.cluster.last_copy_number();
   job.range = std::move(remaining_range);
-  co_return Status::OK();
+  co_return part;
+}
+
+Task<> LayoutCopier::CommitPart(Part part, uint64_t window_size, uint64_t& copy_number,
+                                Status& status) {
+  co_await link_.changed().WaitUntil([&] {
+    const uint64_t planned_number = state_.cluster.planned_copy_number();
+    return planned_number >= copy_number ||
+           planned_number + window_size > state_.cluster.last_copy_number();
+  });
+  status = co_await uploader_.CommitCopy(std::move(part.copy), std::move(part.segment));
+  copy_number = state_.cluster.last_copy_number();
 }
 
 }  // namespace buftree

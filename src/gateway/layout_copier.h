@@ -31,6 +31,13 @@ class LayoutCopier {
     Snapshot snapshot;
     // Stored keys of one shard.
     KeyRange range;
+    // The number of copies that may wait for a round.
+    uint64_t window_size = 0;
+  };
+  struct Part {
+    wire::CommitCopy copy;
+    // Absent if the range has no records.
+    std::optional<Segment> segment;
   };
   // A layout id and the upper bound of a job's range.
   using JobId = std::pair<uint32_t, std::string>;
@@ -40,7 +47,11 @@ class LayoutCopier {
   size_t GetRank(const Job& job) const;
   Task<> StartJobs();
   Task<> RunJob(Job job);
-  Task<Status> CopySegment(Job& job, uint64_t& copy_number);
+  // Reads the next segment's worth of `job` into `part`, and advances `job.range` past it.
+  Task<> ReadPart(Job& job, Result<Part>& part);
+  Task<Result<Part>> ReadPart(Job& job);
+  // `copy_number` is at least that of the job's previous copy, and is updated.
+  Task<> CommitPart(Part part, uint64_t window_size, uint64_t& copy_number, Status& status);
 
   Rpc& rpc_;
   ClusterLink& link_;

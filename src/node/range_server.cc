@@ -156,9 +156,16 @@ Message<wire::ReadRange::Response> RangeServer::TakeEntries(const wire::ReadRang
 }
 
 bool RangeServer::IsRepair(const wire::ReadRange& request) const {
+  // Results wait for the copy of a hot range, so it is read like a repair, not after a late sweep.
+  const auto is_copied_by = [&](const wire::LayoutChange& change) {
+    return change.first_stamp() == request.end_stamp() && change.striping().stripe_count() > 1 &&
+           FromWire(change.uncopied_ranges()).Contains(request.range().lower());
+  };
+  if (!request.includes_history())
+    return std::ranges::any_of(local_.state().layout_changes, is_copied_by);
   const Directory& directory = *local_.state().directory;
   const wire::Shard& shard = directory.GetShard(directory.FindShard(request.range().lower()));
-  return request.includes_history() && local_.state().CountMissingCopies(shard) > 0;
+  return local_.state().CountMissingCopies(shard) > 0;
 }
 
 size_t RangeServer::ChooseChunkBytes(const wire::ReadRange& request) const {
