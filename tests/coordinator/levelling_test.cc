@@ -77,7 +77,8 @@ class LevellingTest : public PlacementFixture {
 
   // Merges take each node's bytes 10% above and below its mean, out of phase with the others.
   // Returns the first moves that are planned.
-  std::vector<Move> RunFlood(int round_count, double first_node_factor) {
+  std::vector<Move> RunFlood(int round_count, double first_node_factor,
+                             double first_node_traffic_factor = 1) {
     for (int count = 0; count < round_count; ++count) {
       AdvanceRound();
       for (const NodeId node : std::views::keys(loads_)) {
@@ -85,6 +86,10 @@ class LevellingTest : public PlacementFixture {
         const double factor = (node == 0 ? first_node_factor : 1) *
                               (1 + 0.1 * std::sin(2 * std::numbers::pi * phase));
         SetBytes(node, factor, factor, 0.5);
+        wire::NodeUsage& usage = loads_.at(node).usage;
+        const double traffic_factor = node == 0 ? first_node_traffic_factor : 1;
+        usage.set_applied_bytes(usage.applied_bytes() +
+                                std::llround(traffic_factor * kRoundBytesPerNode));
       }
       if (std::vector<Move> moves = PlanMoves(); !moves.empty()) return moves;
     }
@@ -200,6 +205,18 @@ TEST_F(LevellingTest, DifferenceSmallerThanThatOfMergesIsFoundUnderAFlood) {
   const std::vector<Move> moves = RunFlood(3 * kRoundsPerTurnover, 1.08);
   ASSERT_THAT(moves, testing::Not(IsEmpty()));
   EXPECT_EQ(moves[0].from, 0);
+}
+
+TEST_F(LevellingTest, DifferenceThatTheTrafficConfirmsIsMovedAtOnce) {
+  StartCluster();
+  const std::vector<Move> moves = RunFlood(32, 1.15, 1.15);
+  ASSERT_THAT(moves, testing::Not(IsEmpty()));
+  EXPECT_EQ(moves[0].from, 0);
+}
+
+TEST_F(LevellingTest, DifferenceThatTheTrafficDoesNotConfirmWaitsForTheAverage) {
+  StartCluster();
+  EXPECT_THAT(RunFlood(32, 1.15), IsEmpty());
 }
 
 TEST_F(LevellingTest, LaggingNodeGetsNothing) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
@@ -79,6 +80,43 @@ std::set<NodeId> FindNodesWithFrozenKeys(const ControlState& state) {
 
 }  // namespace
 
+void LevelEstimator::History::AddProgress(Progress progress, double retained_fraction) {
+  const Progress last = std::exchange(last_progress, progress);
+  // A restart resets the node's counter.
+  if (retained_fraction == 0 || progress.applied_bytes < last.applied_bytes) {
+    recent_progress = {};
+    return;
+  }
+  for (double Progress::* field : {&Progress::applied_bytes, &Progress::planned_bytes}) {
+    recent_progress.*field =
+        retained_fraction * recent_progress.*field + progress.*field - last.*field;
+  }
+}
+
+void LevelEstimator::NarrowByTraffic(double mean_bytes, double round_bytes,
+                                     NodeLevels& levels) const {
+  Progress total;
+  for (const History& history : std::views::values(histories_)) {
+    total.applied_bytes += history.recent_progress.applied_bytes;
+    total.planned_bytes += history.recent_progress.planned_bytes;
+  }
+  if (total.applied_bytes <= 0) return;
+  for (auto& [node, level] : levels) {
+    const History& history = histories_.at(node);
+    const auto [applied_bytes, planned_bytes] = history.recent_progress;
+    if (planned_bytes <= round_bytes) continue;
+    // Each report may include a part of the next round.
+    const double scaled_bytes = applied_bytes * total.planned_bytes / total.applied_bytes;
+    const double min_ratio = scaled_bytes / (planned_bytes + round_bytes);
+    const double max_ratio = scaled_bytes / (planned_bytes - round_bytes);
+    const double stored_ratio = history.ratios[0].latest;
+    const ByteBounds stored = {mean_bytes * std::min(stored_ratio, min_ratio),
+                               mean_bytes * std::max(stored_ratio, max_ratio)};
+    level.stored = {std::max(level.stored.lower, std::min(stored.lower, level.stored.upper)),
+                    std::min(level.stored.upper, std::max(stored.upper, level.stored.lower))};
+  }
+}
+
 NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeLoads& loads,
                                           uint32_t round_window) {
   std::vector<NodeId> nodes;
@@ -124,6 +162,9 @@ NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeL
     const bool is_changing = !level.is_current || load.incoming_count > 0;
     const bool is_shifted = std::exchange(history.was_changing, is_changing) || is_changing;
     history.turnover = is_shifted ? 0 : std::min(kAveragedTurnover, history.turnover + turnover);
+    history.AddProgress({static_cast<double>(load.usage.applied_bytes()),
+                         static_cast<double>(state.GetPlannedBytes(load.usage.applied_round()))},
+                        is_shifted ? 0 : 1 - turnover / kAveragedTurnover);
 
     for (const size_t index : {0, 1}) {
       const double byte_count = measurement.byte_counts[index];
@@ -145,6 +186,9 @@ NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeL
           average + error + measurement.missing_bytes / divisor};
     }
   }
+  const uint64_t round_bytes =
+      planned_bytes - state.GetPlannedBytes(std::max<uint64_t>(foremost_round, 1) - 1);
+  NarrowByTraffic(means[0], static_cast<double>(round_bytes), levels);
   for (const NodeId node : FindNodesWithFrozenKeys(state)) {
     const auto level = levels.find(node);
     if (level != levels.end()) level->second.stored.lower = level->second.queried.lower = 0;

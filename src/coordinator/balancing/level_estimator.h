@@ -29,7 +29,8 @@ using NodeLevels = std::map<NodeId, NodeLevel>;
 
 // Estimates how many bytes each node stores and sweeps, from reports that are not comparable as
 // they stand: they are of different rounds, and include obsolete versions, whose number rises and
-// falls with each node's merges. See journal/levelling.md. It does no I/O.
+// falls with each node's merges. The counters of applied bytes have no such noise, so a difference
+// that they confirm counts at once. See journal/levelling.md. It does no I/O.
 class LevelEstimator {
  public:
   // Call a few times per second.
@@ -43,7 +44,20 @@ class LevelEstimator {
     double average = 0;
   };
 
+  // The bytes that a node has applied, and the planned bytes of the rounds that it has applied.
+  struct Progress {
+    double applied_bytes = 0;
+    double planned_bytes = 0;
+  };
+
   struct History {
+    // Adds the increase since the last call to `recent_progress`, after that was multiplied by
+    // `retained_fraction`.
+    void AddProgress(Progress progress, double retained_fraction);
+
+    Progress last_progress;
+    // Since the node's shards last changed, exponentially decayed.
+    Progress recent_progress;
     uint64_t replica_role_hash = 0;
     // The control log index at which `replica_role_hash` was first seen.
     uint64_t change_index = 0;
@@ -53,6 +67,9 @@ class LevelEstimator {
     // Of the stored and of the queried bytes.
     std::array<Ratio, 2> ratios;
   };
+
+  // Narrows `levels` to what each node's share of the applied bytes confirms.
+  void NarrowByTraffic(double mean_bytes, double round_bytes, NodeLevels& levels) const;
 
   std::map<NodeId, History> histories_;
   uint64_t planned_bytes_ = 0;
