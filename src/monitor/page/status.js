@@ -368,6 +368,7 @@ async function pollStatus() {
 
 createTable("tables", TABLE_COLUMNS);
 createTable("nodes", NODE_COLUMNS);
+createTable("busiest-ranges", BUSIEST_RANGE_COLUMNS);
 createTable("hot-ranges", HOT_RANGE_COLUMNS);
 createTable("services", SERVICE_COLUMNS);
 document.getElementById("filter").addEventListener("input", drawTables);
