@@ -10,3 +10,6 @@ One machine shows balance and liveness on 1,000 processes, but not rates. These 
 
 The reference on 16 nodes comes first, then 256 nodes, which cost a quarter as much as 1,000 and have the routing level.
 `benchmarks/scale-run` is the harness.
+
+256 nodes held 24,000 operations/s each, a hot range and a burst. That leaves the costs that grow with the square of the size,
+and the coordinator's thread, which only 1,000 nodes show.
