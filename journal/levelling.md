@@ -162,3 +162,17 @@ In one simulator seed, an idle cluster made 1,276 moves and never had a moment w
 the cause. Sources had merged past the horizon and kept the old versions as generations, which
 `stored_bytes` omits, but a copy has them all. So each target seemed too large until its own merge, and passed shards on
 before that. A target of levelling is now no source for 20 s. The seed then makes 275 moves in all, and ends.
+
+## Differences that the traffic confirms
+
+On 256 real nodes, the placement left two nodes at 1.25 times the mean. Under the load, levelling moved 3 to 11 MB from them every 30 s, of an
+excess of 20 to 65 MB. Each node's bounds allowed 12.5% for merge noise, so a difference of 30% counted as 5%, and each move restarted the average.
+
+| Option | Verdict |
+|---|---|
+| Report update bytes per shard, and move whole shards by them | Not built. A second measure needs a second planner, and the two can undo each other's moves |
+| Lower the allowance for noise | A steady flood swings nodes by 10%, so they would never stop moving |
+| **Narrow the bounds to what a node's share of the applied bytes confirms** | Chosen. That counter has no merge noise, nodes report it already, and such a move improves both measures |
+
+In `levelling_test.cc`, an excess of 15% in both is moved within 32 rounds, and one in the stored bytes alone is not.
+[Many machines](many-machines.md) has the runs.

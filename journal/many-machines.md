@@ -13,3 +13,29 @@ The reference on 16 nodes comes first, then 256 nodes, which cost a quarter as m
 
 256 nodes held 24,000 operations/s each, a hot range and a burst. That leaves the costs that grow with the square of the size,
 and the coordinator's thread, which only 1,000 nodes show.
+
+## 16 and 256 nodes
+
+One run each, of a development build of 0.6.0 without parity or commit pacing, with 4M records per node.
+
+| Nodes | Offered per node | Added | Completed | Acknowledgement p99, s | Result delay p99, s | Applied bytes, largest over mean |
+|---|---|---|---|---|---|---|
+| 16 | 27,000 | | 27,000 | 6.7 | 93 | 1.06 |
+| 256 | 24,000 | | 24,000 | 0.72 | 103 | 1.16 |
+| 256 | 20,000 | `--hot append`, and a burst of 12.8 million into one range | 20,000 | 0.56 | 107 | 1.18 |
+
+No row was wrong. On 16 nodes, only one of the four clients had late acknowledgements; its gateway took 1.5 times the others' CPU time, and the cause is not established.
+The hot range was striped once, 256 wide, within its first seconds. The burst was acknowledged in 6.6 s and applied 2.5 s later.
+An export of 1,024 million rows right after the flood took 91 s, while merges and 200 moves used the same disks.
+
+## 1,000 nodes: two failed loads
+
+The first load ran at 4,000 to 13,000 records/s per node, with idle nodes. The active coordinator's two-core machine lost up to half of its time to other tenants, so the first guess
+was that machine. With 8 cores the load was as slow, and a profile showed the cause:
+
+- **`DiskAdmission::CheckShares` took 75% of the coordinator's thread.** Once an entry has enough bytes to fill one disk, every waiting batch was compared with
+  every node, in every entry. A batch whose nodes are unknown is now compared with one limit per entry.
+- **The placement had seen a fifth of the clients.** They start over about 8 s, and the collection ended after 4 s, with 81 batches, 32 of them from the first client.
+  The busiest node applied 2.2 times the mean. In the first load, 226 batches gave 1.2. The collection may now last 10 ms per node.
+
+A wrong step of the harness: `status --wait` on all 253 machines at once made the coordinator send 3 GB of documents, and delayed the clients by up to 25 s.

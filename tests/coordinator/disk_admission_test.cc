@@ -60,6 +60,17 @@ TEST_F(DiskAdmissionTest, NodeThatIsDownAddsNoSpace) {
   EXPECT_EQ(ComputeInsertLimit(state_, monitor_), kSpareBytes / 4 * 3);
 }
 
+TEST_F(DiskAdmissionTest, SharesOfUnknownNodesCountAgainstTheFullestOne) {
+  ReportDisks(4);
+  DiskAdmission admission(state_, monitor_);
+  const DiskAdmission::Shares unknown = {{DiskAdmission::kAnyNode, kSpareBytes / 4}};
+  ASSERT_EQ(admission.CheckShares(unknown), Decision::kFits);
+  admission.AddShares(unknown);
+  EXPECT_EQ(admission.CheckShares(unknown), Decision::kFits);
+  admission.AddShares({{0, kSpareBytes / 2}});
+  EXPECT_EQ(admission.CheckShares(unknown), Decision::kMustWait);
+}
+
 TEST_F(DiskAdmissionTest, SharesOfOneNodeAddUpUntilTheyAreFlushed) {
   ReportDisks(4);
   DiskAdmission admission(state_, monitor_);

@@ -30,7 +30,9 @@ constexpr uint64_t kMinPlacedBytesDivisor = 8;
 // commits waits for this many, while further batches keep arriving.
 constexpr size_t kTargetSamplesPerNode = 384;
 constexpr Duration kBatchTimeoutPerNode = std::chrono::milliseconds(1);
-constexpr Duration kCollectionTimeout = std::chrono::seconds(4);
+// The clients of a large cluster start over a longer time, and each may have large keys of its own.
+constexpr Duration kMinCollectionTimeout = std::chrono::seconds(4);
+constexpr Duration kCollectionTimeoutPerNode = std::chrono::milliseconds(10);
 // A retiring replica first answers its queries, which takes a cycle of the sweep under a flood.
 constexpr Duration kRemovalTimeout = std::chrono::minutes(2);
 // Batches wait for that if they would give one node this multiple of its share.
@@ -144,13 +146,15 @@ void TablePlacer::FinishDueCollections(Time now) {
   const size_t node_count = state_.nodes.size();
   const size_t target_count =
       std::max(kMinSufficientSampleCount, kTargetSamplesPerNode * node_count);
+  const Duration timeout =
+      std::max<Duration>(kMinCollectionTimeout, kCollectionTimeoutPerNode * node_count);
   for (auto next = collections_.begin(); next != collections_.end();) {
     const auto& [table_id, collection] = *next++;
     const SampleSet& samples = tables_.at(table_id).samples;
     if (samples.CountEffectiveSamples() >= static_cast<double>(target_count) ||
         samples.has_reached_memory_limit ||
         now - collection.last_batch_time >= kBatchTimeoutPerNode * node_count ||
-        now - collection.start_time >= kCollectionTimeout) {
+        now - collection.start_time >= timeout) {
       FinishCollection(table_id, now);
     }
   }
