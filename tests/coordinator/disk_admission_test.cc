@@ -67,7 +67,9 @@ TEST_F(DiskAdmissionTest, SharesOfUnknownNodesCountAgainstTheFullestOne) {
   ASSERT_EQ(admission.CheckShares(unknown), Decision::kFits);
   admission.AddShares(unknown);
   EXPECT_EQ(admission.CheckShares(unknown), Decision::kFits);
-  admission.AddShares({{0, kSpareBytes / 2}});
+  const wire::Shard& shard =
+      state_.directory->GetShard(state_.directory->FindShard(GetTableRange(1).lower));
+  admission.AddShares({{shard.replicas(0).node(), kSpareBytes / 2}});
   EXPECT_EQ(admission.CheckShares(unknown), Decision::kMustWait);
 }
 
