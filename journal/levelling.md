@@ -176,3 +176,9 @@ excess of 20 to 65 MB. Each node's bounds allowed 12.5% for merge noise, so a di
 
 In `levelling_test.cc`, an excess of 15% in both is moved within 32 rounds, and one in the stored bytes alone is not.
 [Many machines](many-machines.md) has the runs.
+
+## A node with a hot range is no source
+
+In a load in key order, levelling took the other shards from the two nodes with the last one, and then the striping took that too. Their
+neighbours were left at 1.30 times the mean (36 simulated nodes, one seed of four). The first guess was the narrowing above, but the run was the same without it.
+A node that now gets 4 times its share of the traffic is left to the traffic balancer.

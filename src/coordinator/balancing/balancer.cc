@@ -128,7 +128,8 @@ std::vector<Move> Balancer::PlanMoves() {
   // A replica takes its queries along, so those are levelled last.
   for (const Move::Kind kind : {Move::Kind::kReplica, Move::Kind::kQueries}) {
     if (kind == Move::Kind::kReplica && repair_planner.needs_repair()) continue;
-    std::set<NodeId> excluded_sources;
+    // Such a node would lose its other shards, and be left empty when the range is striped.
+    std::set<NodeId> excluded_sources = sequencer_.traffic().FindNodesWithHotRanges(now);
     for (const auto& [excluded_kind, node] : std::views::keys(retry_times_)) {
       if (excluded_kind == kind) excluded_sources.insert(node);
     }

@@ -11,6 +11,10 @@ namespace {
 // Traffic up to this multiple of the fair share is no excess, and from this multiple on is severe.
 constexpr double kToleratedLevel = 1.1;
 constexpr double kSevereLevel = 1.4;
+// Only a hot range gives a node this multiple. It has ended once the node has had no batch for the
+// timeout.
+constexpr double kHotRangeLevel = 4;
+constexpr Duration kIdleTimeout = std::chrono::seconds(2);
 // In units of round_bytes_per_node: the excess at which a node is overloaded, the traffic per
 // second that any node can take, and the traffic per node over which levels are averaged.
 constexpr double kThresholdRounds = 4;
@@ -147,10 +151,20 @@ bool TrafficMonitor::IsOverloaded(const Node& node) const {
                            static_cast<double>(options_.round_bytes_per_node);
 }
 
-bool TrafficMonitor::IsSevere(NodeId id) const {
+bool TrafficMonitor::ExceedsLevel(NodeId id, double level) const {
   const Node& node = nodes_.at(id);
   return node.excess >
-         (kSevereLevel - kToleratedLevel) * GetFairShare(id) * (position_ - node.onset_position);
+         (level - kToleratedLevel) * GetFairShare(id) * (position_ - node.onset_position);
+}
+
+bool TrafficMonitor::IsSevere(NodeId id) const { return ExceedsLevel(id, kSevereLevel); }
+
+std::set<NodeId> TrafficMonitor::FindNodesWithHotRanges(Time now) const {
+  std::set<NodeId> ids;
+  for (const auto& [id, node] : nodes_) {
+    if (now - node.time < kIdleTimeout && ExceedsLevel(id, kHotRangeLevel)) ids.insert(id);
+  }
+  return ids;
 }
 
 std::vector<TrafficMonitor::Overload> TrafficMonitor::TakeOverloads(bool includes_non_severe) {

@@ -51,6 +51,7 @@ class TrafficMonitor {
   double GetLevel(NodeId node) const;
 
   bool has_severe_overload() const { return has_severe_overload_; }
+  std::set<NodeId> FindNodesWithHotRanges(Time now) const;
   // Returns the overloads that have reached their thresholds, and doubles those.
   std::vector<Overload> TakeOverloads(bool includes_non_severe);
   // Records that a move changes the node's level by `change`, and forgets its excess.
@@ -75,6 +76,8 @@ class TrafficMonitor {
 
   void AddWeight(NodeId id, double weight, double end_position, Time now);
   bool IsOverloaded(const Node& node) const;
+  // Returns whether the node's traffic since its excess began is above `level` times its share.
+  bool ExceedsLevel(NodeId id, double level) const;
   bool IsSevere(NodeId id) const;
   double GetDecayLength() const;
   void EndCoolingPeriod();
