@@ -144,10 +144,12 @@ size_t ChooseShardCount(const ControlState& state, const CoordinatorOptions& opt
        std::max(spare_count, static_cast<size_t>(byte_count) / options.min_move_bytes)});
 }
 
-// Returns whether the first half of `samples` lies on one side of the second half.
-bool IsInKeyOrder(std::span<const KeySample> samples) {
+enum class KeyOrder : uint8_t { kNone, kAscending, kDescending };
+
+// Returns on which side of the first half of `samples` the second half lies, if on one.
+KeyOrder FindKeyOrder(std::span<const KeySample> samples) {
   const size_t half_count = samples.size() / 2;
-  if (half_count < kMinSamplesPerShard) return false;
+  if (half_count < kMinSamplesPerShard) return KeyOrder::kNone;
   const auto find_bounds = [half_count](std::span<const KeySample> half) {
     std::vector<std::string_view> keys(std::from_range,
                                        half | std::views::transform(&KeySample::key));
@@ -157,7 +159,8 @@ bool IsInKeyOrder(std::span<const KeySample> samples) {
   };
   const auto [first_lower, first_upper] = find_bounds(samples.first(half_count));
   const auto [last_lower, last_upper] = find_bounds(samples.last(half_count));
-  return first_upper < last_lower || last_upper < first_lower;
+  if (first_upper < last_lower) return KeyOrder::kAscending;
+  return last_upper < first_lower ? KeyOrder::kDescending : KeyOrder::kNone;
 }
 
 std::vector<Piece> SplitEvenly(const KeyRange& range, std::span<const KeySample> samples,
@@ -234,7 +237,7 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
 
   const double byte_count = SumWeights(samples);
   const double round_count = byte_count / static_cast<double>(options.round_bytes_per_node);
-  const bool is_in_key_order = IsInKeyOrder(samples);
+  const KeyOrder key_order = FindKeyOrder(samples);
   // A small batch says little about the traffic, and with so few nodes nothing can be spread. The
   // copy of a table's records must still find holders after the loss of a host.
   const bool may_stripe = AllowsStriping(options.hot_range_policy) && round_count >= 1 &&
@@ -243,7 +246,8 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
                               state.cluster.replication_factor();
   const bool is_sorted_burst =
       !has_striped_records &&
-      round_count > static_cast<double>(options.round_window * node_count) && is_in_key_order;
+      round_count > static_cast<double>(options.round_window * node_count) &&
+      key_order != KeyOrder::kNone;
   std::ranges::sort(samples, {}, &KeySample::key);
   samples.erase(std::ranges::unique(samples, {}, &KeySample::key).begin(), samples.end());
   // Of the distinct keys, striped ones included.
@@ -261,8 +265,9 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
     pieces = SplitEvenly(table_range, samples, std::max(shard_count, burst_count));
   } else {
     pieces = SampleSplitter(samples, node_weight, shard_count, may_stripe).SplitRanges(ranges);
-    // A load in key order goes on in one of these, whose samples do not show its future share.
-    if (is_in_key_order) pieces.front().is_striped = pieces.back().is_striped = false;
+    // A load in key order goes on at one edge, whose samples do not show its future share.
+    if (key_order == KeyOrder::kAscending) pieces.back().is_striped = false;
+    if (key_order == KeyOrder::kDescending) pieces.front().is_striped = false;
     if (!is_provisional && table.committed_bytes() != 0 &&
         node_count > state.cluster.replication_factor() &&
         std::ranges::none_of(pieces, &Piece::is_striped) &&
