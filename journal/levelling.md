@@ -182,5 +182,5 @@ In `levelling_test.cc`, an excess of 15% in both is moved within 32 rounds, and 
 In a load in key order, levelling took the other shards from the two nodes with the last one, and then the striping took that too. Their
 neighbours were left at 1.30 times the mean (36 simulated nodes, one seed of four). The first guess was the narrowing above, but the run was the same without it.
 A node that now gets 4 times its share of the traffic is left to the traffic balancer.
-That left 1.21. The two nodes held 10 times the mean, because the placement striped neither edge of a load in key order, and the first edge was the largest merchant.
-Now only the edge at which the load continues stays unstriped.
+That left 1.21. The two nodes held 10 times the mean, because the placement neither striped nor cut a large merchant at an edge of a load in key order.
+Striping the edge that the load has left changed nothing, since it was the other one. A large prefix at that edge is now cut into shards.

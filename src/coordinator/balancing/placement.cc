@@ -265,9 +265,16 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
     pieces = SplitEvenly(table_range, samples, std::max(shard_count, burst_count));
   } else {
     pieces = SampleSplitter(samples, node_weight, shard_count, may_stripe).SplitRanges(ranges);
-    // A load in key order goes on at one edge, whose samples do not show its future share.
-    if (key_order == KeyOrder::kAscending) pieces.back().is_striped = false;
-    if (key_order == KeyOrder::kDescending) pieces.front().is_striped = false;
+    // A load in key order goes on at one edge, whose samples do not show its future share. So a
+    // large prefix there is cut, not striped.
+    const auto edge = key_order == KeyOrder::kAscending ? pieces.end() - 1 : pieces.begin();
+    if (key_order != KeyOrder::kNone && edge->is_striped) {
+      const size_t part_count = shard_count * edge->samples.size() / samples.size() + 1;
+      const std::vector<Piece> parts =
+          SampleSplitter(edge->samples, node_weight, part_count, /*may_stripe=*/false)
+              .SplitRanges(RangeSet(edge->range));
+      pieces.insert_range(pieces.erase(edge), parts);
+    }
     if (!is_provisional && table.committed_bytes() != 0 &&
         node_count > state.cluster.replication_factor() &&
         std::ranges::none_of(pieces, &Piece::is_striped) &&
