@@ -184,3 +184,5 @@ neighbours were left at 1.30 times the mean (36 simulated nodes, one seed of fou
 A node that now gets 4 times its share of the traffic is left to the traffic balancer.
 That left 1.21. The two nodes held 10 times the mean, because the placement neither striped nor cut a large merchant at an edge of a load in key order.
 Striping the edge that the load has left changed nothing, since it was the other one. A large prefix at that edge is now cut into shards.
+No shard then moved, but four seeds still gave 1.23, 1.15, 1.10 and 1.08, from the chunks of merchants that are denser than any in the samples. With chunks for
+16 times the sampled density, not 4, they give 1.18, 1.06, 1.11 and 1.08. More short ranges over such a table then visit every stripe; that cost is not measured.

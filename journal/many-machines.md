@@ -34,7 +34,8 @@ The first load ran at 4,000 to 13,000 records/s per node, with idle nodes. The a
 was that machine. With 8 cores the load was as slow, and a profile showed the cause:
 
 - **`DiskAdmission::CheckShares` took 75% of the coordinator's thread.** Once an entry has enough bytes to fill one disk, every waiting batch was compared with
-  every node, in every entry. A batch whose nodes are unknown is now compared with one limit per entry.
+  every node, in every entry. A shortcut for batches without key samples gained nothing in a third load, since these have samples, and was removed.
+  Now only the inserts that admission would let pass are compared.
 - **The placement had seen a fifth of the clients.** They start over about 8 s, and the collection ended after 4 s, with 81 batches, 32 of them from the first client.
   The busiest node applied 2.2 times the mean. In the first load, 226 batches gave 1.2. The collection may now last 10 ms per node.
 

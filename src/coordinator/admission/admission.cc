@@ -96,7 +96,7 @@ void Admission::UpdateResultDelay(const ControlState& state) {
   result_delay_ = plan_times_.empty() ? Duration::zero() : now_ - plan_times_.front().second;
 }
 
-bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
+bool Admission::CanAdmitBatch(const wire::CommitBatch& commit) {
   const uint64_t update_bytes = CountUpdateBytes(commit.segments());
   const bool is_large = update_bytes > backlog_limit_.GetLargeBatchBytes();
   // A few queries add next to nothing to the backlog. The control state limits their number.
@@ -106,7 +106,7 @@ bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
     backlog_wait_time_ = now_;
     return Defer("backlog");
   }
-  CommitPacer& pacer = is_large ? large_batch_pacer_ : pacer_;
+  const CommitPacer& pacer = is_large ? large_batch_pacer_ : pacer_;
   if (update_bytes > 0 && !pacer.HasCredit()) return Defer("sweep");
   const auto exceeds_limit = [&](uint64_t bytes, uint64_t limit_bytes) {
     return static_cast<double>(bytes) >
@@ -117,7 +117,14 @@ bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
     return Defer("control_state");
   }
   if (commit.has_inserts() && WaitsForRepair(update_bytes)) return Defer("repair");
-  pacer.ConsumeCredit(update_bytes);
+  return true;
+}
+
+bool Admission::AdmitBatch(const wire::CommitBatch& commit) {
+  if (!CanAdmitBatch(commit)) return false;
+  const uint64_t update_bytes = CountUpdateBytes(commit.segments());
+  const bool is_large = update_bytes > backlog_limit_.GetLargeBatchBytes();
+  (is_large ? large_batch_pacer_ : pacer_).ConsumeCredit(update_bytes);
   committed_bytes_ += update_bytes;
   backlog_bytes_ += update_bytes;
   if (is_large) burst_allowance_bytes_ += update_bytes;

@@ -58,6 +58,8 @@ class Admission {
 
   // Returns whether `commit` may proceed now, and if so counts it.
   bool AdmitBatch(const wire::CommitBatch& commit);
+  // Decides and records a wait as AdmitBatch does, but counts nothing as admitted.
+  bool CanAdmitBatch(const wire::CommitBatch& commit);
   // Returns whether the record of the admitted `commit` may list its queried ranges, and if so
   // counts them. The lists only speed results up, so they must not make later commits wait.
   bool AdmitQueriedRanges(const wire::CommitBatch& commit);

@@ -155,38 +155,8 @@ uint64_t DiskAdmission::GetUnflushedBytes(NodeId node) const {
   return unflushed == unflushed_.end() ? 0 : unflushed->second.byte_count;
 }
 
-uint64_t DiskAdmission::GetInsertSpace(const wire::ProcessReport& report) const {
-  const uint64_t spare_bytes = GetHeadroomBytes(state_, report) / state_.nodes.size() * 2 *
-                               state_.cluster.replication_factor();
-  // The rest is for the log, and for the batches that were admitted without a check.
-  return spare_bytes / 4 * 3;
-}
-
-uint64_t DiskAdmission::GetUnknownByteLimit() {
-  if (unknown_byte_limit_) return *unknown_byte_limit_;
-  uint64_t limit_bytes = UINT64_MAX;
-  for (const std::vector<NodeId>& nodes : file_systems_) {
-    const uint64_t copy_count =
-        std::min<uint64_t>(nodes.size(), state_.cluster.replication_factor());
-    uint64_t unflushed_bytes = 0;
-    for (const NodeId node : nodes) unflushed_bytes += GetUnflushedBytes(node);
-    for (const NodeId node : nodes) {
-      const wire::ProcessReport* report = FindLiveReport(state_, monitor_, node);
-      const uint64_t space_bytes = report != nullptr ? GetInsertSpace(*report) : 0;
-      limit_bytes = std::min(limit_bytes,
-                             (space_bytes - std::min(space_bytes, unflushed_bytes)) / copy_count);
-    }
-  }
-  return unknown_byte_limit_.emplace(limit_bytes);
-}
-
 DiskAdmission::Decision DiskAdmission::CheckShares(const Shares& shares, bool has_inserts) {
   if (file_systems_.empty()) FindFileSystems();
-  // Under a flood, every entry checks hundreds of such batches.
-  if (has_inserts && shares.size() == 1 && shares.contains(kAnyNode) &&
-      shares.at(kAnyNode) + GetUnflushedBytes(kAnyNode) <= GetUnknownByteLimit()) {
-    return Decision::kFits;
-  }
   const auto get_share = [&](NodeId node) { return shares.contains(node) ? shares.at(node) : 0; };
   const uint64_t unknown_bytes = get_share(kAnyNode);
   const auto receives_bytes = [&](NodeId node) {
@@ -221,7 +191,10 @@ DiskAdmission::Decision DiskAdmission::CheckNode(NodeId node, uint64_t byte_coun
         FitsInReserve(report->reserve_usage(), unflushed_bytes + byte_count, unflushed_bytes);
     return fits ? Decision::kFits : Decision::kMustWait;
   }
-  if (unflushed_bytes + byte_count <= GetInsertSpace(*report)) return Decision::kFits;
+  const uint64_t spare_bytes = GetHeadroomBytes(state_, *report) / state_.nodes.size() * 2 *
+                               state_.cluster.replication_factor();
+  // The rest is for the log, and for the batches that were admitted without a check.
+  if (unflushed_bytes + byte_count <= spare_bytes / 4 * 3) return Decision::kFits;
   // The end of a repair frees the log.
   return unflushed_bytes == 0 && !state_.cluster.paces_inserts() ? Decision::kTooLarge
                                                                  : Decision::kMustWait;
@@ -229,7 +202,6 @@ DiskAdmission::Decision DiskAdmission::CheckNode(NodeId node, uint64_t byte_coun
 
 void DiskAdmission::AddShares(const Shares& shares) {
   for (const auto& [node, byte_count] : shares) {
-    if (node != kAnyNode) unknown_byte_limit_.reset();
     UnflushedShares& unflushed = unflushed_[node];
     if (unflushed.shares.empty() || unflushed.shares.back().end_bytes != UINT64_MAX) {
       unflushed.shares.emplace_back();
@@ -243,7 +215,6 @@ void DiskAdmission::ForgetFlushedShares() {
   added_bytes_ = 0;
   file_systems_.clear();
   next_limit_bytes_.reset();
-  unknown_byte_limit_.reset();
   for (auto& [node, unflushed] : unflushed_) {
     auto& shares = unflushed.shares;
     shares.back().end_bytes = std::min(shares.back().end_bytes, state_.cluster.committed_bytes());

@@ -71,10 +71,6 @@ class DiskAdmission {
   bool ExceedsInsertLimit(const wire::CommitBatch& commit);
   void FindFileSystems();
   uint64_t GetUnflushedBytes(NodeId node) const;
-  // Returns the unflushed bytes of inserts that the node's file system may have.
-  uint64_t GetInsertSpace(const wire::ProcessReport& report) const;
-  // Returns a number of unflushed bytes of inserts that fits whichever nodes receive them.
-  uint64_t GetUnknownByteLimit();
   // The byte counts are those of all nodes on the file system of `node`.
   Decision CheckNode(NodeId node, uint64_t byte_count, uint64_t unflushed_bytes,
                      bool has_inserts) const;
@@ -88,8 +84,6 @@ class DiskAdmission {
   std::vector<std::vector<NodeId>> file_systems_;
   // The next entry's insert_limit_bytes. Computed at most once per entry.
   std::optional<uint64_t> next_limit_bytes_;
-  // Computed again for each entry, and when a known node has got a share.
-  std::optional<uint64_t> unknown_byte_limit_;
   // The batches of deletes that wait, by request id.
   std::map<uint64_t, Wait> waits_;
 };

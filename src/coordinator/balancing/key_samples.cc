@@ -24,8 +24,8 @@ constexpr size_t kMaxFullWidthNodeCount = 32;
 // A chunk should get this fraction of round_bytes_per_node, 32 KiB by default, where the samples
 // are densest. Smaller chunks would spread short range queries over more stripes.
 constexpr double kChunkWeightDivisor = 128;
-// Keys that are yet to come may be 4 times as dense as the densest sampled ones.
-constexpr uint32_t kDensityMarginBits = 2;
+// Keys that are yet to come may be 16 times as dense as the densest sampled ones.
+constexpr uint32_t kDensityMarginBits = 4;
 
 }  // namespace
 

@@ -345,6 +345,8 @@ bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t
     proposal.refusal = unreachable_segment_.value().refusal;
     return true;
   }
+  // The check of the disks visits every node, and thousands of inserts can wait for each entry.
+  if (commit.has_inserts() && !CanAdmitCommit(commit, next_counters)) return false;
   const Decision decision = disk_admission_.CheckBatch(proposal.request.command().client_request(),
                                                        proposal.shares, runtime_.GetTime());
   if (decision == Decision::kMustWait) return admission_.Defer("disk_space");
@@ -357,22 +359,31 @@ bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t
   return true;
 }
 
-bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
-                            std::map<std::string, uint64_t>& next_counters) {
-  const auto admit_batch = [&] {
-    return HasUnanswerableQueries(commit) || admission_.AdmitBatch(commit);
-  };
-  if (commit.id().session().empty()) return admit_batch();
-  // Batches that will be refused, or that are repetitions, need no admission.
+Sequencer::Turn Sequencer::FindTurn(const wire::CommitBatch& commit,
+                                    std::map<std::string, uint64_t>& next_counters) const {
+  if (commit.id().session().empty()) return Turn::kNow;
   const auto session = state_.sessions.find(commit.id().session());
   if (session == state_.sessions.end() || session->second.attempt() != commit.id().attempt()) {
-    return true;
+    return Turn::kPast;
   }
-  uint64_t& next_counter =
+  const uint64_t next_counter =
       next_counters.try_emplace(session->first, session->second.next_counter()).first->second;
-  if (commit.id().counter() < next_counter) return true;
-  if (commit.id().counter() > next_counter || !admit_batch()) return false;
-  ++next_counter;
+  if (commit.id().counter() == next_counter) return Turn::kNow;
+  return commit.id().counter() < next_counter ? Turn::kPast : Turn::kLater;
+}
+
+bool Sequencer::CanAdmitCommit(const wire::CommitBatch& commit,
+                               std::map<std::string, uint64_t>& next_counters) {
+  const Turn turn = FindTurn(commit, next_counters);
+  return turn == Turn::kPast || (turn == Turn::kNow && admission_.CanAdmitBatch(commit));
+}
+
+bool Sequencer::AdmitCommit(const wire::CommitBatch& commit,
+                            std::map<std::string, uint64_t>& next_counters) {
+  const Turn turn = FindTurn(commit, next_counters);
+  if (turn != Turn::kNow) return turn == Turn::kPast;
+  if (!HasUnanswerableQueries(commit) && !admission_.AdmitBatch(commit)) return false;
+  if (!commit.id().session().empty()) ++next_counters.at(commit.id().session());
   return true;
 }
 

@@ -95,6 +95,13 @@ class Sequencer {
   Proposals TakeProposals(bool is_fenced);
   bool HasUnanswerableQueries(const wire::CommitBatch& commit) const;
   bool AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t>& next_counters);
+  // A batch's position in its session. A past one is a repetition or will be refused, and needs no
+  // admission.
+  enum class Turn : uint8_t { kPast, kNow, kLater };
+  Turn FindTurn(const wire::CommitBatch& commit,
+                std::map<std::string, uint64_t>& next_counters) const;
+  bool CanAdmitCommit(const wire::CommitBatch& commit,
+                      std::map<std::string, uint64_t>& next_counters);
   bool AdmitCommit(const wire::CommitBatch& commit, std::map<std::string, uint64_t>& next_counters);
   void NotifyInput();
   Task<> WriteCheckpoint();
