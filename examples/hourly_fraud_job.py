@@ -2,7 +2,8 @@
 
     python hourly_fraud_job.py 2024-01-31T09 payments.parquet alerts.parquet
 
-Each alert also counts its card's payments of the day before. Payments are kept for 90 days.
+Each alert also counts its card's payments of the day before, and its payment gets a label.
+Payments are kept for 90 days.
 The cluster is named by BUFTREE_CLUSTER. After any failure, repeat the same command.
 """
 
@@ -27,6 +28,7 @@ SCHEMA = pa.schema(
         "cents": pa.int64(),
     }
 )
+LABEL = pa.field("label", pa.string())
 KEY = ["merchant_id", "ts", "txn_id"]
 # The same payments in another order.
 INDEX_TABLE = "card_payments_by_card"
@@ -61,10 +63,19 @@ def add_card_counts(alerts: pa.Table, card_history: pa.Table) -> pa.Table:
     return alerts.sort_by([(name, "ascending") for name in KEY])
 
 
+def label_alerts(client: buftree.Client, alerts: pa.Table) -> None:
+    """Assigns only the label, so it cannot undo another job's change or an erasure."""
+    updates = alerts.append_column("op", pa.repeat("update", len(alerts)))
+    updates = updates.append_column(LABEL, pa.repeat("suspicious", len(alerts)))
+    keys = {TABLE: KEY, INDEX_TABLE: INDEX_KEY}
+    batches = {table: updates.select(["op", *key, LABEL.name]) for table, key in keys.items()}
+    client.submit_atomic(batches, update_columns=[LABEL.name])
+
+
 def run_job(client: buftree.Client, hour: datetime, input_path: Path, output_path: Path) -> None:
     payments = pq.read_table(input_path, columns=SCHEMA.names).cast(SCHEMA)
-    client.create_table(TABLE, SCHEMA, KEY)
-    client.create_table(INDEX_TABLE, SCHEMA, INDEX_KEY)
+    client.create_table(TABLE, SCHEMA.append(LABEL), KEY)
+    client.create_table(INDEX_TABLE, SCHEMA.append(LABEL), INDEX_KEY)
     # In a named session, a repeated batch is acknowledged again but not applied again.
     session = client.open_session(f"fraud-job-{hour:%Y-%m-%dT%H}")
     # Both tables change at one sequence number, so the index never differs from the table.
@@ -76,6 +87,7 @@ def run_job(client: buftree.Client, hour: datetime, input_path: Path, output_pat
     history = read_history(client, TABLE, "merchant_id", payments, hour)
     alerts = find_alerts(payments, history)
     alerts = add_card_counts(alerts, read_history(client, INDEX_TABLE, "card_id", alerts, hour))
+    label_alerts(client, alerts)
     temporary_path = output_path.with_name(output_path.name + ".tmp")
     pq.write_table(alerts, temporary_path)
     temporary_path.replace(output_path)

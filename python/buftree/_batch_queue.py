@@ -4,13 +4,14 @@ import collections
 import dataclasses
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Self
 
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._exit import call_gate
 from buftree._owned_batch import OwnedBatch
+from buftree._selection import list_names
 from buftree._threads import InterruptSafeCondition, create_future
 
 
@@ -26,7 +27,12 @@ class Acknowledgement:
 class BatchQueue:
     """The unacknowledged batches. When its context ends, each is saved or reported. Thread-safe."""
 
-    def __init__(self, max_in_flight: int, result_deadline: float | None) -> None:
+    def __init__(
+        self,
+        max_in_flight: int,
+        result_deadline: float | None,
+        update_columns: Sequence[str] | None = None,
+    ) -> None:
         if max_in_flight < 1:
             raise InvalidInputError(f"max_in_flight must be at least 1, not {max_in_flight}")
         if result_deadline is not None and not 0 <= result_deadline < math.inf:
@@ -35,6 +41,7 @@ class BatchQueue:
             )
         self.max_in_flight = max_in_flight
         self.result_deadline = result_deadline
+        self.update_columns = None if update_columns is None else list_names(update_columns)
         # Guards the attributes below.
         self._changed = InterruptSafeCondition()
         self._batches: collections.deque[OwnedBatch] = collections.deque()

@@ -8,7 +8,7 @@ from typing import Literal, Self
 
 import pyarrow as pa
 
-from buftree import _export_directory, _results, _sort
+from buftree import _export_directory, _purge, _results, _sort
 from buftree._batch_queue import Acknowledgement, BatchQueue
 from buftree._cluster_directory import create_address_check, read_gateway_addresses
 from buftree._committer import BatchCommitter, open_temporary_session
@@ -94,16 +94,25 @@ class Client:
                 raise
 
     def submit(
-        self, table: str, batch: Batch, *, result_deadline: float | None = None
+        self,
+        table: str,
+        batch: Batch,
+        *,
+        result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
         with self._open_temporary_session() as committer:
-            return Session(committer).submit(table, batch, result_deadline=result_deadline)
+            return Session(committer).submit(
+                table, batch, result_deadline=result_deadline, update_columns=update_columns
+            )
 
-    def submit_atomic(self, batches: Mapping[str, Batch]) -> Acknowledgement:
+    def submit_atomic(
+        self, batches: Mapping[str, Batch], *, update_columns: Sequence[str] | None = None
+    ) -> Acknowledgement:
         """Saves the updates of several tables, by name, under one sequence number, or none."""
         with self._open_temporary_session() as committer:
-            return Session(committer).submit_atomic(batches)
+            return Session(committer).submit_atomic(batches, update_columns=update_columns)
 
     def submit_many(
         self,
@@ -113,6 +122,7 @@ class Client:
         on_acknowledgement: Callable[[Acknowledgement], object] | None = None,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
         result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
     ) -> list[Acknowledgement]:
         """Calls Session.submit_many in a temporary session."""
         with self._open_temporary_session() as committer:
@@ -122,6 +132,7 @@ class Client:
                 on_acknowledgement=on_acknowledgement,
                 max_in_flight=max_in_flight,
                 result_deadline=result_deadline,
+                update_columns=update_columns,
             )
 
     @contextlib.contextmanager
@@ -160,6 +171,7 @@ class Client:
         batch: Batch,
         *,
         result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
         columns: Sequence[str] | None = None,
         filters: Filters | None = None,
         descending: bool = False,
@@ -173,7 +185,7 @@ class Client:
             )
             committer.has_filters = result_columns.has_filters
             acknowledgement = Session(committer, result_columns.id).submit(
-                table, batch, result_deadline=result_deadline
+                table, batch, result_deadline=result_deadline, update_columns=update_columns
             )
             # Sessions have a quota, and the result may take long.
             committer.close_session(cancels_queries=False)
@@ -192,6 +204,7 @@ class Client:
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
         max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
         columns: Sequence[str] | None = None,
         filters: Filters | None = None,
         descending: bool = False,
@@ -201,7 +214,7 @@ class Client:
 
         At most `max_in_flight` batches are unsaved, and `max_pending_results` lack their result.
         """
-        queue = BatchQueue(max_in_flight, result_deadline)
+        queue = BatchQueue(max_in_flight, result_deadline, update_columns)
         result_columns = select_result_columns(
             self._gateways, table, columns, filters, descending, aggregates
         )
@@ -215,6 +228,7 @@ class Client:
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
         max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
         columns: Sequence[str] | None = None,
         filters: Filters | None = None,
         descending: bool = False,
@@ -226,7 +240,7 @@ class Client:
         None among them waits for all pending results. An error of the submission is raised after
         the results of the batches before it. Closing the iterator saves the batches it has taken.
         """
-        queue = BatchQueue(max_in_flight, result_deadline)
+        queue = BatchQueue(max_in_flight, result_deadline, update_columns)
         result_columns = select_result_columns(
             self._gateways, table, columns, filters, descending, aggregates
         )
@@ -248,6 +262,7 @@ class Client:
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
         max_pending_results: int = _DEFAULT_MAX_PENDING_RESULTS,
         result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
         columns: Sequence[str] | None = None,
         filters: Filters | None = None,
         descending: bool = False,
@@ -262,7 +277,7 @@ class Client:
         result_columns = select_result_columns(
             self._gateways, table, columns, filters, descending, aggregates
         )
-        queue = BatchQueue(max_in_flight, result_deadline)
+        queue = BatchQueue(max_in_flight, result_deadline, update_columns)
         executor = BatchExecutor(
             self._gateways, result_columns, queue, max_pending_results, session
         )
@@ -341,6 +356,16 @@ class Client:
     def cancel_queries(self, sequences: Iterable[int]) -> None:
         """Stops the batches' queries and discards their results. Their updates stay applied."""
         self._gateways.release_results("cancel", sequences)
+
+    def purge_table(
+        self, table: str, *, blocked_timeout: float = _purge.DEFAULT_BLOCKED_TIMEOUT_SECONDS
+    ) -> None:
+        """Returns once no disk holds a version that was deleted or replaced before the call.
+
+        Raises RefusedError, which names them, once pins or down nodes have prevented that for
+        `blocked_timeout` seconds.
+        """
+        _purge.purge_table(self._gateways, table, blocked_timeout)
 
     def list_pins(self) -> list[JsonObject]:
         """Returns the oldest 1,000 exports, snapshots and groups of unconfirmed results."""

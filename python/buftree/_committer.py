@@ -166,6 +166,8 @@ class BatchCommitter:
             }
             if self.has_filters:
                 command["has_filters"] = True
+            if queue.update_columns is not None:
+                command["update_columns"] = queue.update_columns
             if queue.result_deadline is not None:
                 command["result_deadline_milliseconds"] = math.ceil(1000 * queue.result_deadline)
             attempt.uploads.append(self._start_upload(command, batches[index]))

@@ -34,7 +34,7 @@ class ResultColumns(TableInfo):
         return "filters" in self.ticket_fields
 
 
-def _list_names(columns: Sequence[str]) -> list[str]:
+def list_names(columns: Sequence[str]) -> list[str]:
     return [columns] if isinstance(columns, str) else list(columns)
 
 
@@ -132,7 +132,7 @@ def format_export_selection(
     """Returns the fields of the export command, spelled as the command line spells them."""
     selection: JsonObject = {}
     if columns is not None:
-        selection["columns"] = _list_names(columns)
+        selection["columns"] = list_names(columns)
     if since is not None:
         selection["since"] = since
     bounds = {name: value for name, value in (key_range or {}).items() if value is not None}

@@ -1,7 +1,7 @@
 """The public interface of a session."""
 
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
 
 from buftree._atomic import combine_batches
@@ -41,16 +41,25 @@ class Session:
         return self._next_counter
 
     def submit(
-        self, table: str, batch: Batch, *, result_deadline: float | None = None
+        self,
+        table: str,
+        batch: Batch,
+        *,
+        result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
     ) -> Acknowledgement:
         """Returns once `batch` is saved."""
-        return self.submit_many(table, [batch], result_deadline=result_deadline)[0]
+        return self.submit_many(
+            table, [batch], result_deadline=result_deadline, update_columns=update_columns
+        )[0]
 
-    def submit_atomic(self, batches: Mapping[str, Batch]) -> Acknowledgement:
+    def submit_atomic(
+        self, batches: Mapping[str, Batch], *, update_columns: Sequence[str] | None = None
+    ) -> Acknowledgement:
         """Saves the updates of several tables, by name, under one sequence number, or none."""
         fork_detector.check_is_not_forked()
         batch = combine_batches(batches, self._committer.gateways)
-        queue = BatchQueue(max_in_flight=1, result_deadline=None)
+        queue = BatchQueue(max_in_flight=1, result_deadline=None, update_columns=update_columns)
         return self._run_call({"tables": list(batches)}, [batch], queue, None)[0]
 
     def submit_many(
@@ -61,6 +70,7 @@ class Session:
         on_acknowledgement: Callable[[Acknowledgement], object] | None = None,
         max_in_flight: int = DEFAULT_MAX_IN_FLIGHT,
         result_deadline: float | None = None,
+        update_columns: Sequence[str] | None = None,
     ) -> list[Acknowledgement]:
         """Pipelines `batches`, which commit in order, and returns once all are saved.
 
@@ -72,9 +82,11 @@ class Session:
 
         `result_deadline` is the number of seconds after its commit within which each batch's
         results are needed. Without it, they are computed at once if that is cheap.
+
+        `update_columns` names the columns that the rows with op "update" assign.
         """
         fork_detector.check_is_not_forked()
-        queue = BatchQueue(max_in_flight, result_deadline)
+        queue = BatchQueue(max_in_flight, result_deadline, update_columns)
         table_reference = format_table_reference(table, self._table_id)
         return self._run_call(table_reference, batches, queue, on_acknowledgement)
 

@@ -23,7 +23,7 @@ def _find_omitted_column(
     table_info = parse_table_info(
         gateway.call_action("describe_table", {"table": command["table"]})
     )
-    op_names = {b"insert"} if name in table_info.schema.names else set()
+    op_names = {b"insert", b"update"} if name in table_info.schema.names else set()
     if name in (*table_info.key, *(f"end_{key_name}" for key_name in table_info.key), "limit"):
         op_names |= {b"range", b"delete_range", b"expire"}
     return name, op_names

@@ -10,6 +10,7 @@ bool HasValidSizes(const EntryHeader& header) {
   switch (header.kind) {
     case EntryKind::kInsert:
     case EntryKind::kResult:
+    case EntryKind::kUpdate:
       return true;
     case EntryKind::kDelete:
     case EntryKind::kLookup:

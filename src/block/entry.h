@@ -24,19 +24,23 @@ constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
 // Bounds on encoded sizes. They leave room for the table id, escaping and null flags above the
 // user-facing limits of 1 KiB per key and 1 MiB per record.
 constexpr size_t kMaxEncodedKeyBytes = 4096;
-constexpr size_t kMaxEncodedValueBytes = (size_t{1} << 20) + (size_t{64} << 10);
+constexpr size_t kMaxInsertedValueBytes = (size_t{1} << 20) + (size_t{64} << 10);
+// Updates can lengthen a record; see PatchEncoder::kSharedValueBytes. While a table grows from 1 to
+// 1,024 columns, their shares add up to less than 8 times that.
+constexpr size_t kMaxEncodedValueBytes = kMaxInsertedValueBytes + (size_t{512} << 10);
 
 enum class EntryKind : uint8_t {
-  kInsert,                  // The value holds the record's value columns.
-  kDelete,                  // No value.
-  kLookup,                  // No value.
-  kRange,                   // The key is the lower bound; see EncodeRangeValue.
-  kResult,                  // A record with the stamp of the query that returned it.
-  kLimitedResult,           // As kResult, with the range's 8-byte limit appended to the value.
-  kDeleteRange,             // The key is the lower bound; see RangeTombstone.
+  kInsert,         // The value holds the record's value columns.
+  kDelete,         // No value.
+  kLookup,         // No value.
+  kRange,          // The key is the lower bound; see EncodeRangeValue.
+  kResult,         // A record with the stamp of the query that returned it.
+  kLimitedResult,  // As kResult, with the range's 8-byte limit appended to the value.
+  kDeleteRange,    // The key is the lower bound; see RangeTombstone.
+  kUpdate,         // The value is a ValuePatch for the key's previous version, if that is a record.
   kRangePiece = UINT8_MAX,  // As kRange, for a part of a query. Never stored or sent.
 };
-constexpr EntryKind kMaxEntryKind = EntryKind::kDeleteRange;
+constexpr EntryKind kMaxEntryKind = EntryKind::kUpdate;
 
 constexpr bool IsQuery(EntryKind kind) {
   return kind == EntryKind::kLookup || kind == EntryKind::kRange;

@@ -11,6 +11,9 @@
 
 namespace buftree {
 
+// Per batch. The nodes keep range tombstones in memory; see TombstoneAdmission.
+constexpr uint64_t kMaxRangeDeletionCount = 1000;
+
 // Selects the keys in which one key column is below a bound. It needs no schema.
 struct ColumnBound {
   static constexpr uint16_t kVariableWidth = 0;

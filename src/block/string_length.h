@@ -24,17 +24,23 @@ inline char* WriteLength(uint32_t length, char* output) {
   return output + GetLengthBytes(length);
 }
 
-// Removes a length and its string from the front of `input`, unless `input` is too short.
-inline std::optional<std::string_view> TakeLengthAndString(std::string_view& input) {
+// Removes a length from the front of `input`, unless `input` is too short.
+inline std::optional<uint32_t> TakeLength(std::string_view& input) {
   uint32_t length = input.empty() ? 0 : static_cast<uint8_t>(input.front());
   const size_t length_bytes = GetLengthBytes(length);
-  if (length == kLongLength && input.size() >= length_bytes) {
-    std::memcpy(&length, input.data() + 1, sizeof length);
-  }
-  if (length_bytes + length > input.size()) return std::nullopt;
-  const std::string_view text(input.data() + length_bytes, length);
-  input.remove_prefix(length_bytes + length);
-  return text;
+  if (length_bytes > input.size()) return std::nullopt;
+  if (length == kLongLength) std::memcpy(&length, input.data() + 1, sizeof length);
+  input.remove_prefix(length_bytes);
+  return length;
+}
+
+// Removes a length and its string from the front of `input`, unless `input` is too short.
+inline std::optional<std::string_view> TakeLengthAndString(std::string_view& input) {
+  std::string_view remainder = input;
+  const std::optional<uint32_t> length = TakeLength(remainder);
+  if (!length || *length > remainder.size()) return std::nullopt;
+  input = {remainder.data() + *length, remainder.size() - *length};
+  return std::string_view(remainder.data(), *length);
 }
 
 }  // namespace buftree

@@ -12,6 +12,7 @@ void AddSubmitAtomicCommand(CLI::App& app);
 void AddResultsCommand(CLI::App& app);
 void AddSessionCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
+void AddPurgeCommand(CLI::App& app);
 void AddSortCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddMonitorCommand(CLI::App& app);

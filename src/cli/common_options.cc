@@ -94,6 +94,15 @@ Result<uint64_t> ParseSequence(std::string_view text) {
   return Status::Invalid("'", text, "' is not a sequence number");
 }
 
+void AddUpdateColumnsOption(CLI::App& command, std::vector<std::string>& names) {
+  command
+      .add_option("--update-columns", names,
+                  "The columns that rows with op 'update' assign; the others keep their values")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("A,B");
+}
+
 CLI::Option* AddColumnsOption(CLI::App& command, ColumnNames& names) {
   return command
       .add_option_function<std::vector<std::string>>(

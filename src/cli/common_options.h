@@ -38,4 +38,6 @@ Result<uint64_t> ParseSequence(std::string_view text);
 // Adds --columns. `names` outlives parsing.
 CLI::Option* AddColumnsOption(CLI::App& command, ColumnNames& names);
 
+void AddUpdateColumnsOption(CLI::App& command, std::vector<std::string>& names);
+
 }  // namespace buftree

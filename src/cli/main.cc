@@ -38,6 +38,7 @@ int main(int argument_count, char** arguments) {
   buftree::AddSessionCommand(app);
   buftree::AddPinCommands(app);
   buftree::AddSnapshotCommands(app);
+  buftree::AddPurgeCommand(app);
   buftree::AddExportCommand(app);
   buftree::AddSortCommand(app);
   buftree::AddStatusCommand(app);

@@ -26,6 +26,7 @@ struct SubmitAtomicOptions {
   ConnectionOptions connection;
   std::vector<std::string> arguments;
   std::string session_name;
+  std::vector<std::string> update_columns;
   InputOptions input;
   bool prints_json = false;
 };
@@ -95,8 +96,10 @@ void PrintAcknowledgement(const Acknowledgement& acknowledgement, bool prints_js
 Status SubmitAtomicBatch(const SubmitAtomicOptions& options) {
   ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options.connection));
   // First, so that an unreachable cluster is an unknown outcome if the session is a repeated one.
-  ARROW_ASSIGN_OR_RAISE(const auto session, Session::Open(client, {.name = options.session_name,
-                                                                   .max_pending_batch_count = 1}));
+  ARROW_ASSIGN_OR_RAISE(const auto session,
+                        Session::Open(client, {.name = options.session_name,
+                                               .max_pending_batch_count = 1,
+                                               .update_columns = options.update_columns}));
   const bool is_repeated = session->repeated_batch_count() > 0;
   Result<AtomicBatch> batch = OpenBatch(client, options, is_repeated);
   if (is_repeated && !batch.ok()) {
@@ -134,6 +137,7 @@ void AddSubmitAtomicCommand(CLI::App& app) {
       ->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
   command.add_flag("--json", options->prints_json,
                    "Print JSON even if standard output is a terminal");
+  AddUpdateColumnsOption(command, options->update_columns);
   AddInputOptions(command, options->input);
   AddConnectionOptions(command, options->connection);
 }

@@ -48,6 +48,7 @@ struct SubmitOptions {
   nlohmann::json pushdown = nlohmann::json::object();
   std::string session_name;
   std::optional<Duration> result_deadline;
+  std::vector<std::string> update_columns;
   InputOptions input;
   bool prints_json = false;
 };
@@ -155,11 +156,11 @@ class Submission {
     ARROW_ASSIGN_OR_RAISE(const Client client, ConnectToCluster(options_.connection));
     // First, so that an unreachable cluster is an unknown outcome if the session is a repeated one.
     ARROW_ASSIGN_OR_RAISE(
-        auto session,
-        Session::Open(client, {.name = options_.session_name,
-                               .max_pending_batch_count = kMaxPendingFileCount,
-                               .result_deadline = options_.result_deadline,
-                               .has_filters = options_.pushdown.contains("filters")}));
+        auto session, Session::Open(client, {.name = options_.session_name,
+                                             .max_pending_batch_count = kMaxPendingFileCount,
+                                             .result_deadline = options_.result_deadline,
+                                             .has_filters = options_.pushdown.contains("filters"),
+                                             .update_columns = options_.update_columns}));
     Status status = PrepareTable(client, *session);
     if (IsRefusal(status) && !options_.session_name.empty()) {
       return MakeUnknownOutcome(status.message());
@@ -357,6 +358,7 @@ void AddSubmitCommand(CLI::App& app) {
                   "Repeating the command with the same ID applies no file twice")
       ->type_name("ID")
       ->check(is_not_empty);
+  AddUpdateColumnsOption(command, options->update_columns);
   AddDurationOption(command, "--result-deadline", options->result_deadline,
                     "How soon each batch's results are needed (default: at once if that is cheap)");
   command.add_flag("--json", options->prints_json,

@@ -164,6 +164,7 @@ class PipelinedSession final : public Session {
         {"forget_below", options_.forgets_acknowledged_batches ? head_counter_ : 0}};
     command.update(batch.table_fields);
     if (options_.has_filters) command["has_filters"] = true;
+    if (!options_.update_columns.empty()) command["update_columns"] = options_.update_columns;
     if (options_.result_deadline) {
       command["result_deadline_milliseconds"] =
           std::chrono::ceil<std::chrono::milliseconds>(*options_.result_deadline).count();

@@ -27,6 +27,8 @@ struct SessionOptions {
   std::optional<Duration> result_deadline;
   // The results will be filtered, which makes a batch with a range deletion invalid.
   bool has_filters = false;
+  // The columns that rows with op 'update' assign.
+  std::vector<std::string> update_columns;
 };
 
 // Receives a batch's outcome. Invalid and a refusal mean that the batch is not applied and never

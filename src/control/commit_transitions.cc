@@ -66,6 +66,12 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
         "a node is low on disk space for its part of the batch, whose keys are not "
         "spread evenly; submit it as several batches, or add disk space");
   }
+  if (command.exceeds_tombstone_memory()) {
+    return MakeRefusal(
+        "a node has no memory for further rows with op 'delete_range' or 'expire' until it has "
+        "merged the earlier ones, which waits for --history-retention and for older pins; retry "
+        "later, run `buftree purge`, or use op 'delete'");
+  }
   if (command.has_queries() && state.open_sequences.size() >= GetMaxOpenResults(state)) {
     return MakeRefusal(GetMaxOpenResults(state),
                        " batches have unconfirmed results; confirm some first");

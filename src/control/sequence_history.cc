@@ -17,9 +17,6 @@
 namespace buftree {
 namespace {
 
-// A superseded sequence number stays exportable for kMinHistoryAge, and up to history_retention
-// while the old versions that this retains are few and disks have room.
-constexpr Duration kMinHistoryAge = std::chrono::seconds(30);
 constexpr uint64_t kHistoryBytesPerNode = 64 * kMiB;
 constexpr uint64_t kMaxHistorySequences = 4'000'000;
 constexpr size_t kMaxHistoryRecords = 16'384;

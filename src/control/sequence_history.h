@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "base/runtime.h"
@@ -10,6 +11,10 @@
 // expire with the last of them.
 
 namespace buftree {
+
+// A superseded sequence number stays exportable for kMinHistoryAge, and up to history_retention
+// while the old versions that this retains are few, disks have room and no purge waits for them.
+constexpr Duration kMinHistoryAge = std::chrono::seconds(30);
 
 // REQUIRES: `sequence` is between those of the first and the last record.
 const wire::HistoryRecord& FindHistoryRecord(const ControlState& state, uint64_t sequence);

@@ -21,6 +21,7 @@
 #include "coordinator/sequencing/sequencer.h"
 #include "coordinator/sequencing/standby_monitor.h"
 #include "coordinator/status/pin_document.h"
+#include "coordinator/status/purge_document.h"
 #include "coordinator/status/status_builder.h"
 #include "coordinator/status/status_document.h"
 #include "net/rpc.h"
@@ -79,6 +80,7 @@ class CoordinatorProcess final : public Coordinator {
     ServeWhileActive(&CoordinatorProcess::ServeReports);
     ServeWhileActive(&CoordinatorProcess::ServeStatus);
     ServeWhileActive(&CoordinatorProcess::ServePins);
+    ServeWhileActive(&CoordinatorProcess::ServePurge);
     ServeWhileActive(&CoordinatorProcess::ServeOpenBatches);
     scope_.Spawn(RunElections());
     scope_.Spawn(SendReports());
@@ -274,6 +276,14 @@ class CoordinatorProcess final : public Coordinator {
     BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
     Message<wire::ListPins::Response> response;
     response.payloads.push_back(MakeBytes(BuildPinDocument(state_)));
+    co_return response;
+  }
+
+  Task<Reply<wire::PurgeCluster>> ServePurge(Message<wire::PurgeCluster> request) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
+    sequencer_.ShortenHistory(request.body.purge().end_stamp());
+    Message<wire::PurgeCluster::Response> response;
+    response.payloads.push_back(MakeBytes(co_await PollPurge(rpc_, state_, request.body.purge())));
     co_return response;
   }
 

@@ -245,6 +245,17 @@ Reply ReleasePins(ServerContext& context, const Caller&, const JsonRequest& requ
   co_return Json{{"released_count", released_count}};
 }
 
+Reply PurgeTable(ServerContext& context, const Caller&, const JsonRequest& request) {
+  const bool is_poll = request.Has("purge");
+  if (is_poll == request.Has("table")) {
+    co_return Status::Invalid(R"(purge_table takes either "table" or "purge")");
+  }
+  BUFTREE_CO_ASSIGN(const std::string argument, request.GetString(is_poll ? "purge" : "table"));
+  const auto method = is_poll ? &Gateway::PollPurge : &Gateway::BeginPurge;
+  BUFTREE_CO_ASSIGN(const std::string document, co_await context.CallGateway(method, argument));
+  co_return Json::parse(document, nullptr, /*allow_exceptions=*/false);
+}
+
 Reply GetStatus(ServerContext& context, const Caller&, const JsonRequest&) {
   BUFTREE_CO_ASSIGN(const std::string status, co_await context.CallGateway(&Gateway::GetStatus));
   co_return Json::parse(status, nullptr, /*allow_exceptions=*/false);
@@ -304,6 +315,7 @@ const std::map<std::string, Action>& GetActions() {
       {"drop_snapshot", {DropSnapshot, {"table", "snapshot", "revision"}}},
       {"list_pins", {ListPins, {}}},
       {"release_pins", {ReleasePins, {"table", "session", "revision"}}},
+      {"purge_table", {PurgeTable, {"table", "purge"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},
       {"check_lineage", {CheckLineage, {"table", "sequence", "lineage"}, Access::kReadOnly}},
       {"set_node_mode", {SetNodeMode, {"node", "mode", "revision"}}},

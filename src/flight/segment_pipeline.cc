@@ -30,13 +30,15 @@ constexpr Duration kPausedRowsTimeout = std::chrono::seconds(5);
 }  // namespace
 
 SegmentPipeline::SegmentPipeline(ServerContext& context, UploadInfo upload,
-                                 std::shared_ptr<const TableSchema> table, Caller caller)
+                                 std::shared_ptr<const TableSchema> table, Caller caller,
+                                 std::vector<std::string> update_columns)
     : context_(context),
       upload_(std::move(upload)),
       caller_(std::move(caller)),
       owner_(GetOwnerId(caller_)),
       segment_bytes_(std::clamp<size_t>(upload_.segment_bytes, 1, kMaxSegmentBytes)),
-      encoder_(upload_.table.id, std::move(table), /*step_bytes=*/segment_bytes_ / 4),
+      encoder_(upload_.table.id, std::move(table), /*step_bytes=*/segment_bytes_ / 4,
+               std::move(update_columns)),
       progress_(context.runtime) {}
 
 Task<> SegmentPipeline::AcquireEncoder() {

@@ -23,7 +23,8 @@ namespace buftree {
 class SegmentPipeline {
  public:
   SegmentPipeline(ServerContext& context, UploadInfo upload,
-                  std::shared_ptr<const TableSchema> table, Caller caller);
+                  std::shared_ptr<const TableSchema> table, Caller caller,
+                  std::vector<std::string> update_columns = {});
 
   bool HasEncoder() const { return encoder_permit_.IsHeld(); }
   Task<> AcquireEncoder();

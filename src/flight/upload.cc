@@ -149,10 +149,11 @@ class Upload {
       return Status::Invalid(R"(the descriptor must be a command such as {"table": "payments"})");
     }
     ARROW_ASSIGN_OR_RAISE(const JsonRequest request, JsonRequest::Parse(descriptor->cmd));
-    ARROW_RETURN_NOT_OK(
-        request.CheckFields({"table", "table_id", "tables", "table_ids", "session", "attempt",
-                             "counter", "forget_below", "has_filters", kDeadlineField}));
+    ARROW_RETURN_NOT_OK(request.CheckFields({"table", "table_id", "tables", "table_ids", "session",
+                                             "attempt", "counter", "forget_below", "has_filters",
+                                             "update_columns", kDeadlineField}));
     ARROW_RETURN_NOT_OK(ParseTableNames(request));
+    ARROW_ASSIGN_OR_RAISE(update_columns_, request.GetStrings("update_columns"));
     ARROW_ASSIGN_OR_RAISE(const std::string session, request.GetString("session", ""));
     if (session.size() > kMaxNameBytes) {
       return Status::Invalid("the session name has more than ", kMaxNameBytes, " bytes");
@@ -248,14 +249,33 @@ class Upload {
     return status.WithMessage("table '", table_names_[table_index], "': ", status.message());
   }
 
+  Status CheckUpdateColumns(const TableSchema& table, const arrow::Schema& batch_schema) const {
+    if (!update_columns_) return Status::OK();
+    ARROW_RETURN_NOT_OK(PatchEncoder::Create(table, *update_columns_));
+    if (batch_schema.GetFieldIndex(kOpColumn) >= 0) return Status::OK();
+    return Status::Invalid(
+        "update_columns needs a column 'op' with the value 'update'; without it, every row is an "
+        "insert, which replaces the whole record");
+  }
+
   Status ValidateStreamSchema(const arrow::Schema& stream_schema) const {
-    if (!is_atomic_) return ValidateBatchSchema(*tables_.front().schema, stream_schema);
+    if (!is_atomic_) {
+      ARROW_RETURN_NOT_OK(ValidateBatchSchema(*tables_.front().schema, stream_schema));
+      return CheckUpdateColumns(*tables_.front().schema, stream_schema);
+    }
     ARROW_ASSIGN_OR_RAISE(const auto schemas, GetAtomicSchemas(stream_schema, table_names_));
     for (size_t index = 0; index < schemas.size(); ++index) {
       ARROW_RETURN_NOT_OK(
           PrefixTableName(ValidateBatchSchema(*tables_[index].schema, *schemas[index]), index));
     }
-    return Status::OK();
+    // The other tables may have no updates.
+    Status status;
+    for (size_t index = 0; index < schemas.size(); ++index) {
+      const Status table_status = CheckUpdateColumns(*tables_[index].schema, *schemas[index]);
+      if (table_status.ok()) return table_status;
+      status &= PrefixTableName(table_status, index);
+    }
+    return status;
   }
 
   // A segment has consecutive operations of one table, so the tables follow each other.
@@ -314,7 +334,8 @@ class Upload {
   // Starts to store every row, and succeeds if the stream ends with the commit marker.
   Task<Status> ReceiveBatch(UploadInfo& upload, std::optional<Message> message) {
     BUFTREE_CO_RETURN_NOT_OK(ResolveTables(upload));
-    pipeline_.emplace(context_, upload, tables_.front().schema, caller_);
+    pipeline_.emplace(context_, upload, tables_.front().schema, caller_,
+                      update_columns_.value_or({}));
     IpcParser parser;
     while (message) {
       if (pending_token_) co_return Status::Invalid("a message follows the commit marker");
@@ -382,6 +403,7 @@ class Upload {
   BatchId batch_id_;
   std::optional<Duration> result_deadline_;
   bool has_filters_ = false;
+  std::optional<std::vector<std::string>> update_columns_;
   std::optional<SegmentPipeline> pipeline_;
   Budget::Reservation dictionary_memory_;
   // Exists from the commit marker on. Pending messages stop when it is destroyed.

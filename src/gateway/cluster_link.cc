@@ -11,6 +11,7 @@
 #include "control/batch_tables.h"
 #include "control/process_report.h"
 #include "control/proposal_samples.h"
+#include "control/purge.pb.h"
 #include "control/recovery_transitions.h"
 
 namespace buftree {
@@ -83,15 +84,21 @@ Task<Result<wire::Outcome>> ClusterLink::Propose(wire::Propose proposal) {
 }
 
 template <typename Request>
-Task<Result<std::string>> ClusterLink::FetchDocument() {
-  BUFTREE_CO_ASSIGN(const auto response,
-                    co_await Retry([this] { return client_.Call(Request()); }));
+Task<Result<std::string>> ClusterLink::FetchDocument(Request request) {
+  BUFTREE_CO_ASSIGN(const auto response, co_await Retry([&] { return client_.Call(request); }));
   if (response.payloads.size() != 1) co_return MakeCorruption("the coordinator sent no document");
   co_return response.payloads.front()->ToString();
 }
 
 Task<Result<std::string>> ClusterLink::GetStatus() { return FetchDocument<wire::GetStatus>(); }
 Task<Result<std::string>> ClusterLink::ListPins() { return FetchDocument<wire::ListPins>(); }
+
+Task<Result<std::string>> ClusterLink::PollPurge(uint32_t table_id, uint64_t end_stamp) {
+  wire::PurgeCluster request;
+  request.mutable_purge()->set_table_id(table_id);
+  request.mutable_purge()->set_end_stamp(end_stamp);
+  return FetchDocument(std::move(request));
+}
 
 Task<Result<ControlState>> ClusterLink::FetchOpenBatches(std::vector<uint64_t> sequences) {
   wire::GetOpenBatches request;

@@ -39,6 +39,7 @@ class ClusterLink {
   bool HasRecentState() const;
   Task<Result<std::string>> GetStatus();
   Task<Result<std::string>> ListPins();
+  Task<Result<std::string>> PollPurge(uint32_t table_id, uint64_t end_stamp);
   // Returns a state with only last_sequence and those of `sequences` that have open results, which
   // the local view may lack. It is at least as recent as that view.
   Task<Result<ControlState>> FetchOpenBatches(std::vector<uint64_t> sequences);
@@ -57,7 +58,7 @@ class ClusterLink {
 
  private:
   template <typename Request>
-  Task<Result<std::string>> FetchDocument();
+  Task<Result<std::string>> FetchDocument(Request request = {});
   bool IsRegistered() const;
   // Calls `attempt` until it succeeds, or returns a refusal after kUnavailableTimeout.
   template <typename Attempt>

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/parse_number.h"
 #include "control/snapshot_transitions.h"
 #include "control/transitions.h"
 #include "gateway/cluster_link.h"
@@ -257,6 +258,24 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Result<std::string>> ListPins() override { return link_.ListPins(); }
+
+  Task<Result<std::string>> BeginPurge(std::string table_name) override {
+    BUFTREE_CO_ASSIGN(const TableInfo table, co_await GetTable(std::move(table_name)));
+    co_return co_await link_.PollPurge(table.id, state_.cluster.next_stamp());
+  }
+
+  Task<Result<std::string>> PollPurge(std::string purge_id) override {
+    BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    const std::string_view text = purge_id;
+    const size_t dot_index = text.find('.');
+    const auto table_id = ParseNumber<uint32_t>(text.substr(0, dot_index));
+    const auto end_stamp = ParseNumber<uint64_t>(text.substr(dot_index + 1));
+    if (dot_index == std::string::npos || !table_id || !end_stamp ||
+        *table_id > state_.cluster.last_table_id() || *end_stamp > state_.cluster.next_stamp()) {
+      co_return Status::Invalid("\"purge\" must be the id from an earlier reply");
+    }
+    co_return co_await link_.PollPurge(*table_id, *end_stamp);
+  }
 
   Task<Result<uint64_t>> ReleasePins(std::optional<std::string> table_name,
                                      std::optional<std::string> session,

@@ -298,6 +298,10 @@ class Gateway {
                                              std::optional<std::string> session,
                                              std::optional<uint64_t> revision) = 0;
 
+  // Both return the JSON document of the `purge_table` action in docs/protocol.md.
+  virtual Task<Result<std::string>> BeginPurge(std::string table_name) = 0;
+  virtual Task<Result<std::string>> PollPurge(std::string purge_id) = 0;
+
   // Draining moves a node's data to the others, in the background. Removal is refused unless the
   // node is down and has no replicas.
   virtual Task<Status> SetNodeMode(uint32_t node, NodeMode mode,

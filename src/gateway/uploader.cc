@@ -124,6 +124,8 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   record.set_end_op_index(segment.end_op_index);
   if (segment.table_id != upload.commit.table_id()) record.set_table_id(segment.table_id);
   if (segment.has_inserts) upload.commit.set_has_inserts(true);
+  upload.commit.set_range_deletion_count(upload.commit.range_deletion_count() +
+                                         segment.range_deletion_count);
   if (segment.holds_queries) {
     upload.urgency.AddSegment(segment);
   } else {

@@ -87,6 +87,7 @@ class LogFile {
   static uint64_t ComputeChecksum(std::string_view contents);
 
   const std::string& name() const { return name_; }
+  bool HoldsQueries() const { return name_.contains("queries"); }
   uint64_t GetSyncedBytes() const { return synced_bytes_; }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
 

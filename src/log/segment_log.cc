@@ -127,6 +127,19 @@ class GroupCommitLog final : public SegmentLog {
     }
   }
 
+  Task<> WaitForDeletionOfUpdates() override {
+    streams_[0].file_to_seal = streams_[0].active_file;
+    std::vector<std::weak_ptr<LogFile>> files(std::from_range,
+                                              reference_counts_ | std::views::keys);
+    std::erase_if(files, [](const auto& file) { return file.lock()->HoldsQueries(); });
+    // The files without a reference are being deleted.
+    const uint64_t end_bytes = deleted_bytes_ + deleting_bytes_;
+    while (deleted_bytes_ < end_bytes ||
+           !std::ranges::all_of(files, &std::weak_ptr<LogFile>::expired)) {
+      co_await Sleep(runtime_, kEmptyFileRetention / 5);
+    }
+  }
+
   void ReleaseUnreadableFiles() override {
     for (const FilePointer& file : std::exchange(unreadable_files_, {})) ReleaseReference(file);
   }
@@ -180,6 +193,8 @@ class GroupCommitLog final : public SegmentLog {
     bool is_indexing = false;
     // A segment of `active_file` is damaged.
     bool is_damaged = false;
+    // It takes no further group.
+    std::weak_ptr<LogFile> file_to_seal;
   };
 
   bool HasOtherContents(SegmentId id, const arrow::Buffer& contents) const {
@@ -222,7 +237,9 @@ class GroupCommitLog final : public SegmentLog {
       co_await stream.segment_added.WaitUntil([&] { return !stream.queue.empty(); });
       ++stream.started_group_count;
       const Group group = TakeGroup(stream);
-      if (stream.is_damaged) SealActiveFile(stream);
+      if (stream.is_damaged || stream.active_file == stream.file_to_seal.lock()) {
+        SealActiveFile(stream);
+      }
       stream.is_writing = true;
       const Status status = co_await WriteGroup(stream, group);
       stream.is_writing = false;
@@ -338,6 +355,7 @@ class GroupCommitLog final : public SegmentLog {
         co_return;
       }
       deleting_bytes_ -= file_bytes;
+      deleted_bytes_ += file_bytes;
     }
   }
 
@@ -373,6 +391,7 @@ class GroupCommitLog final : public SegmentLog {
 
   std::vector<FilePointer> obsolete_files_;
   uint64_t deleting_bytes_ = 0;
+  uint64_t deleted_bytes_ = 0;
   Notifier file_obsoleted_{runtime_};
 
   TaskScope scope_{runtime_};

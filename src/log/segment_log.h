@@ -70,6 +70,9 @@ class SegmentLog {
   // segments keep, except for segments that follow one of those in its group.
   virtual Task<> PurgeSegments(std::vector<SegmentId> ids) = 0;
 
+  // Returns once all the files that hold updates now are deleted. They take no further segments.
+  virtual Task<> WaitForDeletionOfUpdates() = 0;
+
   // Lets the files that recovery could not read in full be deleted like the others.
   // REQUIRES: the log has every segment that is needed.
   virtual void ReleaseUnreadableFiles() = 0;

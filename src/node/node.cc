@@ -30,6 +30,7 @@
 #include "node/round_applier.h"
 #include "node/segment_holder.h"
 #include "node/set_aside_copies.h"
+#include "node/table_purger.h"
 #include "node/table_usage.h"
 #include "node/update_share_meter.h"
 #include "node/uplink.h"
@@ -312,6 +313,8 @@ class NodeProcess final : public Node {
     report.set_id(options_.id);
     report.set_incarnation(local_->incarnation());
     report.set_applied_round(local_->applied().round());
+    report.set_applied_stamp(local_->applied().end_stamp());
+    report.set_exceeds_tombstone_memory(local_->tree().ExceedsTombstoneMemory());
     report.set_durable_round(durable_round);
     report.set_answered_round(local_->GetAnsweredRound());
     report.set_fenced_index(fence_.fenced_index());
@@ -431,6 +434,7 @@ class NodeProcess final : public Node {
   ReplicaComparer comparer_;
   DamageRepairer damage_repairer_;
   SetAsideCopies set_aside_copies_;
+  TablePurger purger_{rpc_, *local_, applier_, holder_.log(), spool_};
   DiskMonitor disk_monitor_;
   ResultOutbox outbox_;
   BackupHolder backup_holder_;

@@ -33,6 +33,7 @@ class SegmentHolder {
   wire::MissingSegments ListMissingSegments();
 
   const SegmentLog& log() const { return *log_; }
+  SegmentLog& log() { return *log_; }
   size_t missing_count() const { return missing_ids_.size(); }
   // The control log index as of which no segment was missing; 0 while any is.
   uint64_t complete_index() const { return complete_index_; }

@@ -132,9 +132,10 @@ void HashQueries(std::string_view packed, XXH3_state_t& state) {
 class EntryWriter {
  public:
   EntryWriter(const OperationRows& rows, size_t added_column_count, const std::string& table_prefix,
-              Stamp first_stamp)
+              Stamp first_stamp, Result<PatchEncoder>& patch_encoder)
       : rows_(rows),
         added_column_count_(added_column_count),
+        patch_encoder_(patch_encoder),
         table_prefix_(table_prefix),
         first_stamp_(first_stamp),
         keys_(ViewColumns(rows.keys)),
@@ -142,21 +143,23 @@ class EntryWriter {
         values_(ViewColumns(rows.values)) {}
 
   void WriteEntries(PackedOperations& output) {
-    for (const OpKind kind : kPointKinds) {
+    for (const OpKind kind : kColumnwiseKinds) {
       GetGroup(kind).rows = SelectRows([kind](OpKind other) { return other == kind; });
     }
     entry_sizes_.resize(rows_.kinds.size());
-    for (const OpKind kind : kPointKinds) ComputeSizes(kind);
-    const std::string ranges = EncodeRanges();
+    for (const OpKind kind : kColumnwiseKinds) ComputeSizes(kind);
+    const std::string other_entries = EncodeOtherRows();
     AllocateEntries(output);
-    for (const OpKind kind : kPointKinds) WritePointEntries(kind);
-    for (const Entry entry : EntryRange(ranges)) {
+    for (const OpKind kind : kColumnwiseKinds) WritePointEntries(kind);
+    for (const Entry entry : EntryRange(other_entries)) {
       WriteEntry(entry, positions_[entry.stamp - first_stamp_]);
     }
   }
 
  private:
-  static constexpr std::array kPointKinds = {OpKind::kInsert, OpKind::kDelete, OpKind::kLookup};
+  // These are written one column at a time, and the others one row at a time.
+  static constexpr std::array kColumnwiseKinds = {OpKind::kInsert, OpKind::kDelete,
+                                                  OpKind::kLookup};
 
   // The rows of one kind.
   struct Group {
@@ -233,11 +236,24 @@ class EntryWriter {
     AppendEntry({bounds.lower, value, first_stamp_ + row, EntryKind::kRange}, packed);
   }
 
-  std::string EncodeRanges() {
+  void AppendUpdateEntry(uint32_t row, std::string& packed) {
+    key_ = table_prefix_;
+    for (const ColumnView& column : keys_) AppendKeyColumn(column, row, key_);
+    patch_.clear();
+    patch_encoder_->AppendPatch(values_, row, patch_);
+    AppendEntry({key_, patch_, first_stamp_ + row, EntryKind::kUpdate}, packed);
+  }
+
+  std::string EncodeOtherRows() {
     std::string packed;
-    for (const uint32_t row : SelectRows([](OpKind kind) { return !IsPointOperation(kind); })) {
+    for (const uint32_t row :
+         SelectRows([](OpKind kind) { return kind > kColumnwiseKinds.back(); })) {
       const size_t offset = packed.size();
-      AppendRangeEntry(row, packed);
+      if (rows_.kinds[row] == OpKind::kUpdate) {
+        AppendUpdateEntry(row, packed);
+      } else {
+        AppendRangeEntry(row, packed);
+      }
       entry_sizes_[row] = packed.size() - offset;
     }
     return packed;
@@ -285,15 +301,19 @@ class EntryWriter {
 
   const OperationRows& rows_;
   const size_t added_column_count_;
+  Result<PatchEncoder>& patch_encoder_;
   const std::string& table_prefix_;
   const Stamp first_stamp_;
   const std::vector<ColumnView> keys_;
   const std::vector<ColumnView> ends_;
   const std::vector<ColumnView> values_;
-  std::array<Group, kPointKinds.size()> groups_;
+  std::array<Group, kColumnwiseKinds.size()> groups_;
   // Per row.
   std::vector<size_t> entry_sizes_;
   std::vector<char*> positions_;
+  // Of the latest update.
+  std::string key_;
+  std::string patch_;
 };
 
 }  // namespace
@@ -313,8 +333,8 @@ Status ValidateLayout(const arrow::RecordBatch& rows) {
 }
 
 BatchEncoder::BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table,
-                           size_t step_bytes)
-    : step_bytes_(std::min(step_bytes, kMaxStepBytes)) {
+                           size_t step_bytes, std::vector<std::string> update_columns)
+    : step_bytes_(std::min(step_bytes, kMaxStepBytes)), update_columns_(std::move(update_columns)) {
   SwitchTable(table_id, std::move(table));
 }
 
@@ -330,6 +350,11 @@ void BatchEncoder::SwitchTable(uint32_t table_id, std::shared_ptr<const TableSch
     const size_t column_bytes = width > 0 ? width + GetLengthBytes(width) : kVariableColumnBytes;
     fixed_row_bytes_ += field->nullable() ? column_bytes : 2 * column_bytes;
   }
+  patch_encoder_ = PatchEncoder::Create(*table_, update_columns_);
+  // A patch has a header, and two assignments per column, with a position, a mask and a length.
+  constexpr size_t kAssignmentBytes = 11;
+  if (patch_encoder_.ok())
+    fixed_row_bytes_ += ((2 * update_columns_.size()) + 1) * kAssignmentBytes;
 }
 
 void BatchEncoder::HashDeleter::operator()(XXH3_state_s* state) const { XXH3_freeState(state); }
@@ -371,9 +396,9 @@ Result<int64_t> BatchEncoder::ChooseRowCount(const arrow::RecordBatch& rows,
 Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row,
                                          PackedOperations& output) {
   ARROW_ASSIGN_OR_RAISE(const int64_t row_count, ChooseRowCount(rows, begin_row));
-  ARROW_ASSIGN_OR_RAISE(
-      const OperationRows operations,
-      ReadOperationRows(*table_, *rows.Slice(begin_row, row_count), table_row_count_));
+  ARROW_ASSIGN_OR_RAISE(const OperationRows operations,
+                        ReadOperationRows(*table_, *rows.Slice(begin_row, row_count),
+                                          table_row_count_, patch_encoder_));
   range_deletion_count_ +=
       std::ranges::count_if(operations.kinds, [](OpKind kind) { return IsRangeDeletion(kind); });
   if (range_deletion_count_ > kMaxRangeDeletionCount) {
@@ -383,7 +408,8 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
   }
   const size_t update_offset = output.updates.size();
   const size_t query_offset = output.queries.size();
-  EntryWriter(operations, table_->GetAddedColumnCount(), table_prefix_, operation_count_)
+  EntryWriter(operations, table_->GetAddedColumnCount(), table_prefix_, operation_count_,
+              patch_encoder_)
       .WriteEntries(output);
 
   XXH3_64bits_update(update_hash_.get(), output.updates.data() + update_offset,

@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include <arrow/type_fwd.h>
 
 #include "base/bytes.h"
 #include "base/status.h"
 #include "block/entry.h"
+#include "record/patch_encoder.h"
 #include "record/schema.h"
 
 struct XXH3_state_s;
@@ -31,14 +33,12 @@ class BatchEncoder {
  public:
   // One call of EncodeRows appends at most this many bytes.
   static constexpr size_t kMaxStepBytes =
-      sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxEncodedValueBytes;
+      sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxInsertedValueBytes;
 
-  // Per batch. The nodes keep range tombstones in memory.
-  static constexpr uint64_t kMaxRangeDeletionCount = 10000;
-
-  // A step of more than one row also appends at most `step_bytes`.
+  // A step of more than one row also appends at most `step_bytes`. Rows with op 'update' assign
+  // `update_columns`, in every table.
   BatchEncoder(uint32_t table_id, std::shared_ptr<const TableSchema> table,
-               size_t step_bytes = kMaxStepBytes);
+               size_t step_bytes = kMaxStepBytes, std::vector<std::string> update_columns = {});
 
   // Appends the entries of some rows of `rows`, starting at `begin_row`, and returns the index of
   // the row to continue with. A range that can return nothing has limit 0. An Invalid error names
@@ -74,9 +74,11 @@ class BatchEncoder {
   std::string table_prefix_;
   std::shared_ptr<const TableSchema> table_;
   size_t step_bytes_;
+  std::vector<std::string> update_columns_;
   // An upper bound on the size of an entry, apart from its variable-length input.
   size_t fixed_row_bytes_ = 0;
   uint64_t table_row_count_ = 0;
+  Result<PatchEncoder> patch_encoder_;
   uint64_t operation_count_ = 0;
   uint64_t range_deletion_count_ = 0;
   bool has_queries_ = false;

@@ -69,18 +69,20 @@ size_t CombineHotKeys(std::string_view updates, const InterleavedQueries& querie
   size_t removed_bytes = 0;
   const std::vector<Stamp> wide_stamps = FindReads(queries.packed, hot_keys);
   for (const HotKey& hot_key : hot_keys) {
-    std::optional<Stamp> newer_stamp;
+    std::optional<Entry> newer;
     for (uint32_t& offset : hot_key.offsets) {
       const Entry entry = ReadEntry(&updates[offset]);
       if (entry.stamp < queries.first_stamp) break;
       // A range tombstone only starts at the key.
       if (HasKeyRange(entry.kind)) continue;
-      if (newer_stamp && !HasStampBetween(hot_key.read_stamps, entry.stamp, *newer_stamp) &&
-          !HasStampBetween(wide_stamps, entry.stamp, *newer_stamp)) {
+      // A patch hides only other patches, since those of one batch assign the same columns.
+      if (newer && (newer->kind != EntryKind::kUpdate || entry.kind == EntryKind::kUpdate) &&
+          !HasStampBetween(hot_key.read_stamps, entry.stamp, newer->stamp) &&
+          !HasStampBetween(wide_stamps, entry.stamp, newer->stamp)) {
         removed_bytes += GetPackedSize(entry);
         offset = kRemovedOffset;
       }
-      newer_stamp = entry.stamp;
+      newer = entry;
     }
   }
   std::erase(offsets, kRemovedOffset);

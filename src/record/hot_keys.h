@@ -18,7 +18,8 @@ struct InterleavedQueries {
 
 // Removes from `offsets` the updates of frequent keys that a later update replaces before any query
 // reads them, and returns their packed bytes. No other reader sees the inside of a batch.
-// REQUIRES: `offsets` are those of the entries of `updates`, in entry order.
+// REQUIRES: `offsets` are those of the entries of `updates`, in entry order. All patches assign
+// the same columns.
 size_t CombineHotKeys(std::string_view updates, const InterleavedQueries& queries,
                       std::vector<uint32_t>& offsets);
 

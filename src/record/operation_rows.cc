@@ -20,13 +20,17 @@ namespace buftree {
 namespace {
 
 // Indexed by OpKind.
-constexpr std::array<std::string_view, 6> kOpNames = {"insert", "delete",       "lookup",
+constexpr std::array<std::string_view, 7> kOpNames = {"insert", "delete",       "lookup", "update",
                                                       "range",  "delete_range", "expire"};
 
 class RowReader {
  public:
-  RowReader(const TableSchema& table, const arrow::RecordBatch& batch, int64_t first_row_index)
-      : table_(table), batch_(batch), first_row_index_(first_row_index) {}
+  RowReader(const TableSchema& table, const arrow::RecordBatch& batch, int64_t first_row_index,
+            const Result<PatchEncoder>& patch_encoder)
+      : table_(table),
+        batch_(batch),
+        first_row_index_(first_row_index),
+        patch_encoder_(patch_encoder) {}
 
   Result<OperationRows> Read() && {
     ARROW_RETURN_NOT_OK(ReadKinds());
@@ -39,6 +43,7 @@ class RowReader {
     }
     ARROW_RETURN_NOT_OK(CheckLimitIsAllowed());
     ARROW_RETURN_NOT_OK(CheckValuesAreAllowed());
+    ARROW_RETURN_NOT_OK(CheckUpdates());
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
       if (IsPointOperation(rows_.kinds[row])) continue;
       ARROW_RETURN_NOT_OK(rows_.kinds[row] == OpKind::kExpire ? CheckExpiry(row)
@@ -169,7 +174,8 @@ class RowReader {
   Status CheckValuesAreAllowed() const {
     std::vector<size_t> selecting_rows;
     for (size_t row = 0; row < rows_.kinds.size(); ++row) {
-      if (rows_.kinds[row] >= OpKind::kLookup) selecting_rows.push_back(row);
+      if (IsQuery(rows_.kinds[row]) || IsRangeDeletion(rows_.kinds[row]))
+        selecting_rows.push_back(row);
     }
     for (size_t index = 0; index < rows_.values.size(); ++index) {
       const arrow::Array& column = *rows_.values[index];
@@ -194,7 +200,7 @@ class RowReader {
       const arrow::Array& column = *columns[index];
       for (int64_t row = FindOverflowingTimestamp(column); row < column.length();
            row = FindOverflowingTimestamp(column, row + 1)) {
-        if (rows_.kinds[row] != OpKind::kInsert) continue;
+        if (rows_.kinds[row] != OpKind::kInsert && rows_.kinds[row] != OpKind::kUpdate) continue;
         return MakeError(column, row, GetName(field_indices[index]),
                          "is over 292 million years from 1970; check that it counts seconds");
       }
@@ -205,6 +211,37 @@ class RowReader {
   Status MakeOpError(size_t row, std::string_view problem) const {
     return Status::Invalid("row ", first_row_index_ + row, ", column '", kOpColumn, "': '",
                            GetOpName(row), "' ", problem);
+  }
+
+  Status CheckUpdates() const {
+    const size_t first_row = std::ranges::find(rows_.kinds, OpKind::kUpdate) - rows_.kinds.begin();
+    if (first_row == rows_.kinds.size()) return Status::OK();
+    if (!patch_encoder_.ok()) {
+      return MakeOpError(first_row, "is invalid: " + patch_encoder_.status().message());
+    }
+    for (size_t index = 0; index < rows_.values.size(); ++index) {
+      const arrow::Array& column = *rows_.values[index];
+      if (column.null_count() == column.length()) continue;
+      const ColumnView view(column);
+      const std::string& name = GetName(table_.GetValueIndices()[index]);
+      const bool is_updated = patch_encoder_->IsUpdated(index);
+      for (size_t row = first_row; row < rows_.kinds.size(); ++row) {
+        if (rows_.kinds[row] != OpKind::kUpdate || view.IsNull(row)) continue;
+        if (!is_updated) {
+          return MakeError(
+              column, row, name,
+              "is not allowed with op 'update', since update_columns lacks the column");
+        }
+        const size_t size = view.GetWidth() > 0 ? view.GetWidth() : view.GetVariable(row).size();
+        if (size > patch_encoder_->max_value_bytes()) {
+          return MakeError(column, row, name,
+                           std::format("has {} bytes; the limit with op 'update' is {} in this "
+                                       "table, so insert the whole record instead",
+                                       size, patch_encoder_->max_value_bytes()));
+        }
+      }
+    }
+    return Status::OK();
   }
 
   Status CheckExpiry(size_t row) const {
@@ -298,6 +335,7 @@ class RowReader {
   const TableSchema& table_;
   const arrow::RecordBatch& batch_;
   const int64_t first_row_index_;
+  const Result<PatchEncoder>& patch_encoder_;
   OperationRows rows_;
 };
 
@@ -350,8 +388,9 @@ Status ValidateBatchSchema(const TableSchema& table, const arrow::Schema& batch_
 }
 
 Result<OperationRows> ReadOperationRows(const TableSchema& table, const arrow::RecordBatch& rows,
-                                        int64_t first_row_index) {
-  return RowReader(table, rows, first_row_index).Read();
+                                        int64_t first_row_index,
+                                        const Result<PatchEncoder>& patch_encoder) {
+  return RowReader(table, rows, first_row_index, patch_encoder).Read();
 }
 
 }  // namespace buftree

@@ -9,6 +9,7 @@
 #include <arrow/type_fwd.h>
 
 #include "base/status.h"
+#include "record/patch_encoder.h"
 #include "record/schema.h"
 
 namespace buftree {
@@ -17,11 +18,11 @@ namespace buftree {
 Status ValidateBatchSchema(const TableSchema& table, const arrow::Schema& batch_schema);
 
 // The values of the column `op`.
-enum class OpKind : uint8_t { kInsert, kDelete, kLookup, kRange, kDeleteRange, kExpire };
+enum class OpKind : uint8_t { kInsert, kDelete, kLookup, kUpdate, kRange, kDeleteRange, kExpire };
 
 // Follows an invalid value in an error message.
 constexpr std::string_view kUnknownOpProblem =
-    "is not insert, delete, lookup, range, delete_range or expire";
+    "is not insert, update, delete, lookup, range, delete_range or expire";
 
 // Ignores the case of letters.
 std::optional<OpKind> ParseOpName(std::string_view name);
@@ -29,7 +30,7 @@ std::optional<OpKind> ParseOpName(std::string_view name);
 constexpr bool IsQuery(OpKind operation) {
   return operation == OpKind::kLookup || operation == OpKind::kRange;
 }
-constexpr bool IsPointOperation(OpKind operation) { return operation <= OpKind::kLookup; }
+constexpr bool IsPointOperation(OpKind operation) { return operation <= OpKind::kUpdate; }
 constexpr bool IsRangeDeletion(OpKind operation) { return operation >= OpKind::kDeleteRange; }
 
 // Consecutive rows of a batch, converted to table types. Columns absent from the batch are null.
@@ -42,8 +43,10 @@ struct OperationRows {
 };
 
 // Converts `rows` and checks each of them, or returns Invalid naming a row, column and value.
+// An error in `patch_encoder` makes only updates invalid.
 // REQUIRES: ValidateBatchSchema accepts their schema, and their offsets and indices are valid.
 Result<OperationRows> ReadOperationRows(const TableSchema& table, const arrow::RecordBatch& rows,
-                                        int64_t first_row_index);
+                                        int64_t first_row_index,
+                                        const Result<PatchEncoder>& patch_encoder);
 
 }  // namespace buftree

@@ -33,8 +33,10 @@ size_t ComputeBlockBytes(size_t segment_bytes) {
   return std::clamp(segment_bytes / 8, 64 * kKiB, 256 * kKiB);
 }
 
-std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>& offsets,
-                           size_t packed_bytes) {
+// Sets the contents of `segment`, which has its packed_bytes, and counts its range deletions.
+void EncodeContents(std::string_view packed, const std::vector<uint32_t>& offsets,
+                    Segment& segment) {
+  const size_t packed_bytes = segment.packed_bytes;
   const SegmentHeader header{0, kSegmentVersion, static_cast<uint32_t>(packed_bytes)};
   std::string contents(reinterpret_cast<const char*>(&header), sizeof header);
   contents.reserve(packed_bytes / 2);
@@ -46,6 +48,7 @@ std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>&
     PrefetchEntry(&packed[offsets[std::min(index + kPrefetchDistance, offsets.size() - 1)]]);
     const Entry entry = ReadEntry(block.emplace_back(&packed[offsets[index]]));
     BUFTREE_CHECK(index == 0 || !IsOrderedBefore(entry, ReadEntry(&packed[offsets[index - 1]])));
+    segment.range_deletion_count += entry.kind == EntryKind::kDeleteRange ? 1 : 0;
     block_bytes += GetPackedSize(entry);
     if (block_bytes >= full_block_bytes || index + 1 == offsets.size()) {
       encoder.EncodeBlock(block, contents);
@@ -55,7 +58,7 @@ std::string EncodeContents(std::string_view packed, const std::vector<uint32_t>&
   }
   const uint64_t checksum = ComputeChecksum(contents);
   std::memcpy(contents.data(), &checksum, sizeof checksum);
-  return contents;
+  segment.contents = MakeBytes(std::move(contents));
 }
 
 // `packed_bytes` is the size of the entries at `offsets`.
@@ -91,10 +94,11 @@ Segment BuildSegment(std::string_view packed, size_t sample_count,
     segment.packed_bytes -= CombineHotKeys(packed, *queries, offsets);
   }
   segment.has_inserts = !segment.holds_queries && std::ranges::any_of(offsets, [&](auto offset) {
-    return read_entry(offset).kind == EntryKind::kInsert;
+    const EntryKind kind = read_entry(offset).kind;
+    return kind == EntryKind::kInsert || kind == EntryKind::kUpdate;
   });
   segment.end_op_index = read_entry(std::ranges::max(offsets)).stamp + 1;
-  segment.contents = MakeBytes(EncodeContents(packed, offsets, segment.packed_bytes));
+  EncodeContents(packed, offsets, segment);
   segment.key_samples = SampleKeys(packed, offsets, segment.packed_bytes, sample_count,
                                    XXH3_64bits(segment.contents->data(), sizeof(SegmentHeader)));
   return segment;

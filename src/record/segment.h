@@ -26,6 +26,7 @@ struct Segment {
   uint32_t table_id = 0;
   bool holds_queries = false;
   bool has_inserts = false;
+  size_t range_deletion_count = 0;
   // One more than the highest op_index in the segment.
   uint64_t end_op_index = 0;
   size_t packed_bytes = 0;

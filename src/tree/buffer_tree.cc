@@ -14,6 +14,7 @@
 #include "tree/scheduling/dispatcher.h"
 #include "tree/scheduling/generation_limiter.h"
 #include "tree/scheduling/memory_divider.h"
+#include "tree/scheduling/purger.h"
 #include "tree/scheduling/snapshot_freezer.h"
 #include "tree/storage/checkpointer.h"
 #include "tree/storage/manifest.h"
@@ -79,6 +80,10 @@ class BufferTreeImpl final : public BufferTree {
     checkpointer_.RecordUpdates();
   }
 
+  bool ExceedsTombstoneMemory() const override {
+    return store_.tombstones().memory_bytes() > context_.limits.tombstone_bytes;
+  }
+
   bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const override {
     return std::ranges::any_of(
         store_.tombstones().Select(range),
@@ -132,6 +137,10 @@ class BufferTreeImpl final : public BufferTree {
   }
 
   void ReleaseStamps(const std::vector<PinGap>& gaps) override { freezer_.ReleaseStamps(gaps); }
+
+  Task<> PurgeVersions(RangeSet ranges, Stamp end_stamp, PurgeStep& step) override {
+    return purger_.PurgeVersions(std::move(ranges), end_stamp, step);
+  }
 
   void SetCheckpointState(std::string state) override { checkpointer_.SetState(std::move(state)); }
   void RequestCheckpoint() override { checkpointer_.RequestCheckpoint(); }
@@ -287,6 +296,7 @@ class BufferTreeImpl final : public BufferTree {
   Scanner scanner_;
   Scanner repair_scanner_;
   Dispatcher dispatcher_;
+  Purger purger_{context_, store_, checkpointer_, merger_, dispatcher_};
   Scrubber scrubber_;
   size_t recent_update_bytes_ = 0;
   TaskScope scope_;

@@ -19,6 +19,7 @@
 #include "io/file_system.h"
 #include "pushdown/pushdown.h"
 #include "tree/horizon.h"
+#include "tree/purge_step.h"
 #include "tree/queries/query_suspension_policy.h"
 
 namespace buftree {
@@ -82,7 +83,8 @@ struct ScanRequest {
   Stamp end_stamp = 0;
   // False: the newest such version of each key, unless it is a tombstone; for exports.
   // True: every such version that is stored, tombstones included; for backfill. Versions of which
-  // no reader can tell the stamp may have another one.
+  // no reader can tell the stamp may have another one. A patch is returned as the version that it
+  // produces, unless its key has only patches below it.
   bool includes_history = false;
   // Versions of the key `range.lower` with this stamp or a higher one are skipped.
   std::optional<Stamp> resume_stamp;
@@ -180,7 +182,7 @@ class BufferTree {
   // False is backpressure: memory is full, or merges are too far behind.
   virtual bool CanAddUpdates() const = 0;
 
-  // Copies packed kInsert and kDelete entries, which are in entry order.
+  // Copies packed kInsert, kUpdate and kDelete entries, which are in entry order.
   // REQUIRES: CanAddUpdates(); `packed` is at most 1/32 of memory_bytes, or one entry.
   virtual void AddUpdates(std::string_view packed) = 0;
 
@@ -188,6 +190,8 @@ class BufferTree {
   // later. A history scan returns it as such, but only for the keys that have an older version.
   // They stay in memory until the horizon and a leaf merge have passed them.
   virtual void AddRangeTombstones(std::vector<RangeTombstone> tombstones) = 0;
+  // Whether they have used up their share of the memory. Further ones are still accepted.
+  virtual bool ExceedsTombstoneMemory() const = 0;
   // Returns whether `range` has one below `end_stamp`.
   virtual bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const = 0;
 
@@ -237,6 +241,11 @@ class BufferTree {
   // REQUIRES: but for lower readers, AdvanceHorizon could take the end of each gap. Outside the
   // `incomplete_ranges` of SetCompleteStamp, all versions below that end are durable.
   virtual void ReleaseStamps(const std::vector<PinGap>& gaps) = 0;
+
+  // Returns once the data file holds no version of `ranges` that another one below `end_stamp` has
+  // deleted or replaced. It rewrites their leaves, and updates `step` meanwhile.
+  // REQUIRES: `ranges` are whole tables, and later backfills bring no such version.
+  virtual Task<> PurgeVersions(RangeSet ranges, Stamp end_stamp, PurgeStep& step) = 0;
 
   // Durability.
 

@@ -27,6 +27,8 @@ struct TreeLimits {
   size_t window_bytes;
   // The part of `index_bytes` that makes room for filters. The passes have it while it is unused.
   size_t filter_bytes = 0;
+  // Range tombstones count as a part of the index, and may take this much.
+  size_t tombstone_bytes;
   // Memory up to this is never spare. Above it, updates and passes yield to the extent cache.
   size_t min_working_bytes;
 

@@ -43,6 +43,8 @@ class VersionResolver {
       case EntryKind::kInsert:
         return true;
       case EntryKind::kDelete:
+      // A MergingCursor presents it as a kInsert if there is a record to update.
+      case EntryKind::kUpdate:
       // The tree stores none of these as a version.
       case EntryKind::kLookup:
       case EntryKind::kRange:
@@ -71,6 +73,11 @@ class VersionResolver {
     key_prefix_ = key_prefix;
     stamp_ = version.stamp;
     return {version.stamp, Visibility::kUnbounded};
+  }
+
+  // As ResolveVersion, for a patch that will hide no older version.
+  Visibility ResolvePatch(const Entry& patch) const {
+    return {patch.stamp, key_.Equals(patch.key) ? stamp_ : Visibility::kUnbounded};
   }
 
   // These describe the last version that was resolved. The key is empty before the first.

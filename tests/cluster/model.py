@@ -76,6 +76,11 @@ class Model:
                 if key not in self._records:
                     bisect.insort(self._sorted_keys, key)
                 self._records[key] = tuple(operation.get(name) for name in self.schema.names)
+            case "update":
+                # An update has exactly the key columns and those that it assigns.
+                if key in self._records:
+                    record = zip(self.schema.names, self._records[key], strict=True)
+                    self._records[key] = tuple(operation.get(*column) for column in record)
             case "delete":
                 if self._records.pop(key, None) is not None:
                     del self._sorted_keys[bisect.bisect_left(self._sorted_keys, key)]
@@ -139,9 +144,13 @@ class CheckedTable:
         self.name = name
         self.model = model
 
-    def check_batch(self, operations: Sequence[Operation]) -> list[Row]:
+    def check_batch(
+        self, operations: Sequence[Operation], update_columns: Sequence[str] | None = None
+    ) -> list[Row]:
         """Returns the result's rows."""
-        result = self.client.execute(self.name, self.model.create_batch(operations))
+        result = self.client.execute(
+            self.name, self.model.create_batch(operations), update_columns=update_columns
+        )
         expected = self.model.apply_batch(operations)
         assert result.column_names == ["op_index", *self.model.schema.names]
         assert result.schema.types[1:] == self.model.schema.types

@@ -92,7 +92,7 @@ def test_command_line_and_plain_flight(cluster, client, table, tmp_path):
         ([create_operation("expire", end_ts=1, limit=1)], "row 1, column 'limit': value 1"),
         ([create_operation("expire", end_ts=1, note="a")], "row 1, column 'note': value 'a'"),
         ([create_operation("delete", 7, end_ts=1)], "'delete_range' or 'expire' only"),
-        ([create_operation("delete_range", 7)] * 10_000, "more than 10000 rows"),
+        ([create_operation("delete_range", 7)] * 1000, "more than 1000 rows"),
     ],
 )
 def test_invalid_row_deletes_nothing(client, table, operations, message):
@@ -102,6 +102,33 @@ def test_invalid_row_deletes_nothing(client, table, operations, message):
     with pytest.raises(buftree.InvalidInputError, match=message):
         client.submit(table, batch)
     checked.check_export()
+
+
+def test_range_deletions_are_refused_until_their_memory_returns(private_cluster):
+    private_cluster.start(2, "--memory=64MiB", "--history-retention=1s")
+    with buftree.connect(private_cluster.directory) as client:
+        client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
+        client.submit("events", pa.table({"id": range(100_000)}))
+        deleted_count = 0
+
+        def delete_ranges() -> bool:
+            nonlocal deleted_count
+            ids = np.arange(deleted_count, deleted_count + 1000)
+            rows = pa.table({"op": ["delete_range"] * len(ids), "id": ids})
+            try:
+                client.submit("events", rows)
+            except buftree.RefusedError as error:
+                assert "no memory for further rows with op 'delete_range'" in str(error)  # noqa: PT017
+                return False
+            deleted_count += len(ids)
+            return True
+
+        with client.open_export("events"):
+            while delete_ranges():
+                assert deleted_count < 50_000
+            client.submit("events", pa.table({"op": ["delete"], "id": [99_999]}))
+        wait_until(delete_ranges, client.get_status)
+        assert read_export(client, "events")["id"].to_pylist() == [*range(deleted_count, 99_999)]
 
 
 def test_striped_range_returns_its_space_after_a_crash(private_cluster):

@@ -191,6 +191,8 @@ def test_read_only_token_reads_and_changes_nothing(
         reader.list_pins()
     with pytest.raises(buftree.AccessDeniedError):
         reader.release_pins(table=table)
+    with pytest.raises(buftree.AccessDeniedError):
+        reader.purge_table(table)
     assert_rows_equal(read_export(reader, table), [("a", "first"), ("b", "second")])
 
 

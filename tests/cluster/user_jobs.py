@@ -60,6 +60,7 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
     script = shutil.copy(REPOSITORY / "examples/hourly_fraud_job.py", directory)
     generator = random.Random(1)
     stored = []
+    labelled_ids: set[object] = set()
     # The job of hour 25 sees hours 1 and 2, but not hour 0. One job is repeated. The last one
     # expires hours 0 and 1.
     for hour_index, is_repeated in [
@@ -100,7 +101,11 @@ def check_fraud_job(python: Sequence[object], cluster: Path, directory: Path) ->
                 count = sum(row["card_id"] == alert["card_id"] for row in history)
                 assert alert["card_payment_count"] == count
         stored += payments
+        labelled_ids |= expected
     for table in ("card_payments", "card_payments_by_card"):
         with buftree.connect(cluster) as client, client.open_export(table) as export:
-            kept_ids = export.open_reader().read_all()["txn_id"].to_pylist()
-        assert sorted(kept_ids) == list(range(2 * 2000, len(stored)))
+            records = export.open_reader().read_all().sort_by("txn_id").to_pylist()
+        assert records == [
+            row | {"label": "suspicious" if row["txn_id"] in labelled_ids else None}
+            for row in stored[2 * 2000 :]
+        ]

@@ -24,7 +24,7 @@ TEST_F(ActionTest, ManagesTablesAndSessions) {
   EXPECT_EQ(*CallAction("status", "{}"), Json({{"is_ready", true}}));
   EXPECT_EQ(*CallAction("drop_table", R"({"table": "notes"})"), Json::object());
   EXPECT_EQ((*CallAction("list_tables", "{}"))["tables"], Json::array());
-  EXPECT_EQ(client_->ListActions()->size(), 22);
+  EXPECT_EQ(client_->ListActions()->size(), 24);
 }
 
 TEST_F(ActionTest, RejectsMalformedRequests) {

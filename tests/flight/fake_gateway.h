@@ -197,6 +197,8 @@ class FakeGateway final : public Gateway {
   }
 
   Task<Result<std::string>> ListPins() override { co_return std::string("{}"); }
+  Task<Result<std::string>> BeginPurge(std::string) override { co_return std::string("{}"); }
+  Task<Result<std::string>> PollPurge(std::string) override { co_return std::string("{}"); }
   Task<Result<uint64_t>> ReleasePins(std::optional<std::string>, std::optional<std::string>,
                                      std::optional<uint64_t>) override {
     co_return 0;

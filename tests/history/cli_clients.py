@@ -17,6 +17,7 @@ from events import Batch, Export, Outcome
 from table_format import (
     KEY_COLUMNS,
     TABLE,
+    UPDATE_COLUMNS,
     concatenate_records,
     decode_records,
     decode_result,
@@ -134,6 +135,7 @@ class CommandLineClient:
             files[str(path)] = context.record_batch(batch, session, counter)
 
         options = ["--session", session, "--results", str(results_directory), "--json"]
+        options += ["--update-columns", ",".join(UPDATE_COLUMNS)]
         was_unknown = False
         while True:
             started_at = time.monotonic()

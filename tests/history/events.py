@@ -1,7 +1,8 @@
 """The history: everything that clients sent and received, as an append-only file of events.
 
 A key is an integer below KEY_COUNT, in the table's key order. A version identifies the insert that
-wrote a record. Times are `time.monotonic()` of the one process that runs all clients.
+wrote a record; in Records, its bits from LABEL_SHIFT on are the label of a later update.
+Times are `time.monotonic()` of the one process that runs all clients.
 """
 
 import enum
@@ -20,6 +21,7 @@ Integers = npt.NDArray[np.int64]
 KEY_COUNT = 1 << 21
 BUCKET_SIZE = 1024  # the keys that share their first column
 OP_INDEX_BITS = 20
+LABEL_SHIFT = 44
 ABSENT = 0  # the version of a key without a record
 NO_LIMIT = -1
 
@@ -31,6 +33,7 @@ class Op(enum.IntEnum):
     RANGE = 3
     DELETE_RANGE = 4
     EXPIRE = 5  # of the keys whose offset in their bucket is below the end key
+    UPDATE = 6  # assigns the column `label`
 
 
 class Outcome(enum.Enum):
@@ -64,6 +67,12 @@ class Batch:
     @property
     def has_queries(self) -> bool:
         return len(self.query_indexes) > 0
+
+    @property
+    def labels(self) -> Integers:
+        """The label that each row assigns. It is positive for updates, and 0 for all other rows."""
+        labels = 1 + (self.batch_id * 7919 + np.arange(len(self.ops))) % 500_009
+        return np.where(self.ops == Op.UPDATE, labels, 0)
 
     @property
     def versions(self) -> Integers:

@@ -14,7 +14,14 @@ import pyarrow as pa
 from client_context import RETRY_DELAY_SECONDS, ClientContext
 from events import NO_LIMIT, Batch, Op, Outcome, SessionOpened
 from pyarrow import flight
-from table_format import TABLE, decode_keys, decode_result, encode_batch, read_integers
+from table_format import (
+    TABLE,
+    UPDATE_COLUMNS,
+    decode_keys,
+    decode_result,
+    encode_batch,
+    read_integers,
+)
 
 FLIGHT_ERRORS = (flight.FlightError, pa.ArrowException)
 _ERROR_CLASS = re.compile(r"\b(invalid|denied|refused|unknown|failed):")
@@ -86,7 +93,9 @@ def submit_once(
 ) -> tuple[Outcome, int]:
     """Records and returns the outcome and sequence number. The default gateway is random."""
     table = encode_batch(batch)
-    descriptor = flight.FlightDescriptor.for_command(encode_json(table=TABLE, **session_fields))
+    descriptor = flight.FlightDescriptor.for_command(
+        encode_json(table=TABLE, update_columns=UPDATE_COLUMNS, **session_fields)
+    )
     options = create_options(context, timeout_seconds, not batch.is_unauthorized)
     started_at = time.monotonic()
     may_have_sent_marker = False

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 from events import (
     KEY_COUNT,
+    LABEL_SHIFT,
     OP_INDEX_BITS,
     Anomaly,
     Batch,
@@ -152,7 +153,7 @@ class _Checker:
         self._saved_batches[sequence] = state.batch
         self.report.counts["batches saved"] += 1
         self.report.counts["operations saved"] += len(state.batch.ops)
-        for op in (Op.DELETE_RANGE, Op.EXPIRE):
+        for op in (Op.DELETE_RANGE, Op.EXPIRE, Op.UPDATE):
             self.report.counts[f"{op.name.lower()} saved"] += int((state.batch.ops == op).sum())
 
     def _check_next_counter(self, event: SessionOpened) -> None:
@@ -278,7 +279,7 @@ class _Checker:
             keys = model.find_keys(read)
             if not (
                 np.array_equal(keys, read.records.keys)
-                and np.array_equal(model.versions[keys], read.records.versions)
+                and np.array_equal(model.get_labelled_versions(keys), read.records.versions)
             ):
                 self._report(kind, f"{read.describe()}: {self._describe_difference(model, read)}")
 
@@ -286,7 +287,8 @@ class _Checker:
         keys, records = model.find_keys(read), read.records
         if (np.diff(records.keys) <= 0).any():
             return "the keys are not strictly ascending"
-        expected = dict(zip(keys.tolist(), model.versions[keys].tolist(), strict=True))
+        versions = model.get_labelled_versions(keys)
+        expected = dict(zip(keys.tolist(), versions.tolist(), strict=True))
         received = dict(zip(records.keys.tolist(), records.versions.tolist(), strict=True))
         different_keys = {key for key, _ in expected.items() ^ received.items()}
         key = min(different_keys)
@@ -299,9 +301,11 @@ class _Checker:
     def _describe_version(self, version: int | None) -> str:
         if version is None:
             return "no record"
+        label, version = divmod(version, 1 << LABEL_SHIFT)
         batch_id, op_index = divmod(version, 1 << OP_INDEX_BITS)
         state = self._states.get(batch_id)
-        return f"row {op_index} of {state.describe() if state else 'a batch that was never sent'}"
+        origin = state.describe() if state else "a batch that was never sent"
+        return f"row {op_index} of {origin}, with label {label}"
 
 
 def main() -> int:

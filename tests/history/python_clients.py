@@ -8,7 +8,14 @@ from collections.abc import Callable
 import pyarrow as pa
 from client_context import RETRY_DELAY_SECONDS, ClientContext
 from events import Batch, Export, Outcome
-from table_format import TABLE, concatenate_records, decode_records, decode_result, encode_batch
+from table_format import (
+    TABLE,
+    UPDATE_COLUMNS,
+    concatenate_records,
+    decode_records,
+    decode_result,
+    encode_batch,
+)
 
 import buftree
 
@@ -72,6 +79,7 @@ def _run_session(
             tables,
             on_acknowledgement=record_acknowledgement,
             result_deadline=result_deadline,
+            update_columns=UPDATE_COLUMNS,
         )
     except buftree.BuftreeError as error:
         outcome = _OUTCOMES.get(type(error), Outcome.UNKNOWN)

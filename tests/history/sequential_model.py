@@ -9,6 +9,7 @@ from events import (
     ABSENT,
     BUCKET_SIZE,
     KEY_COUNT,
+    LABEL_SHIFT,
     NO_LIMIT,
     Batch,
     Export,
@@ -44,7 +45,13 @@ class Read:
 class SequentialModel:
     def __init__(self) -> None:
         self.versions = np.full(KEY_COUNT, ABSENT, np.int64)
+        # Unspecified for a key without a record.
+        self._labels = np.zeros(KEY_COUNT, np.int64)
         self.write_sequences = np.zeros(KEY_COUNT, np.int64)
+
+    def get_labelled_versions(self, keys: Integers) -> Integers:
+        """Returns the versions as Records has them. Every key must have a record."""
+        return self.versions[keys] + (self._labels[keys] << LABEL_SHIFT)
 
     def find_keys(self, read: Read) -> Integers:
         """Returns the keys that `read` must return in the current state."""
@@ -79,12 +86,15 @@ class SequentialModel:
                 yield Read(export, 0, export.key, export.end_key, NO_LIMIT, export.records)
 
     def _apply_batch(self, sequence: int, batch: Batch, results: list[Result]) -> Iterator[Read]:
-        versions = batch.versions
+        versions, labels = batch.versions, batch.labels
+        is_update = batch.ops == Op.UPDATE
         start = 0
-        for index in [*np.flatnonzero(batch.ops >= Op.LOOKUP).tolist(), len(batch.ops)]:
+        for index in [*np.flatnonzero((batch.ops >= Op.LOOKUP) & ~is_update), len(batch.ops)]:
+            keys, is_write = batch.keys[start:index], ~is_update[start:index]
             # Of repeated keys, NumPy assigns the last.
-            self.versions[batch.keys[start:index]] = versions[start:index]
-            self.write_sequences[batch.keys[start:index]] = sequence
+            self.versions[keys[is_write]] = versions[start:index][is_write]
+            self._labels[keys] = labels[start:index]
+            self.write_sequences[keys] = sequence
             start = index + 1
             if index == len(batch.ops):
                 return

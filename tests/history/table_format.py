@@ -3,13 +3,30 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from events import BUCKET_SIZE, KEY_COUNT, NO_LIMIT, Batch, Integers, Op, Records, Result
+from events import (
+    BUCKET_SIZE,
+    KEY_COUNT,
+    LABEL_SHIFT,
+    NO_LIMIT,
+    Batch,
+    Integers,
+    Op,
+    Records,
+    Result,
+)
 
 TABLE = "history"
 KEY_COLUMNS = ["bucket", "item"]
 SCHEMA = pa.schema(
-    {"bucket": pa.uint32(), "item": pa.uint32(), "version": pa.int64(), "payload": pa.binary()}
+    {
+        "bucket": pa.uint32(),
+        "item": pa.uint32(),
+        "version": pa.int64(),
+        "payload": pa.binary(),
+        "label": pa.int32(),
+    }
 )
+UPDATE_COLUMNS = ["label"]
 
 _PAYLOAD_COUNT = 65521  # a prime, so that all bits of a version select the payload
 _MAX_PAYLOAD_BYTES = 400
@@ -54,6 +71,7 @@ def encode_batch(batch: Batch) -> pa.Table:
             "limit": pa.array(batch.limits, mask=batch.limits == NO_LIMIT),
             "version": pa.array(versions, mask=has_no_value),
             "payload": _PAYLOADS.take(pa.array(versions % _PAYLOAD_COUNT, mask=has_no_value)),
+            "label": pa.array(batch.labels, pa.int32(), mask=batch.ops != Op.UPDATE),
         }
     )
 
@@ -71,7 +89,10 @@ def decode_records(table: pa.Table) -> Records:
     versions = read_integers(table, "version")
     is_intact = pc.equal(table["payload"], _PAYLOADS.take(versions % _PAYLOAD_COUNT))
     intact_count = pc.sum(is_intact, min_count=0).as_py()
-    return Records(decode_keys(table), versions, len(table) - intact_count)
+    labels = read_integers(table, "label").clip(min=0)
+    return Records(
+        decode_keys(table), versions + (labels << LABEL_SHIFT), len(table) - intact_count
+    )
 
 
 def decode_result(client: str, sequence: int, table: pa.Table) -> Result:

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from events import (
     BUCKET_SIZE,
+    LABEL_SHIFT,
     NO_LIMIT,
     Anomaly,
     Batch,
@@ -410,6 +411,18 @@ def test_range_deletions_remove_earlier_records(
     kept_keys = {0, 1, 3, BUCKET_SIZE + 1, stale_key}
     history.add_export(1, sorted(row for row in writes if row[0] in kept_keys and row[1]))
     assert history.list_violated_promises() == (set() if stale_key is None else {"export"})
+
+
+@pytest.mark.parametrize("labelled_keys", [{1}, set(), {1, 2}])
+def test_update_labels_only_an_earlier_record(
+    history: HistoryBuilder, labelled_keys: set[int]
+) -> None:
+    updates = [make_operation(Op.UPDATE, key) for key in (1, 2, 3)]
+    batch = history.add_batch([*make_inserts(1), *updates, *make_inserts(2)], 1)
+    labels = {key: int(batch.labels[key]) << LABEL_SHIFT for key in labelled_keys}
+    rows = [(key, version + labels.get(key, 0)) for key, version in list_writes(batch) if version]
+    history.add_export(1, rows)
+    assert history.list_violated_promises() == (set() if labelled_keys == {1} else {"export"})
 
 
 def test_range_with_a_limit_over_sparse_keys(history: HistoryBuilder) -> None:

@@ -16,6 +16,7 @@ _RECENT_KEY_COUNT = 256
 _SESSIONLESS_OPERATION_COUNT = 16
 _MIXED_OP_WEIGHTS = [0.45, 0.15, 0.3, 0.1]
 _BULK_OP_WEIGHTS = [0.8495, 0.15, 0.0005, 0]
+_UPDATE_FRACTION = 0.3  # of the inserts of even keys
 _HOT_OPERATION_COUNT = 4000
 _HOT_OP_WEIGHTS = [0.8, 0.19, 0.008, 0.002]
 _HOT_PHASE_BATCH_COUNT = 24
@@ -34,7 +35,8 @@ class Workload:
         self._random = np.random.default_rng(seed)
         self._batch_ids = itertools.count(1)
         self._hot_keys = self._random.integers(0, KEY_COUNT, _HOT_KEY_COUNT)
-        self._unused_sessionless_keys = self._random.permutation(KEY_COUNT)
+        # They are odd, and updated keys are even, so no update depends on an unknown outcome.
+        self._unused_sessionless_keys = 2 * self._random.permutation(KEY_COUNT // 2) + 1
         self._recent_keys = collections.deque(self._hot_keys.tolist(), _RECENT_KEY_COUNT)
         self._latest_keys = self._recent_keys.copy()  # of all clients' batches
 
@@ -88,7 +90,7 @@ class Workload:
             width = int(self._random.choice([KEY_COUNT, KEY_COUNT // 64]))
             start = self._random.integers(0, KEY_COUNT - width + 1)
             keys = start + self._random.integers(0, width, BULK_OPERATION_COUNT)
-            return self._generate_batch(keys, _BULK_OP_WEIGHTS)
+            return self._generate_batch(keys, _BULK_OP_WEIGHTS, has_updates=False)
 
     def generate_hot_range_batches(self) -> Iterator[Batch]:
         """Alternates between appending, fixed and moving hot ranges, without end.
@@ -121,7 +123,10 @@ class Workload:
             stride = int(self._random.choice([1, KEY_COUNT // _BURST_OPERATION_COUNT]))
             start = self._random.integers(0, KEY_COUNT - stride * _BURST_OPERATION_COUNT)
             keys = start + stride * np.arange(_BURST_OPERATION_COUNT)
-            return [self._generate_batch(keys, weights) for weights in _BURST_OP_WEIGHTS]
+            return [
+                self._generate_batch(keys, weights, has_updates=False)
+                for weights in _BURST_OP_WEIGHTS
+            ]
 
     def generate_sessionless_batch(self) -> Batch:
         """No two sessionless batches share a key; see unknown_outcomes.py."""
@@ -144,9 +149,14 @@ class Workload:
         with self._lock:
             return Batch(next(self._batch_ids), ops, keys, keys + 1, np.full(len(keys), NO_LIMIT))
 
-    def _generate_batch(self, keys: Integers, op_weights: list[float]) -> Batch:
+    def _generate_batch(
+        self, keys: Integers, op_weights: list[float], has_updates: bool = True
+    ) -> Batch:
         self._latest_keys.extend(keys[:: max(len(keys) // 16, 4)].tolist())
         ops = self._random.choice(len(op_weights), len(keys), p=op_weights)
+        if has_updates:
+            is_drawn = self._random.random(len(keys)) < _UPDATE_FRACTION
+            ops[is_drawn & (keys % 2 == 0) & (ops == Op.INSERT)] = Op.UPDATE
         keys, end_keys, limits = keys.copy(), keys + 1, np.full(len(keys), NO_LIMIT)
         for index in np.flatnonzero(ops == Op.RANGE):
             keys[index], end_keys[index], limits[index] = self._generate_range(int(keys[index]))

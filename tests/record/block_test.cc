@@ -246,9 +246,10 @@ TEST(BlockTest, RoundTripsTheLargestEntries) {
   SeededRandom random(1);
   const std::string key = random.GenerateString(kMaxEncodedKeyBytes);
   for (const std::string& value :
-       {random.GenerateString(kMaxEncodedValueBytes), std::string(kMaxEncodedValueBytes, '\0')}) {
+       {random.GenerateString(kMaxInsertedValueBytes), std::string(kMaxInsertedValueBytes, '\0'),
+        random.GenerateString(kMaxEncodedValueBytes), std::string(kMaxEncodedValueBytes, '\0')}) {
     std::string packed;
-    for (size_t count = 0; count < 3; ++count) {
+    for (size_t count = 0; count < kMaxBlockPackedBytes / value.size(); ++count) {
       AppendEntry({key, std::string_view(value).substr(count / 2), count}, packed);
       ExpectRoundTrip(packed);
       ExpectRoundTrip(MakePayments(100) + packed);

@@ -56,6 +56,15 @@ TEST(HotKeysTest, KeepsRangeTombstonesThatStartAtAHotKey) {
   EXPECT_EQ(ListKeptStamps(updates, {}), (std::set<Stamp>{20, 98, 99}));
 }
 
+TEST(HotKeysTest, KeepsTheVersionBelowAPatch) {
+  std::string updates;
+  for (Stamp stamp = 0; stamp < 100; ++stamp) {
+    AppendEntry({"hot", "value", stamp, stamp == 40 ? EntryKind::kInsert : EntryKind::kUpdate},
+                updates);
+  }
+  EXPECT_EQ(ListKeptStamps(updates, {}), (std::set<Stamp>{40, 99}));
+}
+
 TEST(HotKeysTest, EveryQueryAndTheNextBatchSeeTheSameVersions) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);

@@ -4,6 +4,8 @@
 #include <format>
 #include <ranges>
 
+#include "block/patch_model.h"
+
 namespace buftree {
 namespace {
 
@@ -33,6 +35,11 @@ void ApplyBatch(const std::vector<Operation>& operations, Table& table,
         break;
       case Operation::Type::kDelete:
         table.erase(operation.key);
+        break;
+      case Operation::Type::kUpdate:
+        if (const auto record = table.find(operation.key); record != table.end()) {
+          ModelPatch{operation.column_mask, operation.value}.ApplyTo(record->second);
+        }
         break;
       case Operation::Type::kDeleteRange:
         table.erase(table.lower_bound(operation.key), table.lower_bound(operation.end_key));

@@ -15,7 +15,7 @@ namespace buftree {
 // prefix.
 
 struct Operation {
-  enum class Type : uint8_t { kInsert, kDelete, kLookup, kRange, kDeleteRange, kExpire };
+  enum class Type : uint8_t { kInsert, kDelete, kLookup, kRange, kDeleteRange, kExpire, kUpdate };
 
   bool IsQuery() const { return type == Type::kLookup || type == Type::kRange; }
 
@@ -28,6 +28,8 @@ struct Operation {
   std::optional<uint64_t> limit;
   // kExpire removes the keys whose bytes from this offset on are below `end_key`.
   size_t column_offset = 0;
+  // kUpdate assigns these columns of `value`; see ModelPatch.
+  uint64_t column_mask = 0;
 };
 
 using Records = std::vector<std::pair<std::string, std::string>>;

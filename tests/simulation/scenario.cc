@@ -12,6 +12,7 @@
 #include <tuple>
 #include <utility>
 
+#include "block/patch_model.h"
 #include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/transitions.h"
@@ -95,9 +96,11 @@ class Scenario {
       : has_drains_(has_drains),
         changes_tables_(seed % 4 >= 2),
         has_selections_(seed % 3 != 1),
+        purges_(seed % 5 == 4),
         cluster_(seed, GenerateShape(SeededRandom(~seed))),
         random_(cluster_.random()),
-        generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1),
+        generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1,
+                   /*updates_columns=*/seed % 7 < 3),
         injector_(cluster_),
         side_table_count_(PickOne<size_t>(random_, {0, 0, 1, 3, 8, 30})) {
     // One client gives way to the side tables, which keeps the load the same.
@@ -119,6 +122,7 @@ class Scenario {
     Start(FetchResultsLate());
     if (side_table_count_ > 0) Start(UseSideTables());
     if (changes_tables_) Start(AdministerTable());
+    if (purges_) Start(PurgeRepeatedly());
     Start(CountLayoutChanges());
     if (has_drains_) cluster_.Spawn(ReplaceRequiredHost());
     cluster_.RunTask(injector_.Run(kFaultDuration));
@@ -126,6 +130,10 @@ class Scenario {
     if (WaitForTasks("the clients did not finish")) {
       Start(CheckRecovery());
       WaitForTasks("the cluster did not recover");
+      if (purges_) {
+        Start(administrator_.PurgeTable([] { return false; }));
+        WaitForTasks("a purge that nothing blocks did not complete");
+      }
     }
 
     ScenarioReport report{CheckHistory(history_), cluster_.simulator().GetTraceHash(),
@@ -135,10 +143,13 @@ class Scenario {
       report.counts["atomic batches"] += batch.further_operations.empty() ? 0 : 1;
       report.counts["range deletions"] +=
           std::ranges::count(batch.operations, Operation::Type::kDeleteRange, &Operation::type);
+      report.counts["updates of some columns"] +=
+          std::ranges::count(batch.operations, Operation::Type::kUpdate, &Operation::type);
       report.counts["expiries"] +=
           std::ranges::count(batch.operations, Operation::Type::kExpire, &Operation::type);
     }
     for (const auto& [name, count] : history_.drop_counts) report.counts["dropped tables"] += count;
+    report.counts["purges"] = administrator_.purge_count();
     report.counts["added columns"] = administrator_.column_count();
     report.counts["changes since snapshots"] = administrator_.change_count();
     report.counts["batches"] = history_.batches.size();
@@ -263,6 +274,12 @@ class Scenario {
       }
       // An export may fail, but it may not be wrong.
       std::ignore = co_await client.ExportTable(sequence);
+    }
+  }
+
+  Task<> PurgeRepeatedly() {
+    for (; !is_stopping_; co_await Pause(seconds(10))) {
+      co_await administrator_.PurgeTable([this] { return is_stopping_; });
     }
   }
 
@@ -418,6 +435,7 @@ class Scenario {
   const bool has_drains_;
   const bool changes_tables_;
   const bool has_selections_;
+  const bool purges_;
   History history_;
   std::list<SimulatedClient> clients_;
   // Each has a table of its own. Those in `side_tables_` are in use.
@@ -469,6 +487,8 @@ Operation WorkloadGenerator::GenerateRangeDeletion() {
 SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count) {
   const double query_probability = random_.GenerateBool(0.3) ? 0 : 0.4;
   const double delete_probability = random_.GenerateBool(0.1) ? 0.9 : 0.25;
+  // The updates of one batch assign the same columns.
+  const uint64_t column_mask = updates_columns_ ? random_.GenerateBelow(ModelPatch::kEndMask) : 0;
   SimulatedClient::Batch batch(operation_count);
   for (Operation& operation : batch) {
     if (deletes_ranges_ && random_.GenerateBool(0.003)) {
@@ -484,6 +504,14 @@ SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count
       } else {
         operation.value = std::format("write{} ", operation_number_) +
                           random_.GenerateString(random_.GenerateBelow(300));
+        if (updates_columns_) operation.value = ModelPatch::MakeValue(operation.value);
+        if (column_mask != 0 && random_.GenerateBool(0.6)) {
+          operation.type = Operation::Type::kUpdate;
+          operation.column_mask = column_mask;
+          // Otherwise always "writ". An 8 or a 9 would set the null bit of selections.
+          operation.value.replace(0, ModelPatch::kWidth,
+                                  std::format("{:04}", operation_number_ % 8000));
+        }
       }
     } else if (random_.GenerateBool(0.9)) {
       operation.type = Operation::Type::kLookup;

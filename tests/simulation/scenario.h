@@ -13,8 +13,12 @@ namespace buftree {
 // Generates batches over few enough keys that operations collide, with a drifting hot spot.
 class WorkloadGenerator {
  public:
-  WorkloadGenerator(SeededRandom& random, uint64_t key_count, bool deletes_ranges = false)
-      : random_(random), key_count_(key_count), deletes_ranges_(deletes_ranges) {}
+  WorkloadGenerator(SeededRandom& random, uint64_t key_count, bool deletes_ranges = false,
+                    bool updates_columns = false)
+      : random_(random),
+        key_count_(key_count),
+        deletes_ranges_(deletes_ranges),
+        updates_columns_(updates_columns) {}
 
   SimulatedClient::Batch GenerateBatch(uint64_t operation_count);
 
@@ -28,6 +32,7 @@ class WorkloadGenerator {
   SeededRandom& random_;
   const uint64_t key_count_;
   const bool deletes_ranges_;
+  const bool updates_columns_;
   uint64_t operation_number_ = 0;
 };
 
@@ -40,9 +45,10 @@ struct ScenarioReport {
 
 // Runs a cluster of a random shape under load and random faults, lets it recover, and checks the
 // history. The outcome depends on the arguments alone. `has_drains` adds drains and slow uploads.
-// Odd seeds also delete ranges and expire keys.
+// Odd seeds also delete ranges and expire keys, and those below 3 modulo 7 update some columns.
 // Seeds that are 2 or 3 modulo 4 also have atomic batches, added columns and named snapshots.
 // Those that are 0 or 2 modulo 3 also read with filters, aggregates and descending ranges.
+// Those that are 4 modulo 5 also purge.
 ScenarioReport RunScenario(uint64_t seed, bool has_drains = false);
 
 }  // namespace buftree

@@ -11,6 +11,7 @@
 
 #include <xxhash.h>
 
+#include "block/patch_model.h"
 #include "block/range_tombstone.h"
 #include "control/layout.h"
 #include "gateway/aggregate_events.h"
@@ -36,6 +37,11 @@ void AppendOperation(const Operation& operation, uint64_t op_index, const std::s
     ColumnBound bound{{kTablePrefixBytes}, operation.end_key};
     if (operation.column_offset != 0) bound.skipped_widths.push_back(operation.column_offset);
     RangeTombstone{GetTableRange(GetTableId(prefix)), op_index, bound}.AppendTo(packed);
+    return;
+  }
+  if (operation.type == Operation::Type::kUpdate) {
+    const std::string patch = ModelPatch{operation.column_mask, operation.value}.Encode();
+    AppendEntry({prefix + operation.key, patch, op_index, EntryKind::kUpdate}, packed);
     return;
   }
   static constexpr std::array kKinds = {EntryKind::kInsert, EntryKind::kDelete, EntryKind::kLookup,

@@ -5,6 +5,8 @@
 #include <format>
 #include <utility>
 
+#include <nlohmann/json.hpp>
+
 #include "gateway/change_reader.h"
 #include "simulation/simulated_client.h"
 
@@ -49,6 +51,24 @@ Task<> TableAdministrator::AddColumn() {
     }
     std::ignore = co_await CallGateway<uint64_t>(
         [table](Gateway& gateway) { return gateway.AddColumn(*table, "+", std::nullopt); });
+  }
+}
+
+Task<> TableAdministrator::PurgeTable(std::function<bool()> is_cancelled) {
+  std::string id;
+  for (int blocked_count = 0; blocked_count < 60 && !is_cancelled();) {
+    const auto document = co_await CallUntilAnswered<std::string>([id](Gateway& gateway) {
+      return id.empty() ? gateway.BeginPurge(kTableName) : gateway.PollPurge(id);
+    });
+    if (!document.ok()) co_return;
+    const auto reply = nlohmann::json::parse(*document);
+    if (reply.at("is_complete")) {
+      ++purge_count_;
+      co_return;
+    }
+    id = reply.at("purge");
+    blocked_count = reply.at("blockers").empty() ? 0 : blocked_count + 1;
+    co_await Sleep(cluster_.runtime(), std::chrono::seconds(1));
   }
 }
 

@@ -12,8 +12,8 @@
 
 namespace buftree {
 
-// Adds columns to the table of SimulatedClient::kTableName, and keeps an incremental backup of it.
-// Every call retries through faults until it has succeeded.
+// Adds columns to the table of SimulatedClient::kTableName, purges it, and keeps an incremental
+// backup of it. Every call retries through faults until it has succeeded.
 class TableAdministrator {
  public:
   TableAdministrator(SimulatedCluster& cluster, History& history)
@@ -27,6 +27,11 @@ class TableAdministrator {
   // The next backup is a full one.
   Task<> DropSnapshot();
 
+  // Returns once the table is purged, something blocks that for a minute, or `is_cancelled` is
+  // true.
+  Task<> PurgeTable(std::function<bool()> is_cancelled);
+
+  uint64_t purge_count() const { return purge_count_; }
   uint64_t column_count() const { return column_sequences_.size(); }
   uint64_t change_count() const { return change_count_; }
 
@@ -49,6 +54,7 @@ class TableAdministrator {
   std::optional<std::string> snapshot_name_;
   std::map<std::string, std::string> backup_;
   uint64_t change_count_ = 0;
+  uint64_t purge_count_ = 0;
 };
 
 }  // namespace buftree

@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kKeyCount = 20000;
 // The workloads of this and all later seeds have range tombstones.
 constexpr uint64_t kFirstRangeDeletionSeed = 8;
+// And from this one on, patches.
+constexpr uint64_t kFirstPatchSeed = 14;
 
 // Seeded operations with hot keys, hot ranges and values of mixed size.
 class RandomWorkload {
@@ -21,7 +23,8 @@ class RandomWorkload {
   RandomWorkload(TreeHarness& harness, uint64_t seed)
       : harness_(harness),
         key_padding_(seed % 4 == 3 ? 40 : 0),
-        deletes_ranges_(seed >= kFirstRangeDeletionSeed) {}
+        deletes_ranges_(seed >= kFirstRangeDeletionSeed),
+        has_patches_(seed >= kFirstPatchSeed) {}
 
   std::string DrawKey() { return MakeKey(DrawNumber(), key_padding_); }
   std::string GetKey(uint64_t number) const { return MakeKey(number, key_padding_); }
@@ -40,9 +43,12 @@ class RandomWorkload {
         harness_.DeleteRange({GetKey(0), GetKey(kKeyCount)}, harness_.DrawBelow(64));
     } else if (choice < 200) {
       harness_.Write(DrawKey(), std::nullopt);
+    } else if (has_patches_ && choice < 500) {
+      const uint64_t column_mask = 1 + harness_.DrawBelow(ModelPatch::kEndMask - 1);
+      harness_.Patch(DrawKey(), {column_mask, MakeValue(harness_.DrawBelow(300))});
     } else {
       const size_t size = choice == 999 ? harness_.DrawBelow(20000) : harness_.DrawBelow(200);
-      harness_.Write(DrawKey(), harness_.MakeValue(size));
+      harness_.Write(DrawKey(), MakeValue(size));
     }
   }
 
@@ -65,6 +71,11 @@ class RandomWorkload {
   }
 
  private:
+  std::string MakeValue(size_t size) {
+    return has_patches_ ? ModelPatch::MakeValue(harness_.MakeValue(size))
+                        : harness_.MakeValue(size);
+  }
+
   uint64_t DrawNumber() {
     const uint64_t choice = harness_.DrawBelow(20);
     if (choice == 0) return 1000 * harness_.DrawBelow(3);
@@ -75,6 +86,7 @@ class RandomWorkload {
   TreeHarness& harness_;
   const size_t key_padding_;
   const bool deletes_ranges_;
+  const bool has_patches_;
 };
 
 // Returns the greatest height that the tree had.
@@ -384,6 +396,7 @@ TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryCrossDeletedKeys) {
   harness.AwaitResults();
 }
 
+<<<<<<< HEAD
 TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes) {
   constexpr uint64_t kUsedKeyCount = 600;
   const TreeOptions options = MakeOptions(256 * kKiB);
@@ -411,6 +424,9 @@ TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest,
                          testing::Range<uint64_t>(0, kFirstRangeDeletionSeed + 6));
+=======
+INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, kFirstPatchSeed + 6));
+>>>>>>> bb87611 (Add update and purge, and bound the memory of range tombstones)
 
 TEST(TreeDeterminismTest, EqualSeedsGiveEqualTraces) {
   const auto compute_trace = [] {

@@ -117,7 +117,10 @@ TEST_F(ScrubTest, CrashBeforeTheFirstCommitDoesNotHideATruncation) {
   harness_.Checkpoint("reused");
   Kill();
   const AlignedBuffer contents = ReadDataFile();
-  const size_t truncated_size = RoundUpToIoAlignment(contents.size() * 7 / 8);
+  // The end of the file may be free.
+  const size_t used_size =
+      std::string_view(contents.data(), contents.size()).find_last_not_of('\0');
+  const size_t truncated_size = RoundUpToIoAlignment(used_size * 7 / 8);
   ReplaceDataFile(contents.span().first(truncated_size));
   ASSERT_EQ(harness_.OpenTree(), Status::OK());
   ASSERT_FALSE(harness_.tree().GetDamagedRanges().IsEmpty());

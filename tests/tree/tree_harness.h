@@ -14,6 +14,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "block/patch_model.h"
 #include "sim_runtime/simulated_file_system.h"
 #include "sim_runtime/simulator.h"
 #include "tree/buffer_tree.h"
@@ -45,6 +46,13 @@ class TreeHarness {
     Stamp stamp = 0;
     // If set, the other members are unused.
     std::optional<RangeTombstone> tombstone;
+    // If set, `value` is its encoding.
+    std::optional<ModelPatch> patch;
+
+    Entry GetEntry() const {
+      if (!value) return {key, {}, stamp, EntryKind::kDelete};
+      return {key, *value, stamp, patch ? EntryKind::kUpdate : EntryKind::kInsert};
+    }
   };
 
   TreeHarness(uint64_t seed, const TreeOptions& options,
@@ -70,6 +78,7 @@ class TreeHarness {
   // Ends the process, and forgets its queries.
   void Kill() {
     runtime_->Kill();
+    scope_.reset();
     tree_.reset();
     queries_.clear();
   }
@@ -79,6 +88,19 @@ class TreeHarness {
         simulator, SimulatedRuntimeOptions{.on_crash = [this](const Status&) { ++crash_count; }});
     return tree::OpenTree(*runtime_, file_system, options_, limits_, [this] { TakeResults(); })
         .Value(&tree_);
+  }
+
+  // Runs `task` until the process ends.
+  void Spawn(Task<> task) {
+    if (!scope_) scope_.emplace(*runtime_);
+    scope_->Spawn(std::move(task));
+  }
+
+  std::string ReadFile(const std::string& name) {
+    const std::shared_ptr<File> file = file_system.OpenFile(name).ValueOrDie();
+    const AlignedBuffer buffer(file->GetSize().ValueOrDie());
+    BUFTREE_CHECK(file->Read(0, buffer.span(), IoPriority::kForeground).ok());
+    return {buffer.data(), buffer.size()};
   }
 
   void InterruptAfter(uint64_t operation_count) {
@@ -108,7 +130,21 @@ class TreeHarness {
     ApplyToModel(unsent_updates.emplace_back(Update{.tombstone = std::move(tombstone)}));
   }
 
+  // As Write. REQUIRES: the key's values are results of ModelPatch::MakeValue.
+  void Patch(std::string key, const ModelPatch& patch) {
+    unsent_updates.push_back({std::move(key), patch.Encode(), next_stamp++, std::nullopt, patch});
+    ApplyToModel(unsent_updates.back());
+  }
+
+  // REQUIRES: all earlier updates have been applied.
   void ApplyToModel(const Update& update) {
+    if (update.patch) {
+      for (auto& [key, value] : model.Read(update.key, update.key + '\0', update.stamp)) {
+        update.patch->ApplyTo(value);
+        model.Write(key, update.stamp, value);
+      }
+      return;
+    }
     if (!update.tombstone) {
       model.Write(update.key, update.stamp, update.value);
       return;
@@ -142,8 +178,7 @@ class TreeHarness {
           tombstones.push_back(*update.tombstone);
           continue;
         }
-        const Entry entry{update.key, update.value ? *update.value : std::string_view(),
-                          update.stamp, update.value ? EntryKind::kInsert : EntryKind::kDelete};
+        const Entry entry = update.GetEntry();
         size += GetPackedSize(entry);
         if (size > byte_limit && !entries.empty()) break;
         entries.push_back(entry);
@@ -403,6 +438,7 @@ class TreeHarness {
   SeededRandom random_;
   std::unique_ptr<SimulatedRuntime> runtime_;
   std::unique_ptr<BufferTree> tree_;
+  std::optional<TaskScope> scope_;
   std::map<Stamp, Query> queries_;
   std::vector<Stamp> unsent_queries_;
   uint64_t round_ = 0;

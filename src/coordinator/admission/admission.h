@@ -77,8 +77,8 @@ class Admission {
 
   // Records that a commit waits for `reason`, and returns false.
   bool Defer(std::string_view reason);
-  // Returns "sweep", "backlog", "control_state", "repair" or "disk_space" if a commit has recently
-  // waited for that reason, and else "none".
+  // Returns "sweep", "backlog", "control_state", "repair", "disk_space" or "range_deletions" if a
+  // commit has recently waited for that reason, and else "none".
   std::string_view GetWaitReason() const;
 
  private:

@@ -14,6 +14,7 @@
 #include "control/holder_set.h"
 #include "control/proposal_samples.h"
 #include "control/recovery_transitions.h"
+#include "control/sequence_history.h"
 #include "control/transitions.h"
 #include "coordinator/sequencing/round_size.h"
 
@@ -202,6 +203,9 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   progress.set_elapsed_time(std::min(now - last_entry_time_, kMaxElapsedTime).count());
   const AdmissionLimits admission_limits = monitor_.GetAdmissionLimits();
   progress.set_insert_limit_bytes(admission_limits.insert_limit_bytes);
+  if (state_.history.front().end_stamp() < purge_stamp_) {
+    progress.set_history_retention(std::min(options_.history_retention, kMinHistoryAge).count());
+  }
   progress.set_paces_inserts(admission_.paces_inserts());
   if (auto mark = backup_writer_.UpdateBackups(options_.node_timeout)) {
     *progress.mutable_backup() = *std::move(mark);
@@ -223,6 +227,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   }
   admission_.Update(state_, closed_round, admission_limits, now);
   disk_admission_.ForgetFlushedShares();
+  tombstone_admission_.StartEntry();
   DeferExpiredProposals(now);
   placer_.AddCommands(entry, now);
   for (const auto& proposal : waiting_proposals_) {
@@ -347,14 +352,21 @@ bool Sequencer::AdmitProposal(Proposal& proposal, std::map<std::string, uint64_t
   }
   // The check of the disks visits every node, and thousands of inserts can wait for each entry.
   if (commit.has_inserts() && !CanAdmitCommit(commit, next_counters)) return false;
+  const auto tombstone_decision = tombstone_admission_.CheckBatch(commit);
+  if (tombstone_decision == TombstoneAdmission::Decision::kMustWait) {
+    return admission_.Defer("range_deletions");
+  }
   const Decision decision = disk_admission_.CheckBatch(proposal.request.command().client_request(),
                                                        proposal.shares, runtime_.GetTime());
   if (decision == Decision::kMustWait) return admission_.Defer("disk_space");
   if (!AdmitCommit(commit, next_counters)) return false;
   if (decision == Decision::kTooLarge) {
     commit.set_exceeds_one_disk(true);
+  } else if (tombstone_decision == TombstoneAdmission::Decision::kExceedsMemory) {
+    commit.set_exceeds_tombstone_memory(true);
   } else {
     disk_admission_.AddBatch(commit, proposal.shares);
+    tombstone_admission_.AddBatch(commit);
   }
   return true;
 }

@@ -15,6 +15,7 @@
 #include "control/control_replica.h"
 #include "coordinator/admission/admission.h"
 #include "coordinator/admission/disk_admission.h"
+#include "coordinator/admission/tombstone_admission.h"
 #include "coordinator/balancing/table_placer.h"
 #include "coordinator/balancing/traffic_monitor.h"
 #include "coordinator/coordinator_options.h"
@@ -59,6 +60,9 @@ class Sequencer {
   Task<Result<wire::Outcome>> Propose(wire::Command command);
   // For commands that their proposer plans again if they are not applied.
   Task<> ProposeAll(std::vector<wire::Command> commands);
+
+  // Lets the sequence numbers below `end_stamp` expire as early as possible.
+  void ShortenHistory(uint64_t end_stamp) { purge_stamp_ = std::max(purge_stamp_, end_stamp); }
 
   void RecordReport(wire::ProcessReport report);
 
@@ -117,6 +121,7 @@ class Sequencer {
   Time term_start_time_{};
   Admission admission_;
   DiskAdmission disk_admission_{state_, monitor_};
+  TombstoneAdmission tombstone_admission_{state_, monitor_};
   TrafficMonitor traffic_;
   TablePlacer placer_;
   UrgentTracker urgent_tracker_;
@@ -132,6 +137,7 @@ class Sequencer {
   Notifier overload_found_;
 
   wire::RecordProgress last_progress_;
+  uint64_t purge_stamp_ = 0;
   Time last_entry_time_{};
   Time last_round_time_{};
 

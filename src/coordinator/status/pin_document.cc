@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <format>
 #include <map>
 #include <ranges>
 #include <string_view>
@@ -22,6 +23,7 @@ using Json = nlohmann::json;
 
 // Keeps the document below a megabyte.
 constexpr size_t kMaxListedPins = 1000;
+constexpr size_t kMaxDescribedPins = 10;
 
 // An export, a named snapshot, or the unconfirmed results of one table and session.
 struct Pin {
@@ -51,6 +53,24 @@ std::vector<Pin> CollectPins(const ControlState& state) {
 }
 
 }  // namespace
+
+std::vector<std::string> DescribePins(const ControlState& state, uint32_t table_id,
+                                      uint64_t end_stamp) {
+  std::vector<std::string> descriptions;
+  for (const Pin& pin : CollectPins(state)) {
+    if (pin.stamp >= end_stamp || descriptions.size() == kMaxDescribedPins) break;
+    if (pin.table_id != table_id) continue;
+    if (pin.export_record == nullptr) {
+      descriptions.push_back(
+          std::format("the unconfirmed results from sequence {}", pin.first_batch->sequence()));
+    } else if (IsNamedSnapshot(*pin.export_record)) {
+      descriptions.push_back(std::format("snapshot '{}'", pin.export_record->snapshot_name()));
+    } else {
+      descriptions.push_back(std::format("export {}", pin.export_record->id()));
+    }
+  }
+  return descriptions;
+}
 
 std::string BuildPinDocument(const ControlState& state) {
   std::unordered_map<uint64_t, std::string_view> sessions_by_hash;

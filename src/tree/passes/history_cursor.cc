@@ -70,7 +70,7 @@ bool HistoryCursor::LoadNextVersion() {
     }
     ++input_index_;
     if (!is_oldest_input && GetRecordValue(version) != GetRecordValue(FindVersion(input_index_))) {
-      entry_ = version != nullptr ? *version : Entry{key_, {}, 0, EntryKind::kDelete};
+      entry_ = GetRecordValue(version) ? *version : Entry{key_, {}, 0, EntryKind::kDelete};
       entry_.stamp = last_stamps_[input_index_];
       return true;
     }

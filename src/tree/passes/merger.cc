@@ -70,13 +70,20 @@ void Merger::EndMerge(const Merge& merge) {
   context_.NotifyChange();
 }
 
-Task<> Merger::RunMerge(Merge& merge) {
+Task<Stamp> Merger::RunMerge(MergePlan plan) {
+  Stamp purge_stamp = 0;
+  co_await RunPass(BeginMerge(std::move(plan)), &purge_stamp);
+  co_return purge_stamp;
+}
+
+Task<> Merger::RunPass(Merge& merge, Stamp* purge_stamp) {
   ++pass_count_;
   for (const KeyRange& range : merge.plan.ranges) {
     if (!merge.is_cancelled) co_await MergeRange(merge, range);
   }
   // The ranges stay busy for a while, so that a full disk is not retried in a tight loop.
   if (merge.is_cancelled) co_await Sleep(context_.runtime, kDiskFullRetryDelay);
+  if (purge_stamp != nullptr && !merge.is_cancelled) *purge_stamp = merge.purge_stamp;
   --pass_count_;
   EndMerge(merge);
 }
@@ -123,6 +130,7 @@ MergeOutput::MergeOutput(TreeContext& context, VersionStore& store, Merger& merg
           GetEndStamp(store, merge, remaining_range_),
           ComputePurgeStamp(store, merge, remaining_range_, snapshot)),
       output_(context, IoPurpose::kMerge) {
+  merge.purge_stamp = std::min(merge.purge_stamp, writer_.purge_stamp());
   for (const RangeTombstone& tombstone : snapshot.tombstones) input_tombstones_.Add(tombstone);
   for (const RunId id : snapshot.run_ids) {
     is_input_.push_back(std::ranges::contains(merge.plan.source_ids, id));

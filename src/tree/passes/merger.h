@@ -23,6 +23,8 @@ struct Merge {
   Stamp generation_end_stamp = 0;
   // A cancelled merge installs nothing further. What it has installed is complete in itself.
   bool is_cancelled = false;
+  // The lowest one of its ranges so far; see VersionWriter.
+  Stamp purge_stamp = kMaxStamp;
 
   bool RemovesGenerations() const { return plan.is_leaf_merge && generation_end_stamp == 0; }
   // Returns the highest `min_read_stamp` of a snapshot that has all inputs.
@@ -36,7 +38,9 @@ class Merger {
       : context_(context), store_(store), scope_(context.runtime) {}
 
   // Runs a merge in a pass of its own.
-  void StartMerge(MergePlan plan) { scope_.Spawn(RunMerge(BeginMerge(std::move(plan)))); }
+  void StartMerge(MergePlan plan) { scope_.Spawn(RunPass(BeginMerge(std::move(plan)))); }
+  // The same, and returns the stamp below which it has purged all of its keys; 0 if it has failed.
+  Task<Stamp> RunMerge(MergePlan plan);
 
   // Returns a merge for the caller to carry out and to pass to EndMerge.
   Merge& BeginMerge(MergePlan plan);
@@ -57,7 +61,7 @@ class Merger {
   double merge_speed() const { return 1 / seconds_per_byte_; }
 
  private:
-  Task<> RunMerge(Merge& merge);
+  Task<> RunPass(Merge& merge, Stamp* purge_stamp = nullptr);
   Task<> MergeRange(Merge& merge, const KeyRange& range);
 
   TreeContext& context_;

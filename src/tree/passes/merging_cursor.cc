@@ -53,7 +53,8 @@ MergingCursor::MergingCursor(std::vector<ExtentList> sources, const KeyRange& ra
     : context_{
           .range = range,
           .seek_bytes = limits.seek_bytes,
-          .max_block_bytes = std::min(2 * limits.leaf_block_bytes, 8 * limits.run_block_bytes)} {
+          .max_block_bytes = std::min(2 * limits.leaf_block_bytes, 8 * limits.run_block_bytes)},
+      limits_(limits) {
   if (sources.empty()) sources.emplace_back();
   std::vector<uint64_t> source_bytes;
   for (const ExtentList& source : sources) {
@@ -72,12 +73,12 @@ MergingCursor::MergingCursor(std::vector<ExtentList> sources, const KeyRange& ra
 }
 
 void MergingCursor::ApplyTombstones() {
-  if (!IsValid() || IsPlaceholder()) return;
+  if (!HasWinner() || GetWinner().IsPlaceholder()) return;
   // This also matches the kDelete entry that an earlier merge has stored for the same tombstone.
-  const Entry& version = entry();
+  const Entry& version = GetWinner().entry();
   const std::optional<Stamp> stamp = tombstones_->FindDeletion(version.key, version.stamp);
   if (stamp &&
-      *stamp < deleted_versions_.ResolveVersion(version, GetKeyPrefix()).max_reader_stamp &&
+      *stamp < deleted_versions_.ResolveVersion(version, prefixes_[winner_]).max_reader_stamp &&
       *stamp != version.stamp) {
     cursors_[winner_].InsertTombstone(*stamp);
   }
@@ -114,13 +115,87 @@ bool MergingCursor::IsUnstampedVersionBefore(RunCursor& left, RunCursor& right) 
 }
 
 void MergingCursor::Seek(std::string_view key) {
-  const auto is_before_key = [&] { return tree::CompareKeys(entry().key, key) < 0; };
-  while (IsValid() && is_before_key()) {
+  if (IsPatched() && chain_.key() >= key) return;
+  is_patched_ = false;
+  const auto is_before_key = [&] { return tree::CompareKeys(GetWinner().entry().key, key) < 0; };
+  while (HasWinner() && is_before_key()) {
     // Under a dense load, one step is usually enough.
     if (!IsPlaceholder()) cursors_[winner_].Next();
     if (is_before_key()) cursors_[winner_].Seek(key);
     ReplayWinner();
   }
+  ResolvePatches();
+}
+
+const Entry* MergingCursor::LoadWinner(std::string_view key) {
+  for (; HasWinner() && GetWinner().entry().key == key; AdvanceWinner()) {
+    if (GetWinner().IsPlaceholder()) continue;
+    return cursors_[winner_].LoadValue() ? &GetWinner().entry() : nullptr;
+  }
+  return nullptr;
+}
+
+void MergingCursor::LoadChain() {
+  chain_.Clear();
+  if (!HasWinner() || !cursors_[winner_].LoadValue()) return;
+  const auto is_patch = [](const Entry* version) {
+    return version != nullptr && version->kind == EntryKind::kUpdate;
+  };
+  const Entry* version = &GetWinner().entry();
+  do {
+    chain_.AddPatch(*version, winner_);
+    AdvanceWinner();
+    version = LoadWinner(chain_.key());
+  } while (is_patch(version) && chain_.GetMemoryBytes() < limits_.pass_read_bytes / 16);
+  if (is_patch(version)) {
+    chain_.Resolve(ResolveWinner());
+  } else {
+    chain_.Resolve(version != nullptr ? std::optional(*version) : std::nullopt);
+  }
+  is_patched_ = true;
+}
+
+std::optional<Entry> MergingCursor::ResolveWinner() {
+  const std::string& key = chain_.key();
+  const Stamp stamp = GetWinner().entry().stamp;
+  const bool knows_base = chain_base_ && chain_base_->key == key && chain_base_->stamp < stamp;
+  ChainBase& base = knows_base ? *chain_base_ : chain_base_.emplace(key);
+
+  const KeyRange range{key, GetSuccessor(key)};
+  std::vector<ExtentList> sources;
+  for (const RunCursor& cursor : cursors_) sources.push_back(cursor.ListRemainingExtents(range));
+  MergingCursor reader(std::move(sources), range, limits_.pass_read_bytes / 16, limits_);
+  reader.context_.priority = context_.priority;
+  reader.context_.purpose = context_.purpose;
+  ValuePatcher patcher;
+  std::string patch;
+  // Once `patch` has every assignment, the older patches have no effect.
+  for (size_t count = 0; !knows_base || count < base.assignment_count; reader.AdvanceWinner()) {
+    const Entry* version = reader.LoadWinner(key);
+    if (version == nullptr) break;
+    if (version->stamp > stamp) continue;
+    const auto deletion_stamp =
+        tombstones_ ? tombstones_->FindDeletion(key, version->stamp) : std::nullopt;
+    if (deletion_stamp && *deletion_stamp < stamp) {
+      base = {key, EntryKind::kDelete, *deletion_stamp};
+      break;
+    }
+    if (version->kind != EntryKind::kUpdate) {
+      base = {key, version->kind, version->stamp, std::string(version->value), count};
+      break;
+    }
+    count = patcher.PrependPatch(version->value, patch);
+  }
+  if (!reader.status().ok()) {
+    context_.status = reader.status();
+    context_.damaged_range = reader.context_.damaged_range;
+  }
+  if (!base.kind) return std::nullopt;
+  resolved_value_ = base.value;
+  if (base.kind == EntryKind::kInsert && !patch.empty()) {
+    patcher.ApplyPatch(patch, base.value, resolved_value_);
+  }
+  return Entry{key, resolved_value_, stamp, *base.kind};
 }
 
 }  // namespace buftree::tree

@@ -3,10 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "tree/key_prefix.h"
+#include "tree/passes/patch_chain.h"
 #include "tree/passes/tombstone_matcher.h"
 #include "tree/storage/run_cursor.h"
 #include "tree/tree_limits.h"
@@ -19,6 +21,9 @@ namespace buftree::tree {
 //
 // A range tombstone appears as a kDelete entry before each version that it is the first to
 // overwrite, with that version's source index.
+//
+// A patch appears as the version that it produces from the older ones among the sources; see
+// PatchChain. That is the true version only if the sources have all of those.
 class MergingCursor {
  public:
   // Divides `memory_bytes` among the sources. REQUIRES: every extent overlaps `range`.
@@ -31,19 +36,32 @@ class MergingCursor {
   const Status& status() const { return context_.status; }
 
   // False at the end and after an error.
-  bool IsValid() const { return !GetWinner().IsAtEnd() && context_.status.ok(); }
+  bool IsValid() const { return (!GetWinner().IsAtEnd() || IsPatched()) && context_.status.ok(); }
 
   // The following require IsValid(), and are described in RunCursor.
-  bool IsPlaceholder() const { return GetWinner().IsPlaceholder(); }
-  const Entry& entry() const { return GetWinner().entry(); }
-  const KeyPrefix& GetKeyPrefix() const { return prefixes_[winner_]; }
-  size_t GetSourceIndex() const { return winner_; }
-  bool LoadValue() { return cursors_[winner_].LoadValue(); }
-  bool LoadValuePrefix(size_t byte_count) { return cursors_[winner_].LoadValuePrefix(byte_count); }
+  bool IsPlaceholder() const { return GetWinner().IsPlaceholder() && !IsPatched(); }
+  const Entry& entry() const { return IsPatched() ? chain_.entry() : GetWinner().entry(); }
+  const KeyPrefix& GetKeyPrefix() const {
+    return IsPatched() ? chain_.key_prefix() : prefixes_[winner_];
+  }
+  size_t GetSourceIndex() const { return IsPatched() ? chain_.GetSourceIndex() : winner_; }
+  bool LoadValue() { return IsPatched() || cursors_[winner_].LoadValue(); }
+  bool LoadValuePrefix(size_t byte_count) {
+    return IsPatched() || cursors_[winner_].LoadValuePrefix(byte_count);
+  }
+
+  // Whether the entry stands for a stored patch, which GetPatch then returns.
+  bool IsPatched() const { return __builtin_expect(static_cast<int64_t>(is_patched_), 0) != 0; }
+  Entry GetPatch() const { return chain_.GetPatch(); }
 
   void Next() {
-    cursors_[winner_].Next();
-    ReplayWinner();
+    if (IsPatched()) {
+      chain_.Next();
+      is_patched_ = !chain_.IsEmpty();
+    } else {
+      AdvanceWinner();
+    }
+    ResolvePatches();
   }
 
   void Seek(std::string_view key);
@@ -61,6 +79,28 @@ class MergingCursor {
 
  private:
   const RunCursor& GetWinner() const { return cursors_[winner_]; }
+
+  // The functions that name the winner see patches as they are stored.
+  bool HasWinner() const { return !GetWinner().IsAtEnd() && context_.status.ok(); }
+
+  void AdvanceWinner() {
+    cursors_[winner_].Next();
+    ReplayWinner();
+  }
+
+  // Moves past placeholders to a version of `key`, and loads its value. Returns null if there is
+  // none.
+  const Entry* LoadWinner(std::string_view key);
+
+  void ResolvePatches() {
+    if (GetWinner().entry().kind == EntryKind::kUpdate && !IsPatched()) [[unlikely]] {
+      LoadChain();
+    }
+  }
+  void LoadChain();
+  // Returns the version that the winner, a patch, produces, without moving. Reads ahead with
+  // another cursor, for a key whose patches do not fit in one chain.
+  std::optional<Entry> ResolveWinner();
 
   static bool IsCursorBefore(RunCursor& left, RunCursor& right) {
     if ((left.entry().stamp | right.entry().stamp) == 0 && left.entry().key == right.entry().key)
@@ -109,6 +149,16 @@ class MergingCursor {
     uint32_t parent;
   };
 
+  // What ResolveWinner has found at the end of a key's patches.
+  struct ChainBase {
+    std::string key;
+    std::optional<EntryKind> kind;  // Unset if there is no older version.
+    Stamp stamp = 0;
+    std::string value;
+    // The distinct assignments of all those patches.
+    size_t assignment_count = 0;
+  };
+
   ReadContext context_;
   std::vector<RunCursor> cursors_;
   // A loser tree with the shape of a Huffman tree, so that large sources play few matches.
@@ -116,9 +166,15 @@ class MergingCursor {
   std::vector<uint32_t> first_matches_;
   std::vector<Match> matches_;
   uint32_t winner_ = 0;
+  // If set, the cursor is at the entry of `chain_`, and the winner follows that chain.
+  bool is_patched_ = false;
   std::optional<TombstoneMatcher> tombstones_;
   // Has resolved the versions that a range tombstone deletes.
   VersionResolver deleted_versions_;
+  PatchChain chain_;
+  std::optional<ChainBase> chain_base_;
+  std::string resolved_value_;
+  const TreeLimits limits_;
 };
 
 }  // namespace buftree::tree

@@ -15,7 +15,7 @@ constexpr size_t kMaxStepEntryCount = size_t{1} << 18;
 class VersionWriter : public RunWriter {
  public:
   // Drops a version that a newer one below `end_stamp` hides. Below `purge_stamp`, also drops
-  // tombstones and replaces stamps with 0.
+  // tombstones, applies patches and replaces stamps with 0.
   // REQUIRES: `purge_stamp` is at most `end_stamp`, and the input has every version below it.
   VersionWriter(const RunLayout& layout, Stamp end_stamp, Stamp purge_stamp)
       : RunWriter(layout), end_stamp_(end_stamp), purge_stamp_(purge_stamp) {}
@@ -26,6 +26,11 @@ class VersionWriter : public RunWriter {
   // Takes the cursor's entry, without moving it. REQUIRES: it is valid and at no placeholder.
   void AddVersion(MergingCursor& cursor) {
     Entry entry = cursor.entry();
+    // The input may lack a version between such a patch and the record below it.
+    if (cursor.IsPatched() && entry.stamp >= purge_stamp_) [[unlikely]] {
+      AddPatch(cursor.GetPatch());
+      return;
+    }
     const Visibility visibility = resolver_.ResolveVersion(entry, cursor.GetKeyPrefix());
     if (!visibility.IsVisibleFrom(end_stamp_)) return;
     const bool is_tombstone = !VersionResolver::IsRecord(entry);
@@ -49,9 +54,17 @@ class VersionWriter : public RunWriter {
   }
 
  private:
+  void AddPatch(const Entry& patch) {
+    const bool is_duplicate = !patch_resolver_.ResolveVersion(patch).IsVisibleFrom(0);
+    if (!is_duplicate && resolver_.ResolvePatch(patch).IsVisibleFrom(end_stamp_)) {
+      Append(patch, /*is_obsolete=*/true);
+    }
+  }
+
   const Stamp end_stamp_;
   const Stamp purge_stamp_;
   VersionResolver resolver_;
+  VersionResolver patch_resolver_;
 };
 
 }  // namespace buftree::tree

@@ -153,8 +153,14 @@ Stamp Dispatcher::GetEndStamp(const TreeNode& node) const {
 double Dispatcher::GetRangeDeletedBytes(const TreeNode& node, Stamp purge_stamp) {
   if (!node.IsLeafParent() || store_.tombstones().IsEmpty()) return 0;
   const auto [estimate, is_new] = range_deleted_bytes_.try_emplace(node.range.lower);
-  if (is_new) estimate->second = EstimateRangeDeletedBytes(store_, node, purge_stamp);
-  return estimate->second;
+  double& bytes = estimate->second;
+  if (!is_new) return bytes;
+  bytes = EstimateRangeDeletedBytes(store_, node, purge_stamp);
+  // Only a merge frees their memory, however little they delete.
+  if (bytes > 0 && store_.tombstones().memory_bytes() > context_.limits.tombstone_bytes / 2) {
+    bytes += static_cast<double>(node.leaves.bytes + context_.limits.extent_bytes);
+  }
+  return bytes;
 }
 
 void Dispatcher::UpdateNodes() {
@@ -247,11 +253,13 @@ Task<> Dispatcher::RunJobs() {
 bool Dispatcher::StartJob() {
   if (state_.sweep_pass_count + state_.merge_pass_count >= state_.max_pass_count) return false;
   const bool is_merge_first =
-      next_merge_ && !next_merge_->is_optional && state_.sweep_pass_count != 0;
+      (pass_waiter_count_ != 0 || (next_merge_ && !next_merge_->is_optional)) &&
+      state_.sweep_pass_count != 0;
   if (!is_merge_first && context_.runtime.GetTime() >= schedule_.pass_time &&
       sweeper_.StartPass()) {
     return true;
   }
+  if (pass_waiter_count_ != 0) return false;
   if (!next_merge_) return StartSnapshotCompaction();
   RecordMergedStamps(*next_merge_);
   merger_.StartMerge(*std::exchange(next_merge_, std::nullopt));
@@ -263,6 +271,20 @@ bool Dispatcher::StartSnapshotCompaction() {
   return state_.merge_pass_count == 0 && !context_.is_sweep_late && !context_.has_open_repairs &&
          std::exchange(compaction_tick_count_, tick_count_) != tick_count_ &&
          compactor_.StartPass();
+}
+
+Task<> Dispatcher::WaitForMergePass(RangeSet ranges) {
+  ++pass_waiter_count_;
+  co_await context_.changed.WaitUntil([&] {
+    // One pass is reserved for the sweep.
+    const size_t sweep_pass_count = std::max<size_t>(sweeper_.meter().running_count(), 1);
+    return sweep_pass_count + CountMergePasses() < state_.max_pass_count &&
+           merger_.busy_ranges().Intersect(ranges).IsEmpty();
+  });
+  --pass_waiter_count_;
+  // It may overlap `ranges`.
+  next_merge_.reset();
+  context_.NotifyChange();
 }
 
 void Dispatcher::RecordMergedStamps(const MergePlan& plan) {

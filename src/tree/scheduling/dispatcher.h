@@ -35,6 +35,9 @@ class Dispatcher {
   // Has the next notification renew the plan, for the inputs that depend on time.
   void RecordTick() { ++tick_count_; }
 
+  // Returns once the caller may start a merge of `ranges`, which then precedes the planned ones.
+  Task<> WaitForMergePass(RangeSet ranges);
+
   // See Sweeper::BeginMerge.
   Merge* BeginPassMerge(const KeyRange& range);
 
@@ -83,6 +86,7 @@ class Dispatcher {
   // By the lower key of a leaf-parent. They are renewed with each tick and each merge.
   std::map<std::string, double> range_deleted_bytes_;
   std::tuple<uint64_t, size_t> range_deletion_inputs_;
+  size_t pass_waiter_count_ = 0;
   SustainedRate sustained_rate_;
   TokenBucket credit_;
   bool is_waiting_for_credit_ = false;

@@ -303,11 +303,23 @@ Task<> Checkpointer::RunReclamation() {
   DataFile& data_file = *context_.data_file;
   while (true) {
     co_await context_.changed.WaitUntil([&] { return data_file.HasReleasedPages(); });
+    is_reclaiming_ = true;
     const Status status =
         co_await Offload(context_.runtime, [&] { return data_file.ReclaimPages(); });
+    is_reclaiming_ = false;
+    reclamation_count_ += status.ok() ? 1 : 0;
     if (!status.ok()) co_await context_.HandleWriteError(status);
     context_.NotifyChange();
   }
+}
+
+Task<> Checkpointer::WaitForReclamation() {
+  // The running one may have missed them.
+  const uint64_t end_count = reclamation_count_ + 2;
+  co_await context_.changed.WaitUntil([&] {
+    return reclamation_count_ >= end_count ||
+           (!is_reclaiming_ && !context_.data_file->HasReleasedPages());
+  });
 }
 
 }  // namespace buftree::tree

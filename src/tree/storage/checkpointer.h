@@ -39,6 +39,9 @@ class Checkpointer {
   // No commit starts until a flush that starts after this call has ended.
   void RequireFlushBeforeCommit() { ++required_flush_count_; }
 
+  // Returns once the file system has the pages back that are released now.
+  Task<> WaitForReclamation();
+
   bool HasMemoryForUpdates() const;
   uint64_t GetManifestBytes() const { return manifest_bytes_; }
   uint64_t manifest_damage_count() const { return manifest_damage_count_; }
@@ -90,6 +93,8 @@ class Checkpointer {
   Time verification_time_;
   bool is_snapshot_requested_ = false;
   uint64_t manifest_damage_count_ = 0;
+  bool is_reclaiming_ = false;
+  uint64_t reclamation_count_ = 0;
 
   TaskScope scope_;
 };

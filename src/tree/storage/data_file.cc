@@ -71,6 +71,31 @@ bool DataFile::HasReleasedPages() const {
   return !released_ranges_.empty();
 }
 
+void DataFile::RegisterExtent(uint64_t write_number, TableSpan tables) {
+  const std::scoped_lock lock(mutex_);
+  ++writes_by_number_.try_emplace(write_number, tables).first->second.extent_count;
+}
+
+void DataFile::UnregisterExtent(uint64_t write_number) {
+  const std::scoped_lock lock(mutex_);
+  const auto write = writes_by_number_.find(write_number);
+  if (--write->second.extent_count == 0) writes_by_number_.erase(write);
+}
+
+bool DataFile::HasExtent(uint64_t write_number) const {
+  const std::scoped_lock lock(mutex_);
+  return writes_by_number_.contains(write_number);
+}
+
+std::vector<uint64_t> DataFile::ListWriteNumbers(TableSpan tables) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint64_t> numbers;
+  for (const auto& [number, write] : writes_by_number_) {
+    if (write.tables.Overlaps(tables)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
 Status DataFile::ReclaimPages() {
   std::unique_lock lock(mutex_);
   auto ranges = std::exchange(released_ranges_, {});

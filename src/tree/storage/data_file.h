@@ -14,6 +14,7 @@
 
 #include "base/status.h"
 #include "io/file_system.h"
+#include "tree/storage/table_span.h"
 
 namespace buftree::tree {
 
@@ -46,6 +47,12 @@ class DataFile {
   // Adds `delta` to the reference count of each page that the byte range touches.
   // REQUIRES: after FinishRecovery, every such page has a reference.
   void ChangeReferences(uint64_t offset, uint64_t size, int delta);
+
+  // These track which writes still have an Extent object, in the tree or in any reader.
+  void RegisterExtent(uint64_t write_number, TableSpan tables);
+  void UnregisterExtent(uint64_t write_number);
+  bool HasExtent(uint64_t write_number) const;
+  std::vector<uint64_t> ListWriteNumbers(TableSpan tables) const;
 
   // Returns a number above those of all earlier calls and of RaiseWriteNumber.
   uint64_t TakeWriteNumber() { return ++write_number_; }
@@ -93,6 +100,11 @@ class DataFile {
   // Maps the start of each range to its end.
   using RangeMap = std::map<uint64_t, uint64_t>;
 
+  struct Write {
+    TableSpan tables;
+    size_t extent_count = 0;
+  };
+
   // These require `mutex_`.
   void ChangePageReferences(uint64_t begin, uint64_t end, int delta);
   void AddFreeRange(uint64_t begin, uint64_t end);
@@ -109,6 +121,7 @@ class DataFile {
   mutable std::mutex mutex_;
   // Each count applies from its offset up to the next one.
   std::map<uint64_t, int> reference_counts_{{0, 0}};
+  std::map<uint64_t, Write> writes_by_number_;
   std::vector<std::pair<uint64_t, uint64_t>> released_ranges_;
   RangeMap free_ranges_;
   std::set<std::pair<uint64_t, uint64_t>> free_sizes_;  // (size, offset) of each free range.

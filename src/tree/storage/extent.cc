@@ -96,6 +96,7 @@ bool ExtentIndex::IsValid() const {
 Extent::Extent(ExtentIndex index, std::shared_ptr<DataFile> file, uint64_t offset)
     : index_(std::move(index)), offset_(offset), file_(std::move(file)) {
   file_->ChangeReferences(offset_, summary().bytes, 1);
+  file_->RegisterExtent(index_.write_number, index_.tables);
   file_->index_bytes() += GetIndexBytes();
   file_->filter_bytes() += index_.filters.size();
 }
@@ -106,6 +107,7 @@ Extent::Extent(ExtentIndex index, std::shared_ptr<const std::string> contents, u
 Extent::~Extent() {
   if (IsResident()) return;
   file_->ChangeReferences(offset_, summary().bytes, -1);
+  file_->UnregisterExtent(index_.write_number);
   file_->index_bytes() -= GetIndexBytes();
   file_->filter_bytes() -= index_.filters.size();
 }
@@ -126,7 +128,8 @@ ExtentPtr Extent::Clip(const KeyRange& bounds) const {
       .granules = {std::from_range, std::span(index_.granules).subspan(first, end - first)},
       .keys = index_.keys.substr(key_begin, index_.granules[end - 1].key_end - key_begin),
       .write_number = index_.write_number,
-      .filters = {std::from_range, index_.GetFilter(first, end - first)}};
+      .filters = {std::from_range, index_.GetFilter(first, end - first)},
+      .tables = index_.tables};
   if (index_.granule_checksums != nullptr) {
     clipped.granule_checksums = {index_.granule_checksums, &index_.GetGranuleChecksums()[first]};
   }

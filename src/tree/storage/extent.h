@@ -59,6 +59,8 @@ struct ExtentIndex {
   std::shared_ptr<std::atomic<uint32_t>> granule_checksums;
   // Empty, or one filter of equal size for each granule; see key_filter.h.
   std::vector<uint8_t> filters;
+  // Includes the keys that were clipped off, whose bytes may share a block or a page with it.
+  TableSpan tables;
 
   // Returns the filters of `count` granules from `index` on.
   std::span<const uint8_t> GetFilter(size_t index, size_t count = 1) const {

@@ -50,6 +50,7 @@ Status ExtentOutput::WriteExtents(IoPriority priority) {
     std::fill(std::ranges::copy(extent.contents, buffer.data()).out, buffer.data() + buffer.size(),
               '\0');
     extent.index.write_number = data_file.TakeWriteNumber();
+    extent.index.tables = TableSpan::FromRange(extent.index.range);
     MaskChecksums(buffer.span().first(extent.contents.size()), extent.index.write_number);
     const uint64_t offset = data_file.Allocate(buffer.size());
     const Status status = data_file.file().Write(offset, buffer.span(), {priority, purpose_});

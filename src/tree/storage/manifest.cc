@@ -84,6 +84,8 @@ void StoreExtent(const Extent& extent, stored::Extent& output) {
                                        index.granules.size() * sizeof(Granule)));
   output.set_keys(index.keys);
   output.set_write_number(index.write_number);
+  output.set_first_table_id(index.tables.first);
+  output.set_last_table_id(index.tables.last);
   output.mutable_filters()->assign(index.filters.begin(), index.filters.end());
   if (extent.file().checksum_migration() != ChecksumMigration::kComplete) return;
   for (const uint32_t checksum : index.GetGranuleChecksums())
@@ -98,6 +100,7 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
                     .keys = input.keys(),
                     .write_number = input.write_number(),
                     .filters = {input.filters().begin(), input.filters().end()}};
+  if (input.has_last_table_id()) index.tables = {input.first_table_id(), input.last_table_id()};
   input.granules().copy(reinterpret_cast<char*>(index.granules.data()),
                         index.granules.size() * sizeof(Granule));
   index.summary.bytes = index.GetBeginOffset(index.granules.size());

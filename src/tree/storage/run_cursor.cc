@@ -56,6 +56,15 @@ void RunCursor::MoveToGranule(size_t granule_index) {
   if (is_window_consumed && buffer_.size() > share_bytes_ + context_->max_block_bytes) buffer_ = {};
 }
 
+ExtentList RunCursor::ListRemainingExtents(const KeyRange& range) const {
+  ExtentList extents;
+  for (const ExtentPtr& extent : extents_ | std::views::drop(extent_index_)) {
+    if (extent->range().lower >= range.upper) break;
+    if (extent->range().upper > range.lower) extents.push_back(extent);
+  }
+  return extents;
+}
+
 void RunCursor::Seek(std::string_view key) {
   if (key >= context_->range.upper) MoveToEnd();
   while (!IsAtEnd() && entry_.key < key) {

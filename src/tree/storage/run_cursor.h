@@ -87,6 +87,9 @@ class RunCursor {
     --entry_index_;
   }
 
+  // Returns the extents with entries of `range` that the cursor has not passed.
+  ExtentList ListRemainingExtents(const KeyRange& range) const;
+
   // Moves forward until the key is at least `key`.
   void Seek(std::string_view key);
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "base/task.h"
+#include "control/control_state.h"
+#include "control/purge.pb.h"
+#include "net/rpc.h"
+
+namespace buftree {
+
+// Has every node start `purge`, unless it has, and returns the JSON document of the purge_table
+// action in docs/protocol.md.
+Task<std::string> PollPurge(Rpc& rpc, const ControlState& state, wire::Purge purge);
+
+}  // namespace buftree

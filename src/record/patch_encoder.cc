@@ -1,0 +1,96 @@
+#include "record/patch_encoder.h"
+
+#include <algorithm>
+
+#include <arrow/type.h>
+#include <arrow/util/bit_util.h>
+
+#include "record/added_columns.h"
+
+namespace buftree {
+namespace {
+
+Status CheckUpdateColumns(const TableSchema& table, std::span<const std::string> names) {
+  if (names.empty())
+    return Status::Invalid(
+        "update_columns is empty; name the columns to assign, as in --update-columns A,B");
+  for (const std::string& name : names) {
+    const int index = table.GetArrowSchema()->GetFieldIndex(name);
+    if (index < 0) {
+      return Status::Invalid("update_columns has '", name, "', which is no column of the table");
+    }
+    if (std::ranges::contains(table.GetKeyIndices(), index)) {
+      return Status::Invalid("update_columns has the key column '", name,
+                             "'; to change a key, delete the record and insert it again");
+    }
+    if (std::ranges::count(names, name) > 1) {
+      return Status::Invalid("update_columns has '", name, "' more than once");
+    }
+  }
+  return Status::OK();
+}
+
+}  // namespace
+
+Result<PatchEncoder> PatchEncoder::Create(const TableSchema& table,
+                                          std::span<const std::string> update_columns) {
+  ARROW_RETURN_NOT_OK(CheckUpdateColumns(table, update_columns));
+  const std::vector<int>& field_indices = table.GetValueIndices();
+  const auto get_field = [&](size_t index) -> const arrow::Field& {
+    return *table.GetArrowSchema()->field(field_indices[index]);
+  };
+  const size_t base_count = field_indices.size() - table.GetAddedColumnCount();
+  PatchEncoder encoder;
+  size_t position = arrow::bit_util::BytesForBits(static_cast<int64_t>(base_count));
+  size_t byte_column_count = 0;
+  for (const bool is_fixed : {true, false}) {
+    for (size_t index = 0; index < field_indices.size(); ++index) {
+      const arrow::DataType& type = *get_field(index).type();
+      const size_t width = GetFixedWidth(type);
+      const bool is_added = index >= base_count;
+      if ((width > 0 && !is_added) != is_fixed) continue;
+      byte_column_count += width == 0 || type.id() == arrow::Type::FIXED_SIZE_BINARY ? 1 : 0;
+      if (std::ranges::contains(update_columns, get_field(index).name())) {
+        encoder.columns_.push_back({index, static_cast<uint32_t>(position), is_added});
+        encoder.zeros_.resize(std::max(encoder.zeros_.size(), width));
+      }
+      position += is_fixed ? width : 1;
+    }
+    if (is_fixed) encoder.patch_.fixed_bytes = position;
+  }
+  encoder.patch_.min_string_count =
+      position - encoder.patch_.fixed_bytes - table.GetAddedColumnCount();
+  encoder.max_value_bytes_ /= std::max<size_t>(byte_column_count, 1);
+  return encoder;
+}
+
+bool PatchEncoder::IsUpdated(size_t index) const {
+  return std::ranges::contains(columns_, index, &Column::index);
+}
+
+void PatchEncoder::AppendPatch(std::span<const ColumnView> values, size_t row,
+                               std::string& output) {
+  using namespace std::string_view_literals;
+  patch_.assignments.clear();
+  for (auto& [index, position, is_added, buffer] : columns_) {
+    const ColumnView& column = values[index];
+    const bool is_null = column.IsNull(row);
+    std::string_view bytes =
+        column.GetWidth() == 0
+            ? column.GetVariable(row)
+            : std::string_view(is_null ? zeros_.data() : column.GetFixed(row), column.GetWidth());
+    if (!is_added) {
+      patch_.assignments.push_back({static_cast<uint32_t>(index / 8),
+                                    static_cast<uint8_t>(1 << index % 8),
+                                    is_null ? "\xFF"sv : "\0"sv});
+    } else if (is_null) {
+      bytes = {};
+    } else if (column.GetWidth() == 0) {
+      bytes = buffer.assign(1, kAddedStringMarker).append(bytes);
+    }
+    patch_.assignments.push_back({.position = position, .bytes = bytes});
+  }
+  patch_.AppendTo(output);
+}
+
+}  // namespace buftree

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "block/value_patch.h"
+#include "record/column_view.h"
+#include "record/schema.h"
+
+namespace buftree {
+
+// Encodes the values of the rows with op 'update' of one batch. Not thread-safe.
+class PatchEncoder {
+ public:
+  // The gateway does not know the rest of an updated record. So that none outgrows
+  // kMaxEncodedValueBytes, each column of bytes has an equal share of this in an update.
+  static constexpr size_t kSharedValueBytes = 64 * kKiB;
+
+  // Returns Invalid unless `update_columns` names distinct value columns of `table`, at least one.
+  static Result<PatchEncoder> Create(const TableSchema& table,
+                                     std::span<const std::string> update_columns);
+
+  // An index is that of an element of TableSchema::GetValueIndices.
+  bool IsUpdated(size_t index) const;
+  size_t max_value_bytes() const { return max_value_bytes_; }
+
+  // `values` has all value columns.
+  void AppendPatch(std::span<const ColumnView> values, size_t row, std::string& output);
+
+ private:
+  struct Column {
+    size_t index;
+    uint32_t position;  // As in ValuePatch::Assignment.
+    bool is_added;
+    // For an added column, the bytes of its latest assignment.
+    std::string buffer;
+  };
+
+  std::vector<Column> columns_;
+  size_t max_value_bytes_ = kSharedValueBytes;
+  // As long as the widest updated column.
+  std::string zeros_;
+  ValuePatch patch_;
+};
+
+}  // namespace buftree
