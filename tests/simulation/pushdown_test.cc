@@ -36,8 +36,9 @@ class PushdownTest : public ClusterFixture, public testing::WithParamInterface<H
       batch.push_back(window);
       if (!random.GenerateBool(0.2)) continue;
       insert.key = MakeHotKey(time_ - std::min(time_, random.GenerateBelow(500)));
-      batch.push_back(random.GenerateBool(0.5) ? insert
-                                               : Operation{Operation::Type::kDelete, insert.key});
+      batch.push_back(random.GenerateBool(0.5)
+                          ? insert
+                          : Operation{.type = Operation::Type::kDelete, .key = insert.key});
     }
     return batch;
   }
