@@ -179,6 +179,28 @@ def test_aggregate_may_have_the_name_of_a_later_column(client, table):
     client.drop_snapshot(table, "base")
 
 
+def test_filters_and_aggregates_see_updated_columns(client, table):
+    ids = range(20_000)
+    notes = [f"note {index * index}" for index in ids]
+    records = pa.table({"id": ids, "cents": ids, "label": [0] * len(ids), "note": notes})
+    client.create_table(table, records.schema, ["id"])
+    client.submit(table, records)
+    everything = pa.table({"op": ["range"]})
+    sequences = [client.submit(table, everything).sequence]
+    labelled_ids = ids[::7]
+    labels = {"op": "update", "label": 1}
+    updates = pa.Table.from_pylist([labels | {"id": index} for index in labelled_ids])
+    client.submit(table, updates, update_columns=["label"])
+    sequences.append(client.submit(table, everything).sequence)
+    aggregates = {"row_count": (None, "count"), "total": ("cents", "sum")}
+    results = dict(
+        client.read_results(table, sequences, filters=[("label", "=", 1)], aggregates=aggregates)
+    )
+    assert_rows_equal(results[sequences[0]], [(0, 0, None)])
+    assert_rows_equal(results[sequences[1]], [(0, len(labelled_ids), sum(labelled_ids))])
+    client.confirm_results(sequences)
+
+
 def test_sums_are_exact_and_an_overflow_is_an_error(client, table):
     records = pa.table(
         {
