@@ -396,7 +396,6 @@ TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryCrossDeletedKeys) {
   harness.AwaitResults();
 }
 
-<<<<<<< HEAD
 TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes) {
   constexpr uint64_t kUsedKeyCount = 600;
   const TreeOptions options = MakeOptions(256 * kKiB);
@@ -422,11 +421,7 @@ TEST_P(TreePropertyTest, MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes
   harness.AwaitResults();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest,
-                         testing::Range<uint64_t>(0, kFirstRangeDeletionSeed + 6));
-=======
 INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, kFirstPatchSeed + 6));
->>>>>>> bb87611 (Add update and purge, and bound the memory of range tombstones)
 
 TEST(TreeDeterminismTest, EqualSeedsGiveEqualTraces) {
   const auto compute_trace = [] {

@@ -163,6 +163,7 @@ std::optional<Entry> MergingCursor::ResolveWinner() {
 
   const KeyRange range{key, GetSuccessor(key)};
   std::vector<ExtentList> sources;
+  sources.reserve(cursors_.size());
   for (const RunCursor& cursor : cursors_) sources.push_back(cursor.ListRemainingExtents(range));
   MergingCursor reader(std::move(sources), range, limits_.pass_read_bytes / 16, limits_);
   reader.context_.priority = context_.priority;
