@@ -153,7 +153,7 @@ def test_striped_range_returns_its_space_after_a_crash(private_cluster):
         ]
         client.submit("events", pa.Table.from_pylist(deletions))
     private_cluster.kill_processes([node["pid"] for node in private_cluster.get_processes("node")])
-    private_cluster.restart()
+    private_cluster.start(4)
 
     expected_ids = [*range(9, 100, 10), *range(row_count // 2 + 9, row_count, 10)]
     with buftree.connect(private_cluster.directory) as client:

@@ -213,7 +213,7 @@ def test_update_reaches_records_that_are_being_copied_into_stripes(private_clust
         updates = pa.table({"op": pa.repeat("update", len(ids)), "id": ids, "label": -ids})
         client.submit("events", updates, update_columns=["label"])
     private_cluster.kill_processes([node["pid"] for node in private_cluster.get_processes("node")])
-    private_cluster.restart()
+    private_cluster.start(4)
 
     with buftree.connect(private_cluster.directory) as client:
         records = read_export(client, "events")
