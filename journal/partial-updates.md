@@ -25,3 +25,11 @@ Labelling one record in 100, with the method of [range deletions](range-deletion
 |---|---|---|---|---|
 | 10,000 | 0.030 (0.028 to 0.032) | 0.093 (0.086 to 0.101) | 0.111 (0.109 to 0.112) | 0.022 (0.020 to 0.024) |
 | 5,000,000 | 0.068 (0.051 to 0.074) | 0.161 (0.136 to 0.173) | 0.432 (0.384 to 0.455) | 0.512 (0.506 to 0.563) |
+
+Without patches, the cursor tests one flag and one kind per entry. `pass_benchmark` shows no cost above the noise of a shared machine. These are nanoseconds per version, as
+the best and the worst of six alternating runs. The flood was not run.
+
+| | Flush | Merge | Sweep | Both |
+|---|---|---|---|---|
+| Before | 117 to 172 | 87 to 120 | 92 to 133 | 132 to 197 |
+| After | 115 to 170 | 82 to 113 | 91 to 128 | 134 to 200 |
