@@ -63,9 +63,33 @@ During these three, the virtual machine waited for its host's cores for 8% of it
 **A wrong guess** was that the repair of fragments causes the late acknowledgements of `host_lost`. A further run with its timeline showed that it wrote 27 MB and read 20 MB per node
 within 20 s, while acknowledgements stayed below 0.2 s. They became late 30 s afterwards, behind the one node that was the slowest throughout.
 
+## Slow restarts
+
+With paced commits, pairs of `benchmarks.failures --scale 0.5 --bounds 7` ran at once, on two cores each of a shared machine with a load of 120 to 160. No run had a mismatch.
+In the first `slow_disk` pair, the restarted node took 15.3 s to register with parity and 1.8 s with copies. It had read 27 MB of its log instead of 2 MB.
+Recovery follows the headers of the files that have no index yet, and skips only records above 160 KiB.
+
+| Cause | Change |
+|---|---|
+| The fragments of queries had about 90 KB | Fragments have at least 192 KiB instead of 64 KiB |
+| A gap was measured from the end of the read-ahead. Once small records had raised that to 1 MiB, large ones sustained it | It is measured from the end of the last request. `RecoveryStopsReadingAheadAfterSmallSegments` read 12 MB of 13.6 MB before, and now reads under half |
+
+With both changes, that restart took 5.4 s with parity and 4.3 s with copies. They were not measured apart on a cluster.
+
+| Fault | Both changes | Completed: copies, parity | Longest acknowledgement, s | Longest result delay after it, s (bound 20) |
+|---|---|---|---|---|
+| `slow_disk` | no | 75%, 67% | 14.8, 17.4 | 62, 71 |
+| | yes | 89%, 92% | 0.8, 1.3 | 46, 44 |
+| | yes | 93%, 98% | 0.7, 0.6 | 40, 38 |
+| `rolling_restart` | no | 93%, 84% | 1.0, 1.1 | 40, 40 |
+| | yes | 89%, 86% | 0.9, 1.3 | 43, 43 |
+| `host_lost` | no | 92%, 98% | 3.8, 0.5 | 51, 42 |
+| | yes | 90%, 82% | 2.9, 7.6 | 52, 61 |
+
 ## Why it is off by default
 
-Three of the four faults cost more with parity. Such runs vary by 15 points, so one run each does not prove that, but nothing shows the opposite.
+Parity completed less than copies in 7 of the 11 pairs with a fault. With both changes the differences are within the 15 points by which such runs vary, but those pairs
+are of half the size on a loaded machine, and at the peak rate of copies. It should become the default once the failure run holds at the higher peak of parity.
 
 ## Tests
 
