@@ -56,3 +56,45 @@ they were not measured apart. Neither side hands over or repeats results selecti
 | `hot_key`, 230,000 | 99%, 94% | 88, 108 | 21.1, 5.3 |
 
 Each cell is before, after.
+
+## One hot key
+
+Ranges that begin just below a hot key all become active at its newest version. Those without memory were put back, and further passes read all its versions again.
+
+| Option | Verdict |
+|---|---|
+| End the pass at the hot key | A pass that merges must cover its leaf-parent, and the lookups would be spilled again |
+| A second cursor over the excess ranges | Works only for ranges with one lower key |
+| Compress the excess ranges with the hot key as their lower key, and reopen the queries' cursor there with them | Kept: `QueryCursor`. In `RangesWithoutMemoryReadAHotKeyOnce`, a tree of 3.2 MB is read for 3.4 MB instead of 9.6 MB |
+
+The balancers still work against each other on the hot node: traffic moves take its shards, and the levelling of bytes gives it others.
+A run of 5 bounds had 31 moves of data, with those of the load.
+
+## The scenarios
+
+`python -m benchmarks.failures`, with a bound of 40 s and **one run each, on 4 cores of a machine whose load average was 80 to 140**. Some runs overlapped. The rate is
+28,776 operations/s per node, which is 88% of an assumed peak; this build's own peak was not searched. All runs include the handover and the selective
+repetition of results. The rows of a lost host, a slow disk and the hot key precede the last change to the buckets and to the levelling. No run had a mismatch.
+
+| Scenario | Bounds | Completed | Longest gap in acknowledgements, s | Longest result delay after the acknowledgement, s | Small batches p99, s | Target |
+|---|---|---|---|---|---|---|
+| `rolling_restart` | 10 | 100% | 0.6 | 57 | 3.1 | Met. The restart took 301 s |
+| `host_lost` | 5 | 94% | 0.5 | 63 | 2.0 | Missed after the repair: 49 to 56 s instead of 40 |
+| `slow_disk` | 5 | 87% | 0.4 | 81 | 0.9 | Missed by 1 s, and after the repair: 57 to 65 s |
+| `large_host_lost` | 6 | 55% | 0.9 | 133 | 4.4 | Missed. A quarter of the nodes is lost, and 25% was admitted in the worst bound |
+| `slow_cpu` | 5 | 97% | 0.4 | 45 | 1.4 | None is set |
+| `abandoned_result --nodes 2` | 15 | 100% | 0.6 | 43 | 0.7 | Missed by 3 s; disk use grew from 0.8 to 1.4 GB |
+| `paused_readers --nodes 2` | 15 | 98% | 0.6 | 50 | 0.8 | Missed by 10 s; the same disk use |
+| `overload` | 3 | 118% of the assumed peak | 0.8 | 69 | 3.7 | The rate is met. The delay is missed, also a bound later: 46 s |
+| `hot_key` | 5 | 99% | 0.3 | 52 | 1.1 | Met. 0.5.0 had 96% and 71 s in 3 bounds |
+
+There is no control run without a fault, so the misses by a few seconds may be the machine's. Three runs of each fault beside 0.5.0 were started on an idle machine,
+but were ended by a timeout before they reported.
+
+After a loss, a lower rate shortens the cycle only a little, since a cycle reads mostly leaves and versions that late results retain. So the pacer cannot bring the
+delay back under the bound without giving up much of the rate, and after the loss of a large host it cuts the rate far more than it helps.
+Untried: a floor at the survivors' share of the sustained rate while a repair runs.
+
+## Not built
+
+One ledger of disk space per node. `DiskAdmission`, `RepairPacer` and the cluster's insert limit still account for it separately.
