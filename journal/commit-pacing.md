@@ -85,6 +85,7 @@ repetition of results. The rows of a lost host, a slow disk and the hot key prec
 | `slow_cpu` | 5 | 97% | 0.4 | 45 | 1.4 | None is set |
 | `abandoned_result --nodes 2` | 15 | 100% | 0.6 | 43 | 0.7 | Missed by 3 s; disk use grew from 0.8 to 1.4 GB |
 | `paused_readers --nodes 2` | 15 | 98% | 0.6 | 50 | 0.8 | Missed by 10 s; the same disk use |
+| `abandoned_export --nodes 2` | 10 | 99% | 0.6 | 46 | 0.6 | Missed by 6 s; disk use grew from 0.7 to 1.4 GB |
 | `overload` | 3 | 118% of the assumed peak | 0.8 | 69 | 3.7 | The rate is met. The delay is missed, also a bound later: 46 s |
 | `hot_key` | 5 | 99% | 0.3 | 52 | 1.1 | Met. 0.5.0 had 96% and 71 s in 3 bounds |
 
