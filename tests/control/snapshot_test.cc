@@ -39,7 +39,7 @@ TEST(SnapshotTest, LaterFormatVersionIsRefused) {
 
 TEST(SnapshotTest, RepeatedSubscriptionChangesALoadedStateAsAReplayedOne) {
   ControlState replayed;
-  RegisterGateway(replayed, {});
+  ASSERT_TRUE(RegisterGateway(replayed, {}).ok());
   const uint64_t first_stream_id = uint64_t{1} << kRequestCounterBits;
   wire::BatchRecord& batch = replayed.batches[1];
   batch.set_sequence(1);

@@ -182,7 +182,7 @@ Status ParseLogFile(std::string_view input) {
   ARROW_RETURN_NOT_OK(WriteCompactFile(file_system, name, input));
   ARROW_ASSIGN_OR_RAISE(const auto file, LogFile::Open(file_system, name));
   ReadWindow window(IoPriority::kLog);
-  const std::vector<LogFile::Record> records = file->ScanRecords(window).records;
+  const std::vector<LogFile::Record> records = file->RecoverRecords(window).records;
   for (const LogFile::Record& record : records) {
     ARROW_ASSIGN_OR_RAISE(const Bytes contents, file->ReadRecord(record, window));
     BUFTREE_CHECK(contents->size() == record.size);
