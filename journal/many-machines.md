@@ -37,6 +37,8 @@ was that machine. With 8 cores the load was as slow, and a profile showed the ca
   every node, in every entry. A shortcut for batches without key samples gained nothing in a third load, since these have samples, and was removed.
   Now only the inserts that admission would let pass are compared.
 - **The placement had seen a fifth of the clients.** They start over about 8 s, and the collection ended after 4 s, with 81 batches, 32 of them from the first client.
-  The busiest node applied 2.2 times the mean. In the first load, 226 batches gave 1.2. The collection may now last 10 ms per node.
+  The busiest node applied 2.2 times the mean. In the first load, 226 batches gave 1.2. Letting the collection last 10 ms per node was not enough:
+  in two later loads it ended after 90 batches, at its memory limit, and the busiest node applied 1.5 and 2.4 times the mean at first. It now also waits for one batch per 4 nodes,
+  which no run on many machines has tested.
 
 A wrong step of the harness: `status --wait` on all 253 machines at once made the coordinator send 3 GB of documents, and delayed the clients by up to 25 s.

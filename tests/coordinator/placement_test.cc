@@ -198,6 +198,16 @@ TEST_F(PlacementTest, ThousandNodesArePlacedFromBatchesThatArriveDuringAPlacemen
   EXPECT_LT(imbalance.queried, 1.3);
 }
 
+TEST_F(PlacementTest, DenseSamplesOfAFewClientsDoNotEndTheCollection) {
+  AddNodes(1000, 25);
+  const uint32_t table_id = AddTable();
+  for (int count = 0; count < 90; ++count) {
+    placer_.AddBatch(MakeSampledBatch(table_id, 100'000, 6000), now_);
+  }
+  EXPECT_FALSE(ApplyNextEntry(std::chrono::milliseconds(100)));
+  EXPECT_TRUE(ApplyNextEntry(std::chrono::seconds(1)));
+}
+
 TEST_F(PlacementTest, TableOfSmallBatchesIsLevelForALaterFlood) {
   AddNodes(64);
   const uint32_t table_id = AddTable();

@@ -29,6 +29,9 @@ constexpr uint64_t kMinPlacedBytesDivisor = 8;
 // A node's share is off by about one over the square root of its samples. A placement that delays
 // commits waits for this many, while further batches keep arriving.
 constexpr size_t kTargetSamplesPerNode = 384;
+// It also waits for one batch per this many nodes, since no number of samples of a few clients
+// shows the keys of the others.
+constexpr size_t kNodesPerBatch = 4;
 constexpr Duration kBatchTimeoutPerNode = std::chrono::milliseconds(1);
 // The clients of a large cluster start over a longer time, and each may have large keys of its own.
 constexpr Duration kMinCollectionTimeout = std::chrono::seconds(4);
@@ -109,8 +112,10 @@ void TablePlacer::AddTableShare(const wire::Propose& request, uint32_t table_id,
   }
   if (collections_.contains(table_id) || NeedsFinalPlacement(table) ||
       (outgrows_table && table.byte_count >= GetMinPlacedBytes())) {
-    collections_.try_emplace(table_id, Collection{.start_time = now})
-        .first->second.last_batch_time = now;
+    Collection& collection =
+        collections_.try_emplace(table_id, Collection{.start_time = now}).first->second;
+    collection.last_batch_time = now;
+    ++collection.batch_count;
     std::erase_if(placements_, [table_id](const Placement& placement) {
       return placement.table_id == table_id;
     });
@@ -151,8 +156,10 @@ void TablePlacer::FinishDueCollections(Time now) {
   for (auto next = collections_.begin(); next != collections_.end();) {
     const auto& [table_id, collection] = *next++;
     const SampleSet& samples = tables_.at(table_id).samples;
-    if (samples.CountEffectiveSamples() >= static_cast<double>(target_count) ||
-        samples.has_reached_memory_limit ||
+    const bool has_enough_samples =
+        samples.CountEffectiveSamples() >= static_cast<double>(target_count) ||
+        samples.has_reached_memory_limit;
+    if ((has_enough_samples && collection.batch_count >= node_count / kNodesPerBatch) ||
         now - collection.last_batch_time >= kBatchTimeoutPerNode * node_count ||
         now - collection.start_time >= timeout) {
       FinishCollection(table_id, now);

@@ -77,6 +77,7 @@ class TablePlacer {
   struct Collection {
     Time start_time{};
     Time last_batch_time{};
+    size_t batch_count = 0;
   };
 
   struct Placement {
