@@ -17,6 +17,13 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Stalls: paused processes and slow disks](stalls.md)
 - [Transport: small frames beside bulk data](transport.md)
 - [Results that wait only for what they need](urgent-results.md)
+- [Pacing commits, and dividing queries](commit-pacing.md)
+- [Result delivery](result-delivery.md)
+- [Building the segments of one upload in parallel](parallel-segments.md)
+- [An index at the end of each full log file](log-index.md)
+- [The log with parity](log-parity.md)
+- [Filters, aggregates and descending ranges](pushdown.md)
+- [Atomic batches, added columns and named snapshots](table-changes.md)
 
 ## The control log
 
@@ -38,6 +45,9 @@ One file per design decision, with its options, measurements and failures. Each 
 - [A cost model in the simulator](scale-model.md)
 - [From 8 to 1,000 nodes](scale.md)
 - [Spreading a burst from its first round](spreading-bursts.md)
+- [Striping a severe hot range once and early](early-striping.md)
+- [Export endpoints by bytes](export-endpoints.md)
+- [The flood on many machines](many-machines.md)
 
 ## The tree and its storage
 
@@ -53,6 +63,10 @@ One file per design decision, with its options, measurements and failures. Each 
 - [One scheduler for merges, the sweep and the update rate](tree-scheduler.md)
 - [The local buffer tree](tree.md)
 - [One rule for the visibility of versions](version-resolver.md)
+- [Pinned stamps and frozen snapshots](frozen-snapshots.md)
+- [Sparse passes](sparse-passes.md)
+- [Range deletions](range-deletions.md)
+- [One tree per range, on extents with parity](one-tree.md)
 
 ## Faults and repair
 
@@ -103,17 +117,10 @@ One file per design decision, with its options, measurements and failures. Each 
 - [One node with many cores](node-scaling.md)
 - [The RocksDB baseline](rocksdb-baseline.md)
 - [Why real clusters stayed below the model](standard-runs.md)
+- [CPU time: the event loop, the codec and the merge loops](cpu-codec.md)
 
 ## Tests and tools
 
 - [A dependable CI run](ci.md)
 - [Runs of the history checker](history-checker-runs.md)
 - [What the code assumes of its libraries](library-audit.md)
-
-## Other subjects
-
-- [Striping a severe hot range once and early](early-striping.md)
-- [Pinned stamps and frozen snapshots](frozen-snapshots.md)
-- [Building the segments of one upload in parallel](parallel-segments.md)
-- [Sparse passes](sparse-passes.md)
-- [Changes that are not yet applied](patches/README.md)

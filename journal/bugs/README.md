@@ -87,6 +87,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [`export --overwrite` gave up the last backup of an unreachable table](overwrite-of-unreachable-table.md)
 - [Exports in partition directories were read without their manifests](partitioned-restore.md)
 - [A restore into a table with another key merged records](restore-merges-keys.md)
+- [A chain of exports with a partial one restored deleted records](partial-export-in-a-chain.md)
 
 ## Input files and values
 
@@ -214,6 +215,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A killed `submit` left files among its results](temporary-result-files.md)
 - [An urgent batch escaped the limits of its stream](urgent-stream-limits.md)
 - [Idle streams of a wide table exceeded a gateway's memory](wide-table-streams.md)
+- [Range tombstones: bugs found before their release](range-tombstones.md)
 
 ## Salvage
 
