@@ -66,6 +66,8 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Pinned stamps and frozen snapshots](frozen-snapshots.md)
 - [Sparse passes](sparse-passes.md)
 - [Range deletions](range-deletions.md)
+- [Updates of some columns](partial-updates.md)
+- [Purge](purge.md)
 - [One tree per range, on extents with parity](one-tree.md)
 
 ## Faults and repair
