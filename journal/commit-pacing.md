@@ -40,6 +40,30 @@ The exponents matter little. The overload is admitted whole for 75 s, with the w
 waits for its merge. No rule on the sweep's cycle sees that coming. The token bucket adds to that: a limit 15% below the offer takes 30 s to empty it. Steeper rules were not kept, because they also cut the rate after a lost host,
 where late queries are no sign of too many updates.
 
+## Deferred merges
+
+After unrelated changes, `OverloadLowersOnlyTheAdmittedRate` had a delay of 67.6 s. A trace of the scheduler showed the cause. A sweep that is behind
+defers merges, so its measured cycle stays short: on seed 5 it fell from 37 to 29 s, and the limit rose to a third above the admitted rate, while the merge debt grew
+from 0.5 to 0.99. The next cycle ran those merges and took 60 s. The debt's own limit begins only at 1.
+
+The command is the same, in virtual time. Each cell has the mean and the maximum of the result delay p99 in seconds, or the mean of the thousands of operations/s completed, over seeds 1 to 6.
+
+| Change, each by itself | Delay | Completed |
+|---|---|---|
+| None | 62, 67 | 168 |
+| A quarter of the token bucket | 60, 64 | 170 |
+| The running pass counts in the queries' delay | 61, 67 | 168 |
+| Queries count as late from 87% of the deadline | 56, 63 | 165 |
+| The load times 1.15 | 56, 62 | 165 |
+| The load times the 0.4th power of the rate over the sustained rate | 54, 59 | 164 |
+| The load is at least 1.6 times the debt | 54, 62 | 168 |
+| The debt above 0.5 adds to the load | 54, 58 | 172 |
+| **1.5 times that adds to the load** | 52, 56 | 170 |
+
+On seeds 7 to 10, the kept rule has 59, 51, 57 and 56 s instead of 59, 62, 56 and 65 s. So the target of one bound, 50 s, is still missed on most seeds.
+Constant rates of 170,000 and 180,000 operations/s have the same rates and delays as before on seeds 1 to 3, since the sustained rate is a floor and ignores the debt.
+Neither version holds 190,000, of which the new one admits up to 3% less. The rule was not measured on real processes, or after a lost host.
+
 ## First comparison on real processes
 
 `python -m benchmarks.failures`, 6 bounds, one run each. Fourteen runs shared 32 cores, **which was too many**: the load average was 270 at one sample, so the figures

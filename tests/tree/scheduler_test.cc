@@ -159,6 +159,20 @@ TEST(SchedulerTest, LateQueriesLowerTheLimitBeforeACycleIsLate) {
   EXPECT_NEAR(PlanJobs(state).sweep_limit, 128e3, 1);
 }
 
+TEST(SchedulerTest, MergeDebtLowersTheLimitBeforeACycleIsLate) {
+  TreeState state = MakeState();
+  SetCycle(state, 95);
+  state.nodes[0].fullness = 0.75;
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 200e3, 1);
+  // A debt of 0.7 raises the load from 1 to 1.3.
+  state.nodes[0].fullness = 1.05;
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 200e3 / (1.3 * 1.3), 1);
+  state.sustained_update_rate = 180e3;
+  EXPECT_EQ(PlanJobs(state).sweep_limit, 180e3);
+  SetCycle(state, 50);
+  EXPECT_EQ(PlanJobs(state).sweep_limit, kUnlimitedRate);
+}
+
 TEST(SchedulerTest, KeysThatAreNoLongerQueriedDoNotLimitUpdates) {
   TreeState state = MakeState();
   SetCycle(state, 95);

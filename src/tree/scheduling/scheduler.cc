@@ -60,6 +60,10 @@ constexpr double kMaxCycleFraction = 0.95;
 // The limit falls by this many percent for each percent by which the cycle exceeds that. It rises
 // only in proportion, because the cost of more updates shows a cycle later.
 constexpr double kLateLimitExponent = 2;
+// A cycle that defers merges is shorter than the next one, which has to run them. So the debt above
+// the first value adds to the cycle's load, times the second; see journal/commit-pacing.md.
+constexpr double kMinDeferredDebt = 0.5;
+constexpr double kCycleLoadPerDebt = 1.5;
 // Below this fraction of the deadline, updates are not limited.
 constexpr double kUnlimitedCycleFraction = 0.6;
 // Even if no limit on updates can meet the deadline, a cycle admits this many per record.
@@ -201,11 +205,12 @@ Seconds PredictCycle(const TreeState& state) {
   return cycle + (sweep.dense_duration * ((next_bytes / sweep.dense_bytes) - 1));
 }
 
-// Corrects the rate of the latest cycle by the margin that the next one leaves. Waiting queries
-// that will be late show an overload before a whole cycle does.
-double ComputeSweepLimit(const TreeState& state, double cycle_load, Seconds result_delay) {
+// Corrects the rate of the latest cycle by the margin that the next one leaves. The merge debt,
+// and waiting queries that will be late, show an overload before a whole cycle does.
+double ComputeSweepLimit(const TreeState& state, double cycle_load, double merge_debt,
+                         Seconds result_delay) {
   if (cycle_load < kUnlimitedCycleFraction / kMaxCycleFraction) return kUnlimitedRate;
-  double load = cycle_load;
+  double load = cycle_load + (kCycleLoadPerDebt * std::max(merge_debt - kMinDeferredDebt, 0.0));
   if (result_delay > state.result_deadline) {
     load = std::max(load, result_delay / state.result_deadline);
   }
@@ -267,7 +272,8 @@ Schedule PlanJobs(const TreeState& state) {
                     .is_sweep_late = pace.result_delay > state.result_deadline};
   schedule.merge_limit = ComputeMergeLimit(state, schedule.merge_debt);
   schedule.cycle_load = PredictCycle(state) / state.result_deadline / kMaxCycleFraction;
-  schedule.sweep_limit = ComputeSweepLimit(state, schedule.cycle_load, pace.result_delay);
+  schedule.sweep_limit =
+      ComputeSweepLimit(state, schedule.cycle_load, schedule.merge_debt, pace.result_delay);
   if (state.merge_pass_count < GetMaxMergePassCount(state, schedule.merge_debt) &&
       !MustLeavePassToReads(state, pace)) {
     schedule.merges = ListMerges(state, schedule.merge_debt >= 1);
