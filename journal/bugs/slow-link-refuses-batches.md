@@ -9,5 +9,7 @@
 - **Fix.** A call's timeouts restart while its peer is receiving a large frame, or answers earlier ones. Every 10 s a slow write asks up to three other gateways
   whether their writes are slow too. If one says no, the batch is refused as before, and the client moves on. Otherwise the write continues. So the last gateway
   that a client tries waits, and the protocol is unchanged.
+- **A gap in that fix.** A client's concurrent uploads share one rotation, so a refused batch could return to the slow gateway, and then count as refused by two.
+  The test failed once in that way, by reading. The refusal now has the reason of a gateway that is cut off, which clients avoid for a while.
 - **Limit.** With more than four gateways, all slow and some idle, a batch can still be refused until each has been tried once.
 - **Tests.** `tests/cluster/test_slow_network.py`, with all links slow and with those of one gateway.

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "base/error_reason.h"
 #include "client/gateway_pool.h"
 #include "cluster/cluster_health.h"
 #include "console/command.h"
@@ -47,7 +48,13 @@ Result<json> HandOverQueries(const Client& client, const RestartStep& step,
     }
     if (obstacle.empty() || Clock::now() >= deadline) return std::string();
     // Each call renews the handover, which therefore expires if this command is interrupted.
-    ARROW_RETURN_NOT_OK(client.gateways().CallAction("hand_over_queries", {{"nodes", nodes}}));
+    const auto reply = client.gateways().CallAction("hand_over_queries", {{"nodes", nodes}});
+    if (GetReason(reply.status()) == ErrorReason::kReadOnlyToken) {
+      std::cerr << "warning: a read-only token cannot hand over the queries of " << step.name
+                << ", so they will be computed again\n";
+      return std::string();
+    }
+    ARROW_RETURN_NOT_OK(reply);
     return obstacle;
   };
   return WaitForStatus(client, label, find_obstacle, options.handover_timeout + options.timeout);

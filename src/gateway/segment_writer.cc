@@ -189,8 +189,11 @@ Task<Result<SegmentWriter::Holders>> SegmentWriter::WriteCopies(wire::StoreSegme
       if (!IsWaitingForSlowNode(*write)) break;
       is_slow = true;
       if (!co_await slow_write_policy_.ShouldContinueWrite(byte_count)) {
-        last_error = Status::IOError("this gateway's writes are slower than another one's");
-        break;
+        // The reason keeps the client's other uploads, and this one's retries, off this gateway.
+        co_return AttachReason(
+            ErrorReason::kGatewayCutOff,
+            MakeRefusal("cannot save the batch on ", copy_count,
+                        " hosts: this gateway's writes are slower than another one's"));
       }
       start_time = runtime.GetTime();
     }
