@@ -42,3 +42,25 @@ was that machine. With 8 cores the load was as slow, and a profile showed the ca
   which no run on many machines has tested.
 
 A wrong step of the harness: `status --wait` on all 253 machines at once made the coordinator send 3 GB of documents, and delayed the clients by up to 25 s.
+
+## 1,000 nodes: three failed floods
+
+Coordinators had 8 cores. Rates are acknowledged operations per node and second, over intervals of 15 s. The runs were stopped, so none has a report, a checked burst or an export.
+
+| Build | Load | Offered | Flood | Coordinator, cores | Lagging nodes |
+|---|---|---|---|---|---|
+| With commit pacing, before the change to the disk check | 12,000 to 19,000 | 24,000 | 14,000, then 0 within a minute | 1.1, mostly `CheckShares` | Two machines and their groups |
+| After it | 12,000 to 19,000 | 20,000 | 3,000 to 9,000 | 0.7 in the load, 1.0 in the flood | The same. One lost 40% of its CPU time, and its nodes were declared down 9 times |
+| The same, with that machine replaced | 6,000 to 22,000 | 12,000 | 12,000 for 20 s, then 0 to 13,000 | 0.6 to 0.85 | Another machine, which lost 47%, and its group |
+
+- The imbalance is gone. Applied bytes fell from 1.6 to 2.4 times the mean to 1.2 within the load, and stored bytes ended at 1.05.
+- The disk check left the profile, but the load was no faster, so the coordinator was not its only limit.
+- Rounds closed 0.3 times per second. Typically 950 nodes had applied every open round, and the 10 to 30 others were in the group of a starved machine. A relay is
+  replaced when it is silent or stalled, never because it is slow. Draining the two machines did not help: another group lagged next.
+- Nodes of those groups had 1,500 connections instead of 400, and the tunnels of the starved machines had dropped 50,000 and 100,000 packets.
+- Late queries stop the sweep's pauses, so every disk read at its cap, and holders read segments back from their logs.
+- About a quarter of the machines lost over 20% of their time when sampled. A build before 0.3.0 held 12,000 on another day's machines, so **a regression is not excluded**;
+  commit pacing also shrank the backlog's limit from 16 GiB to about 3.
+
+Not tried: giving a slow node no relay work and no segments, closing rounds across groups' replicas, and the two builds on the same machines.
+A slow relay can be reproduced with `simulate_scale --speed-spread`, or with a CPU quota on one host's processes.

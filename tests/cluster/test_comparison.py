@@ -164,6 +164,6 @@ def test_scaling_page_shows_the_stored_reports(tmp_path):
     reports = (REPOSITORY / "benchmarks" / "scaling_results").glob("*.json")
     process = run_script("scaling", *reports, "--page", page)
     assert process.returncode == 0, process.stderr
-    assert process.stdout.startswith("| Nodes | 16 | 64 |")
+    assert process.stdout.startswith("| Nodes | 16 | 256 |")
     assert process.stdout in (REPOSITORY / "docs" / "performance.md").read_text()
     assert "Connections per node" in page.with_suffix(".svg").read_text()
