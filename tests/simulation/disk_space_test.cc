@@ -15,13 +15,15 @@ using std::chrono::seconds;
 
 class DiskSpaceTest : public ClusterFixture {
  protected:
-  void StartOnSmallDisks(uint32_t node_count, uint64_t capacity_bytes) {
+  void StartOnSmallDisks(uint32_t node_count, uint64_t capacity_bytes,
+                         HotRangePolicy policy = HotRangePolicy::kMixed) {
     capacity_bytes_ = capacity_bytes;
     ClusterShape shape = MakeShape();
     shape.node_count = node_count;
     shape.host_count = 2;
     shape.node_memory_bytes = 4 * kMiB;
     shape.coordinator.history_retention = CoordinatorOptions().history_retention;
+    shape.coordinator.hot_range_policy = policy;
     StartCluster(shape);
     for (uint32_t id = 0; id < node_count; ++id) GetNode(id).disk.SetCapacity(capacity_bytes_);
   }
@@ -227,9 +229,24 @@ TEST_F(FullDiskTest, DropFreesTheLogOfItsTable) {
 
 INSTANTIATE_TEST_SUITE_P(Backlogs, FullDiskTest, testing::Bool());
 
-// With two hosts nothing is striped, so keys after all others go to the nodes of the last shard.
-TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {
+// With two hosts nothing is striped, but the attempts of a refused batch make its range hot.
+TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsSavedOnlyAfterAScattering) {
   StartOnSmallDisks(12, 24 * kMiB);
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
+  RunFor(seconds(20));
+  const Batch batch = MakeLargeInserts(10'000, 18'000);
+  const size_t shard_count = GetStatus()["shard_count"];
+  ASSERT_FALSE(Submit(batch));
+  for (int try_count = 0; !Submit(batch); ++try_count, RunFor(seconds(10))) {
+    ASSERT_LT(try_count, 10);
+  }
+  EXPECT_GT(GetStatus()["shard_count"], shard_count);
+  ExpectService();
+}
+
+// Nothing is spread, so keys after all others go to the nodes of the last shard.
+TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {
+  StartOnSmallDisks(12, 24 * kMiB, HotRangePolicy::kNone);
   ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
   RunFor(seconds(20));
   const Batch batch = MakeLargeInserts(10'000, 18'000);
