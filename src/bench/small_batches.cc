@@ -62,7 +62,8 @@ class SmallBatchRunner {
     const double start_time = GetTime();
     for (uint64_t number = 0;; ++number) {
       const double time = start_time + (static_cast<double>(number) * kIntervalSeconds);
-      if (time >= window.end || !SleepUntil(time, stop_token)) break;
+      // The preparation may outlast a short window, which still gets one batch.
+      if (number > 0 && (time >= window.end || !SleepUntil(time, stop_token))) break;
       SmallBatch batch = PlanBatch(number, time);
       std::vector<Key> keys;
       keys.reserve(kLookupCount);

@@ -239,9 +239,11 @@ TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsSavedOnlyAfterAScattering) {
   ASSERT_FALSE(Submit(batch));
   for (int try_count = 0; !Submit(batch); ++try_count, RunFor(seconds(10))) {
     ASSERT_LT(try_count, 10);
+    ASSERT_GT(GetMinAvailableBytes(), 0);
   }
   EXPECT_GT(GetStatus()["shard_count"], shard_count);
   ExpectService();
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
 }
 
 // Nothing is spread, so keys after all others go to the nodes of the last shard.
