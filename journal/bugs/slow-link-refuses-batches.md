@@ -13,3 +13,5 @@
   The test failed once in that way, by reading. The refusal now has the reason of a gateway that is cut off, which clients avoid for a while.
 - **Limit.** With more than four gateways, all slow and some idle, a batch can still be refused until each has been tried once.
 - **Tests.** `tests/cluster/test_slow_network.py`, with all links slow and with those of one gateway.
+- **Not explained.** `test_batch_is_saved_over_slow_links` failed once at a load average of 450, with "too few hosts have a node that is up". A stall of the test's proxy beyond
+  a call's timeout would give that. Four runs at a load of 50 passed.
