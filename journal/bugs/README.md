@@ -5,6 +5,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Coordinators and etcd
 
+- [A term stays unfenced after random faults](unfenced-term-in-random-faults.md)
 - [A control backup that had been unreadable outranked a later one](backup-generation-restart.md)
 - [A recursive chown or chmod made the coordinators' directories count as copies](chown-counts-as-copy.md)
 - [A coordinator took any directory as its own](coordinator-directory-identity.md)

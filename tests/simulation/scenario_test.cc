@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -29,6 +30,17 @@ TEST_P(ScenarioTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, kSeedCount));
 // Damage blocks resumed queries, which have rows beyond it. See journal/isolation.md.
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568));
+
+// Known issue; see journal/bugs/unfenced-term-in-random-faults.md. Like most seeds, it runs without
+// sanitizers only.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST(UnfencedTermTest, ServiceResumesWithoutTheOperator) {
+  spdlog::set_level(spdlog::level::critical);
+  const ScenarioReport report = RunScenario(7996);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report.violations, testing::IsEmpty()),
+                          "the clients did not finish");
+}
+#endif
 
 class DrainScenarioTest : public ScenarioTest {};
 
