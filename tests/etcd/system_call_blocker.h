@@ -14,7 +14,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <latch>
 #include <thread>
 
 #include "base/check.h"
@@ -27,14 +26,15 @@ namespace buftree {
 class SystemCallBlocker {
  public:
   SystemCallBlocker(uint32_t system_call, const std::function<void()>& start_children) {
-    std::latch filter_installed(1);
+    // ThreadSanitizer has missed the synchronization of a std::latch here.
+    std::atomic<bool> is_filter_installed = false;
     // Only the descendants of this thread inherit its filter.
     const std::jthread parent([&] {
       listener_ = InstallFilter(system_call);
-      filter_installed.count_down();
+      is_filter_installed = true;
       start_children();
     });
-    filter_installed.wait();
+    while (!is_filter_installed) std::this_thread::yield();
     thread_ = std::jthread(std::bind_front(&SystemCallBlocker::ResumeCalls, this));
   }
 
