@@ -13,5 +13,6 @@
   The test failed once in that way, by reading. The refusal now has the reason of a gateway that is cut off, which clients avoid for a while.
 - **Limit.** With more than four gateways, all slow and some idle, a batch can still be refused until each has been tried once.
 - **Tests.** `tests/cluster/test_slow_network.py`, with all links slow and with those of one gateway.
-- **Not explained.** `test_batch_is_saved_over_slow_links` failed once at a load average of 450, with "too few hosts have a node that is up". A stall of the test's proxy beyond
-  a call's timeout would give that. Four runs at a load of 50 passed.
+- **A second gap.** `test_batch_is_saved_over_slow_links` failed twice on a busy machine. By reading, a copy that had failed earlier, as during the start, marked its node until
+  the next success. A slow write to that node was then refused after 10 s, without marking its gateway as slow, so the other gateway refused too. A node that is receiving
+  the write's own copy now counts as slow. The failure was not reproduced, so this cause is unconfirmed.

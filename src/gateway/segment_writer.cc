@@ -229,7 +229,9 @@ bool SegmentWriter::IsWaitingForSlowNode(const Write& write) const {
       GetSyncedHolders(write) | std::views::transform(&wire::StoreSegment::Response::node));
   return std::ranges::any_of(loads_, [&](const auto& entry) {
     const auto& [node, load] = entry;
-    return load.pending_bytes > 0 && !load.has_last_copy_failed &&
+    // An earlier write's failure says nothing about a node that is receiving this one.
+    const bool has_own_copy = std::ranges::contains(write.copies, node, &Copy::node);
+    return load.pending_bytes > 0 && (has_own_copy || !load.has_last_copy_failed) &&
            !write.failed_nodes.contains(node) && link_.state().IsActiveAndNotDown(node) &&
            !link_.state().SharesHost(node, holders);
   });
