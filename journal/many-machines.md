@@ -64,3 +64,11 @@ Coordinators had 8 cores. Rates are acknowledged operations per node and second,
 
 Not tried: giving a slow node no relay work and no segments, closing rounds across groups' replicas, and the two builds on the same machines.
 A slow relay can be reproduced with `simulate_scale --speed-spread`, or with a CPU quota on one host's processes.
+
+## The final run
+
+Questions that one machine cannot answer:
+
+1. Which rate do 16 nodes hold with 8M records per node and a bound of 200 s? That is the reference.
+2. Which rate do 1,000 nodes hold at that size, on machines that lose CPU time to other tenants, and what limits it?
+3. Does that cluster pass through a hot range, pauses, a burst of 50 million, a lost host and an export, with every row right?
