@@ -43,5 +43,12 @@ Reads are the limit, at 91% of the bandwidth cap. Writes use 46% of theirs.
 At `f0fa126`, 8 nodes on 8 machines with 8 cores took 100,000 operations/s per node for 200 s of warm-up
 and 480 s of measurement. The 47 progress lines of the first of 8 client processes showed at most 0.25 s
 to acknowledge, at most 180 s for results, and no mismatch. The machines were released before the
-processes had exchanged their observations, so there is no p99, trend or total, and the manual keeps the
-earlier run. At `47b2d0d`, the same rate overloaded 8 machines with 2 cores.
+processes had exchanged their observations, so there is no p99, trend or total, and the
+earlier run stands. At `47b2d0d`, the same rate overloaded 8 machines with 2 cores.
+
+## The caps, seen from outside
+
+buftree's own caps and counters hold when the kernel only counts. With two nodes of version 0.1.0 on
+`hdd` and both directions saturated, the highest 10-second rate was 0.4% above the cap. The byte
+counters were within 0.3% of the kernel's, and read requests within 4%. The kernel counted 1.8 times
+as many write requests, at most 94 per second, because it splits large ones and counts syncs.

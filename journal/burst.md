@@ -1,6 +1,6 @@
 # A burst of 50 million inserts
 
-Current figures and commands are in [the docs](../docs/internals/stalls-and-bursts.md). Each run was made once.
+[The manual](../docs/internals/stalls-and-bursts.md) has the commands. Each run was made once.
 
 ## The defences off
 
@@ -84,3 +84,30 @@ One client process generates and sends those rows, so more gateways help only to
 | Building one upload's segments on several cores | Only the gateway changes, and it gains nothing on two busy cores |
 
 None was built.
+
+## Three bursts before 0.2.0
+
+One run each, on a busy machine with 32 cores.
+
+```sh
+buftree cluster start --dir DIR --nodes 8 --disk-bandwidth 64MiB --disk-iops 4000
+scripts/cap-cluster-memory DIR 256 buftree bench flood --cluster DIR --profile ssd \
+    --records-per-node 2000000 --rate 200000 --warmup-seconds 10 --seconds 30 --burst range --json
+```
+
+| | `empty`: a new table | `range`: one merchant | `spread`: all keys |
+|---|---|---|---|
+| Other clients' acknowledgement p99; target 2 s | 1.43 s | 0.68 s | 0.54 s |
+| Their result delay p99 | 127 s | 132 s | 83 s |
+| Highest peak of a cgroup; no OOM kill | 188 MiB | 197 MiB | 194 MiB |
+| Inserts acknowledged, and queried | 82 s, 212 s | 70 s, 205 s | 42 s, 130 s |
+| Fullest node over the mean | 1.04 | 1.10 | 1.07 |
+| Deletes acknowledged, and queried | 33 s, 92 s | 16 s, 78 s | 33 s, 96 s |
+| Trees before, with the burst, and after, GB | 2.0, 8.7, 2.7 | 1.9, 8.3, 2.7 | 2.0, 7.9, 2.7 |
+
+An earlier run of `empty`, at a load average above 200, missed the target with 2.03 s.
+
+The trees end above their first size, which is that of a fresh load, because the flood has filled
+their buffers. With the trees' backpressure removed, the `range` burst had both replicas of the range
+killed at 256 MiB within 20 s of its commit. Without the raised backlog limit, the
+other clients' acknowledgement p99 in `spread` was 75 s.

@@ -1,6 +1,6 @@
 # Disk I/O: the scheduler and the segment log
 
-The current figures and their commands are in docs/internals/log.md. All runs shared a 32-core virtual machine
+All runs shared a 32-core virtual machine
 with compiler jobs, so only the capped figures are stable.
 
 ## Problem
@@ -67,3 +67,22 @@ Without a cap, 3 MiB segments reached 360 to 990 MiB/s. A bare loop of direct wr
 reached 1,870 to 2,300 MiB/s, at a different time and load. The log hashes, copies and writes one
 request at a time on one thread; overlapping those steps is untried. It does not matter at either
 profile's cap.
+
+## Appends before 0.1.0
+
+These figures are of a build shortly before `1f8dc4d`, which precedes 0.1.0. They are ranges of three runs on a shared 32-core AMD EPYC virtual machine with ext4, at a load average of 6
+to 33. `hdd` is 32 MiB/s and 200 IOPS; `ssd` is 64 MiB/s and 4,000 IOPS. A merge is a thread that
+writes 1 MiB at a time.
+
+`build/release/log_benchmark [DIRECTORY]`
+
+| Cap | Segment | Clients | Merges | Segments/s | p50, ms | Disk MiB/s | Disk IOPS |
+|---|---|---|---|---|---|---|---|
+| `hdd` | 100 B | 1 | 0 | 200 | 5.0 | 0.8 | 200 |
+| `hdd` | 100 B | 1,000 | 0 | 115,000–135,000 | 7.4–8.9 | 16–19 | 115–135 |
+| `hdd` | 3 MiB | 4 | 0 | 10.6 | 376 | 32.0 | 43 |
+| `hdd` | 100 B | 1 | 8 | 169–170 | 4.1–5.0 | 30.5–31.9 | 200 |
+| `hdd` | 3 MiB | 1 | 8 | 8.5 | 124–125 | 32.0 | 41 |
+| `ssd` | 3 MiB | 4 | 0 | 21.4 | 188 | 64.0–64.1 | 85 |
+| none | 100 B | 1 | 0 | 270–2,750 | 0.3–4.0 | 1–11 | 270–2,750 |
+| none | 3 MiB | 4 | 0 | 120–330 | 11–32 | 360–990 | 480–1,320 |

@@ -61,7 +61,7 @@ some disks without a scan. The table has shares of the bandwidth, on 8 nodes of 
 The third was chosen, with 32 threads by default. Balancing the counts was a wrong guess: every move
 discards a read-ahead, so that 11% more bytes were read, and a disk with one scan is as busy as one with
 five. More threads alone do as well as routing, but a cluster of 64 nodes would need 256. The nodes count
-the scans, because a gateway sees only its own. The figures for 4 nodes in the manual are from the second
+the scans, because a gateway sees only its own. The figures for 4 nodes below are from the second
 policy; the first gave 83 to 88% there.
 
 ## Striped intervals
@@ -73,6 +73,45 @@ tests this. Its gain in time was not measured.
 
 ## Beside the flood
 
-The figures are in [the manual](../docs/export.md#speed). The disks read at 84 to 97% of their cap in
+The figures are [below](#rates-at-a89de9c). The disks read at 84 to 97% of their cap in
 these runs, against 66 to 69% without exports. A scan drops to
 background priority only once the sweep is late. Dropping it earlier was not tried.
+
+## Rates at `a89de9c`
+
+```sh
+buftree cluster start --dir /tmp/cluster --nodes 4 --disk-bandwidth 32MiB --disk-iops 200 --result-deadline 36s
+flood="buftree bench flood --cluster /tmp/cluster --table flood --result-delay-bound 45s --warmup-seconds 30"
+$flood --records-per-node 5000000 --rate 440000 --seconds 120 --json
+python -m benchmarks.export_rate flood --cluster /tmp/cluster --bandwidth-mib 32   # once the disks are idle
+python -m benchmarks.export_rate flood --cluster /tmp/cluster --seconds 125        # beside a flood
+```
+
+The clusters have two copies and nodes of 256 MiB. They ran on one machine with 32 AMD EPYC cores and a
+load average of 100 to 150, at commit `a89de9c` and its drafts, which precede 0.2.0. The tables are small, so the start and
+the last syncs take several percent of an export.
+
+**Alone.** The share is one copy of the table, divided by the command's time and all disks' bandwidth.
+The target of 90% was missed by a few points.
+
+| Nodes, cap, one copy | `--threads` | Seconds | Share |
+|---|---|---|---|
+| 4, 32 MiB/s, 1,079 MiB | 16 | 9.3 to 9.8 | 86 to 91% |
+| 8, 6 MiB/s, 642 MiB | 32 | 15.0 to 16.0 | 84 to 89% |
+| 8, 6 MiB/s, 642 MiB | 16 | 15.2 to 16.3 | 82 to 88% |
+
+**Beside the flood**, on the 4 nodes, with one export after another. Each row is one run of 120 s at a
+fixed rate, with every result checked. The bounds are 1 s and 45 s. No run, with or without exports, was
+long enough for the buffers to level off.
+
+| Offered ops/s | Exports | Achieved | Acknowledgement p99 | Result delay p99 | The exports' share |
+|---|---|---|---|---|---|
+| 440,000 | none | 440,000 | 0.8 s | 37 s | |
+| 500,000 | none | 499,000 | 1.1 s | 40 s | |
+| 252,000 | 16 threads | 252,000 | 0.6 s | 41 s | 31 to 58% |
+| 310,000 | 16 threads | 207,000 | 4.2 s | 80 s | 23 to 31% |
+| 310,000 | 32 threads | 310,000 | 2.6 s | 51 s | 22 to 32% |
+| 350,000 | 32 threads | 348,000 | 2.1 s | 46 s | 28 to 50% |
+
+The target is that the flood keeps 70%. It kept 57% within its bounds. At 70% and above it missed them,
+on a machine whose load also delays acknowledgements, so the target is not shown to be met.

@@ -83,4 +83,25 @@ a guess.
 Two methods failed. The rate search gave 456,000 and 718,000 for the same workload, since result delay
 answers a change of rate a minute late. Offering far too much stopped working once late results
 throttled updates: 1.3M offered completed only 0.87M without a hot range, and 0.61 to 1.0M with one,
-whatever the policy. [The manual](../docs/internals/hot-ranges.md#results) uses a fixed rate.
+whatever the policy. [The runs below](#a-fixed-rate-on-8-nodes) use a fixed rate.
+
+## A fixed rate on 8 nodes
+
+Eight nodes shared one virtual machine with 8 cores, with a build shortly before `ebb091d`, which precedes 0.2.0. Without a hot range they
+sustained 1,000,000 operations/s, so the target is the 900,000 offered here. Each ran once.
+
+```sh
+buftree bench flood --records-per-node 8000000 --result-delay-bound 80s --warmup-seconds 80 \
+    --seconds 240 --drain-seconds 30 --rate 900000 --hot append
+```
+
+| `--hot` | Acknowledged per second | Acknowledgement p99 | Result delay p99 (bound 80 s) |
+|---|---|---|---|
+| `append`, with `--hot-range-policy=none` | 504,000 | | |
+| `append` | 900,000 | 0.41 s | 78 s |
+| `fixed` | 900,000 | 0.18 s | 74 s |
+| `reads` | 900,000 | 0.49 s | 83 s |
+| `moving`, at `9a0c649` on a busy 32-core machine | 900,000 | 1.02 s | 83 s |
+
+`key` was not sustained at
+300,000 operations/s; see [the journal](hot-range-followups.md).

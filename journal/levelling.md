@@ -17,7 +17,7 @@ All real runs below shared 4 cores with compilers, at a load average near 40, an
 ## What to compare
 
 A threshold of 5% needs a measurement that is better than 5%. Two nodes with identical data differed
-by 4% in disk bytes and by up to 10% in reads (`benchmarks/results/buftree`), from the phase of their merges.
+by 4% in disk bytes and by up to 10% in reads, from the phase of their merges.
 
 | Option | Verdict |
 |---|---|

@@ -10,8 +10,8 @@ the tree's memory, and updates became a resident run every 4 MiB, so that a flus
 
 ## Changes
 
-All with 8 cores, 4 GiB and one copy, in `tmpfs`; one run each. [docs/cpu.md](../docs/performance.md) has the
-method and today's figures.
+All with 8 cores, 4 GiB and one copy, in `tmpfs`; one run each. [The last section](#rates-by-cores-and-with-spare-memory) has the
+method.
 
 | | Event loop's share of the node's CPU time | Operations/s |
 |---|---|---|
@@ -45,3 +45,34 @@ counts overlapping time once.
 
 A round is applied by one chain of steps per source, and nothing of round r + 1 is decoded while round
 r is applied. A flush has one thread. Either may be the next limit; neither was isolated.
+
+## Rates by cores, and with spare memory
+
+```sh
+python -m benchmarks.node_scaling --dir /dev/shm --result-deadline 15 --seconds 25
+```
+
+One node of 4 GiB with one copy and 32M records is pinned to its cores, and gets the `steady` mix as
+fast as it acknowledges it. Each row is one run at `a71e948`. The first three ran at the same time, on
+separate cores of an otherwise idle machine.
+
+| Cores | Operations/s | Longest lag of results | Busy cores | Event loop's share of the CPU time |
+|---|---|---|---|---|
+| 1 | 888,000 | 59 s | 1.0 | 36% |
+| 2 | 1,300,000 | 46 s | 1.8 | 36% |
+| 4 | 1,690,000 | 19 s | 3.3 | 24% |
+| 8 | 3,040,000 | 18 s | 5.0 | 12% |
+
+Eight cores took 3.4 times the rate of one. With one or two cores, results fell far behind the deadline
+of 15 s, so those rates are not sustainable. Eight cores are not all busy: a node applies one round at
+a time. More have not been measured. On a larger machine, run
+[several nodes](../docs/deployment.md).
+
+```sh
+python -m benchmarks.node_scaling --dir /dev/shm --cores 1 --gateways 1 --rate 200000 --seconds 20 \
+    --records 20000000 --memory 4GiB
+```
+
+[Spare memory](../docs/internals/tree.md#spare-memory) caches the tree. In one run of that command on a development build of 0.3.0,
+with about 1 GB of records, the node read
+17 B and wrote 74 B per operation, and its peak memory was 1,900 MiB.

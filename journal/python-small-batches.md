@@ -26,3 +26,17 @@ On an idle machine, three runs each, in thousands of operations per second:
 
 Plain Flight takes 2.4 ms of CPU time per batch for the upload alone, and the client 4.5. Plain Flight
 reads all results once at the end and unsorted; the client subscribes, sorts and confirms as they come.
+
+## Light load before 0.2.0
+
+```sh
+PYTHONPATH=python python -m benchmarks.wide --workloads light-load
+```
+
+300 batches of 1,000 mixed operations, one at a time through a Python session, on an idle cluster
+with the `ssd` caps and 2M records per node. The build is from shortly before `92a3865`, which precedes 0.2.0.
+
+| From the submission | p50 | p99 | Maximum | Target for p99 |
+|---|---|---|---|---|
+| Acknowledgement | 11 ms | 18 ms | 39 ms | |
+| Result | 58 ms | 200 ms | 255 ms | 250 ms |

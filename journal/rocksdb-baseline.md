@@ -2,7 +2,7 @@
 
 buftree's figures meant little without a peer that does the same job at its best. The peer is one
 node of a range-sharded RocksDB: two replicas' updates, one replica's queries, the same caps.
-[The manual](../docs/internals/benchmarks.md#comparison-with-rocksdb) has the method and the full-size results.
+[The manual](../docs/internals/benchmarks.md#comparison-with-rocksdb) has the method, and [the reports](../benchmarks/results/README.md) the full-size results.
 
 ## Design of the deferred mode
 

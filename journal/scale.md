@@ -2,7 +2,7 @@
 
 The virtual machines' network is tunnelled in user space. At 260 nodes the tunnels took about half of
 each machine's CPU time, an estimated 115 µs per packet, so messages and bytes both count more than on
-a real network. [The manual](../docs/performance.md#large-clusters) has the final table.
+a real network. [Later runs](many-machines.md) have their own file.
 
 ## One lagging node paced 64
 
@@ -206,7 +206,7 @@ nodes were declared down repeatedly, and the run was stopped after three minutes
 ## 1,000 nodes with half a core each, at `c85f683`
 
 250 machines loaded 4 billion records in 235 s, and were then offered 20,000 operations/s per node.
-[The manual](../docs/performance.md#large-clusters) has the report. No node was down at any sample. The expected limit was CPU time, and that
+No node was down at any sample. The expected limit was CPU time, and that
 was wrong: one sampled machine was 60% idle, because it waited.
 
 | Per node, in the overload; rates are up to 15% too high, since two samples 17 s apart counted as 15 | Median | 95th percentile | Highest four |
@@ -231,3 +231,13 @@ was wrong: one sampled machine was 60% idle, because it waited.
 
 Not tried: delaying a striping while there is a backlog; letting queries read the old layout during a migration; placing by
 the expected traffic as well as by bytes; and reproducing all this in `simulate_scale` with disk caps and the benchmark's keys.
+
+## Overload and small batches on 16 nodes, before 0.3.0
+
+One run each, with `benchmarks/scale-run`.
+
+| Nodes | Offered per node | Added | Outcome, with p99 delays |
+|---|---|---|---|
+| 16 | 30,000 | | 29,950 completed; acknowledgements 0.49 s, results 101 s |
+| 16 | 23,000 | `--small-batches flood` | The flood keeps its rate. Small batches: p50 0.16 s, p99 0.29 s, maximum 0.39 s |
+| 16 | 37,500, then 20,000 | `--overload`, at a rate of 25,000 | 29,300 completed, with results 123 s after their acknowledgement. A bound later, acknowledgements 0.37 s and results 97 s |

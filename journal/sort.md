@@ -112,3 +112,33 @@ Snappy 11%; encoding with zstd and checksums about 20%. Untried:
   instead of 131.
 - Encoding each column directly after its gather, while it is in the cache.
 - A faster Snappy. conda-forge's build calls `MemCopy64` and `DeferMemCopy` instead of inlining them.
+
+## Against DuckDB at `a89de9c`
+
+Parquet to Parquet with zstd, on 4 cores of an otherwise idle AMD EPYC virtual machine, at commit
+`a89de9c`, which precedes 0.2.0. Times are the median and range of three alternating runs, in seconds. Every output was
+checked. DuckDB 1.5.1 runs with its defaults, and with `PARQUET_VERSION V2`, which has delta
+encodings too. The target is twice the speed of DuckDB: it was met beyond the memory, and mostly missed
+within it.
+
+```sh
+scripts/compare-sort.py --dataset payments --rows 16000000 --memory-mib 512
+```
+
+| Dataset, rows, memory | `sort` | DuckDB | DuckDB V2 | Speed over default; over the faster | Peak MiB, `sort` and DuckDB |
+|---|---|---|---|---|---|
+| `payments`, 16M, 512 MiB | 3.45 (3.32 to 3.64) | 8.60 (8.60 to 9.50) | 7.75 (7.64 to 7.76) | 2.5; 2.2 | 485, 916 |
+| `orders`, 16M, 512 MiB | 2.82 (2.48 to 2.83) | 6.76 (6.65 to 7.10) | 5.98 (5.84 to 6.05) | 2.4; 2.1 | 455, 832 |
+| `events`, 16M, 512 MiB | 2.04 (2.03 to 2.06) | 4.76 (4.71 to 5.45) | 5.02 (4.62 to 5.09) | 2.3; 2.3 | 513, 726 |
+| `payments`, 1M, 4 GiB | 0.34 (0.33 to 0.36) | 0.45 (0.43 to 0.48) | 0.43 (0.42 to 0.43) | 1.3; 1.3 | |
+| `payments`, 8M, 4 GiB | 1.87 (1.72 to 2.05) | 3.36 (3.13 to 3.44) | 2.80 (2.78 to 3.52) | 1.8; 1.5 | 1,302, 1,978 |
+| `payments`, 32M, 16 GiB, 8 cores | 4.24 (4.18 to 4.30) | 7.55 (7.15 to 7.65) | 7.15 (7.10 to 7.50) | 1.8; 1.7 | 5,030, 7,091 |
+| `orders`, 8M, 4 GiB | 1.37 (1.34 to 1.44) | 2.25 (2.21 to 2.69) | 1.96 (1.94 to 2.12) | 1.6; 1.4 | 1,220, 1,652 |
+| `events`, 8M, 4 GiB | 1.29 (1.13 to 1.30) | 2.98 (2.87 to 3.10) | 2.69 (2.60 to 2.94) | 2.3; 2.1 | 576, 868 |
+
+`payments` has card transactions of 128 bytes in 16 columns, and `orders` decimals, dates and text.
+`events` has narrow rows with a text key and nulls; no tuning used it. A named cluster was not timed.
+
+DuckDB does not sync its output, keep equal keys in order or compute checksums, and its time leaves
+out its start, which takes `sort` 0.07 s. The temporary files of both stayed in the page cache, which
+no limit counts.

@@ -1,6 +1,6 @@
 # Stalls: paused processes and slow disks
 
-Current figures and commands are in [the docs](../docs/internals/stalls-and-bursts.md). All runs here had 8
+[The manual](../docs/internals/stalls-and-bursts.md) has the commands. All runs here had 8
 nodes on one machine that other jobs overloaded (load average 40 to 270), and each ran once unless more are named.
 
 ## The defences off
@@ -113,3 +113,47 @@ Pacing gained nothing here. The first case is late but stable, and in the second
 already closes the loop. The loop was not reproduced at this scale. The pacing was removed once the
 tree slowed its own updates for late sweeps, which does the same job where the cause is. The runs of
 the slow disk above still had it.
+
+## Pauses and a slow disk before 0.2.0
+
+The measurements are of builds shortly before `6b54410` and `d5df68a`, which precede 0.2.0. Each is from one run, whose results were checked without a mismatch. All processes
+ran on one virtual machine with 32 cores, on which other jobs kept the load average between 60 and 270, so
+delays are higher than on dedicated machines.
+
+```sh
+buftree bench flood --profile ssd --records-per-node 1000000 --result-delay-bound 25s \
+    --rate 560000 --warmup-seconds 25 --seconds 60 --dir /dev/shm --pause node
+```
+
+| Paused | Rate acknowledged | Acknowledgement p99, s | Longest round, s | Result delay p99, s |
+|---|---|---|---|---|
+| Target | 90% | 1 | 1 | 25 |
+| Nothing | 100% | 0.55 | 0.2 | 19 |
+| Node, strict BSP without hedging | 100% | 2.11 | 2.5 | 24 |
+| Node, strict BSP with hedging | 100% | 0.78 | 2.5 | 21 |
+| Node, window without hedging | 99% | 2.26 | 2.5 | 27 |
+| Node | 100% | 0.92 | 0.4 | 30 |
+| Gateway | 100%, 100%, 99% | 1.00, 1.16, 1.53 | 0.2, 0.16, 0.32 | 20, 20, 22 |
+| Active coordinator | 100% | 0.72 | 0.2 | 18 |
+| etcd leader | 100% | 0.81 | 0.5 | 19 |
+| Random, for 120 s | 100% | 0.54 | 0.8 | 19 |
+
+Pauses of a gateway missed the target in all three runs, and in one at `3320e12` with 1.19 s: 550 ms
+pass before the upload is repeated, and that took up to as long again on this machine. With `--nodes 4 --batch-size 10000 --rate 56000`
+the p99 was 0.52 s. Round times are upper bounds of histogram buckets. The rate, 70,000 per node, is below
+that of the standard run and leaves slack; the highest sustainable rate under pauses is not measured.
+
+Here a blkio cgroup cut one of 8 nodes to 3.2 MiB/s and 20 requests/s, 10 s into the measurement:
+
+```sh
+buftree cluster start --dir DIR --nodes 8 --disk-bandwidth 32MiB --disk-iops 200 --result-deadline 20s
+buftree bench flood --cluster DIR --result-delay-bound 25s --records-per-node 1000000 \
+    --rate 400000 --warmup-seconds 30 --seconds 180
+```
+
+| | Rate acknowledged | Acknowledgement p99 | Result delay p50, p99 |
+|---|---|---|---|
+| Without detection | 73% | 42 s at the end, and rising | over 385 s; the run was stopped |
+| With detection | 100% | 0.53 s | 21 s, 48 s |
+
+The node was named within 15 s, and after 35 s it stored 25 MiB of its former 200.

@@ -137,7 +137,7 @@ uses a debt of 100%, and raises the rate while warm-ups have capacity to spare. 
 
 ## The confirming runs
 
-Three runs of `c85f683` held 165,000; [the manual](../docs/performance.md#the-standard-run) has them. No higher rate was tried.
+Three runs of `c85f683` held 165,000; [the table below](#the-standard-runs-of-c85f683) has them. No higher rate was tried.
 Both caps are 89% used, so at these bytes per operation the limit is about 185,000.
 
 On `ssd`, 330,000 and then 310,000 were offered. The backlog stood at its limit for most of the first run and part of the
@@ -175,3 +175,41 @@ buftree bench flood --nodes 8 --profile none --records-per-node 2000000 --rate 1
 | Acknowledgement p99 | 97 to 106 ms | 92 to 94 ms |
 | Result delay p99 | 4.6 to 5.2 s | 4.8 to 5.7 s |
 | Bytes written per operation | 183 to 185 | 177 to 187 |
+
+## The standard runs of `c85f683`
+
+These runs of `c85f683`, before 0.3.0, had 8 nodes of 256 MiB with two copies, 256 million records, and the mix `steady`.
+Each run on `hdd` had a fresh seed and four virtual machines of its own, with 8 AMD EPYC cores. A machine ran two nodes, a
+gateway and a client of that gateway, and three of them also a coordinator. Their network is tunnelled, which costs CPU
+time, and their speeds can differ by a factor of 2. The caps were the nodes' own:
+`--disk-bandwidth 32MiB --disk-iops 200 --result-deadline 180s`.
+
+```sh
+buftree bench flood --cluster OWN_GATEWAY --table flood --process-count 4 --process-index INDEX \
+    --rate $((8 * OFFERED)) --drain-seconds 10 --warmup-seconds 800 --json
+```
+
+The two runs on `ssd` shared one table, and had that profile's caps, a deadline of 90 s and a warm-up of 400 s.
+
+| Profile | `hdd` | `hdd` | `hdd` | `ssd` | `ssd` |
+|---|---|---|---|---|---|
+| Offered per node | 165,000 | 165,000 | 165,000 | 310,000 | 330,000 |
+| Completed per node | 165,000 | 165,000 | 164,980 | 310,000 | 308,250 |
+| Sustained; within both bounds | yes; yes | yes; yes | yes; yes | yes; no | no; no |
+| Acknowledgement p99, s (bound 1) | 0.32 | 0.50 | 0.38 | 9.4 | 56.5 |
+| Result delay p99, s (bounds 200 and 100) | 161 | 161 | 161 | 84 | 147 |
+| Bytes read, written per operation | 182, 180 | 182, 181 | 181, 181 | 197, 186 | 201, 185 |
+| Mean share of the read cap, of the write cap | 89%, 88% | 89%, 89% | 89%, 89% | 91%, 86% | 93%, 85% |
+| Busiest node's reads, writes over the mean | 1.02, 1.01 | 1.02, 1.01 | 1.02, 1.01 | 1.04, 1.01 | 1.04, 1.03 |
+| Tree bytes per record and copy | 115 | 115 | 115 | 115 | 122 |
+| Operations per server CPU-second | 252,000 | 196,000 | 203,000 | 207,000 | 198,000 |
+| Peak memory, MiB | 227 | 228 | 227 | 245 | 245 |
+
+The rates were chosen, not searched. The trees had height 3, and 10 billion checked operations had no mismatch. Delays
+run from the scheduled time, so they include all the waiting of a client that has fallen behind. A run needs about 60 GB of disk.
+
+At the same time, [deferred RocksDB](../docs/internals/benchmarks.md#the-peer) ran three times on `hdd`, each on a virtual machine with 2
+cores. It reached 70,300, 70,400 and 71,000 operations/s, so that build was 2.3 times as fast.
+
+In the standard run on `hdd`, both caps were 89% used. Of 181 bytes written per operation, 134 were the log, flushes and spilled queries, which no
+schedule changes. Merges write the rest, to keep space at 2.4 times the compacted size.

@@ -92,3 +92,28 @@ samples, of which AES-GCM 2.4%.
 - The Python client's `drop_table` ignores an invalid reply to a retry, so it would have reported a
   denied drop as a success.
 - The direct stream first hung on a frame with an empty body, by waiting for bytes to read none.
+
+## CPU time at `5b5a1a4`
+
+At commit `5b5a1a4`, which precedes 0.2.0, TLS took 15% to 24% more server CPU time per operation. TLS adds no disk traffic, so it lowers the
+rate only of a cluster that is short of cores.
+
+A plaintext and a `--secure` flood ran side by side on one
+overloaded machine (32 AMD EPYC cores, load average 100 to 160), for three seeds:
+
+```sh
+buftree bench flood --nodes 4 --profile hdd --records-per-node 1000000 --rate 300000 \
+    --seconds 25 --warmup-seconds 5 --result-delay-bound 15s [--secure]
+```
+
+| | Plaintext | TLS |
+|---|---|---|
+| Server CPU per operation, µs | 4.23, 4.36, 4.28 | 5.25, 5.13, 4.92 |
+| Acknowledged operations per second | 296,000, 300,000, 288,000 | 300,000, 296,000, 288,000 |
+| Acknowledgement p50, s | 0.18, 0.23, 1.20 | 0.20, 0.31, 1.20 |
+| Peak memory of a process, MiB | 158, 158, 165 | 165, 166, 185 |
+
+Where processes wait for cores, the extra CPU time delays acknowledgements, and the flood's rate search
+backs off when one takes 0.8 s. On that machine, seven short searches with TLS settled at 0.63 to 1.23
+times their plaintext rate. The highest sustainable rate with TLS has not been measured on an idle
+machine.

@@ -34,3 +34,14 @@ The test suite does not repeat this, because it needs root.
 Tiny frames reach only 58,000 to 68,000 requests per second between two threads. Each frame takes
 two reads, and replies are seldom batched into one write. A read buffer on the small channel is
 untried, and is the first thing to try if a coordinator becomes CPU-bound.
+
+## Throughput before 0.1.0
+
+Ranges of three runs of `build/release/transport_benchmark` on a shared 32-core virtual machine, between two threads over loopback:
+
+| Payload | In flight | Throughput | Round trip of a small frame, p50 | p99 |
+|---|---|---|---|---|
+| none | 0 | | 0.09–0.12 ms | 0.4–2.1 ms |
+| 100 B | 256 | 58,000–68,000 frames/s | 3.8–4.3 ms | 5.0–6.9 ms |
+| 64 KiB | 64 | 1,740–2,430 MiB/s | 1.7–2.2 ms | 2.5–3.8 ms |
+| 3 MiB | 8 | 1,360–1,710 MiB/s | 0.7–0.8 ms | 5.0–5.7 ms |

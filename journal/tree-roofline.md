@@ -112,3 +112,39 @@ measured.
 - **Filters and timestamp bounds.** In one cycle each block of the leaves receives about 60 uniform
   lookups, so a flood could skip none. Ten bits per buffered entry would be 80 MB.
 - **Skipping untouched leaves within a merge.** Uniform overwrites reach every block in both mixes.
+
+## The model in development builds of 0.3.0
+
+Each column is one run of a node that starts with 64 million records and answers the queries of half of them, with
+121 MiB for the tree. The rate keeps both bounds; `hdd`, `growth` held 120,000 with one seed of three. Bytes are per completed operation, with the
+log's.
+
+| | `hdd`, `steady` | `ssd`, `steady` | `hdd`, `growth` | `ssd`, `growth` |
+|---|---|---|---|---|
+| Operations/s | 180,000 | 340,000 | 115,000 | 220,000 |
+| Result delay p99 | 168 s | 76 s | 170 s | 93 s |
+| Written, read | 172, 171 B | 179, 180 B | 235, 256 B | 228, 242 B |
+| Mean share of the write cap, of the read cap | 91%, 90% | 90%, 90% | 78%, 85% | 77%, 82% |
+| Read requests per second | 83 | 172 | 70 | 192 |
+| Space, as a multiple of the compacted size | 2.47 | 2.38 | 1.18 | 1.21 |
+
+At 140,000 operations/s, `steady` takes 2.08 times the compacted size and writes 181 B. On `growth` the figures hold for
+the length of a standard run: the sweep grows with the table, and sets the rate by its last cycle.
+
+| `steady`, by table size | Bound | Offered | Completed | Result delay p99 | Written | Height |
+|---|---|---|---|---|---|---|
+| 4 times the memory | 50 s | 150,000 | 148,000 | 37 s | 191 B | 3 |
+| 16 times | 200 s | 150,000 | 150,000 | 136 s | 186 B | 3 |
+| 32 times | 400 s | 150,000 | 149,000 | 311 s | 176 B | 3 |
+| 4 million records with 6 MiB for the tree, on `ssd` | 100 s | 30,000 | 30,000 | 40 s | 254 B | 4 |
+
+At 64 times the memory, with a bound of 800 s, `hdd` holds 90,000 operations/s at about 200 B each, but not 120,000:
+requests reach their cap.
+
+| Overload of `hdd`, `steady` | Offered | Completed | Acknowledgement p99 | Result delay p99 |
+|---|---|---|---|---|
+| 3 bounds at 150% of 175,000 | 262,500 | 178,000 | 3.6 s | 207 s |
+| the second bound after it | 140,000 | 153,000 | 0.03 s | 147 s |
+
+In virtual time, with a build shortly before `ae8d645` and 32 million merged records, scans read at 99% of the bandwidth cap on both
+profiles, alone or eight at once. On `ssd`, 125 lookups took 29 ms and 1,000 took 234 ms.

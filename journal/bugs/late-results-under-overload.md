@@ -4,7 +4,7 @@
 horizon, and the old versions made results later still.
 
 **State.** [Admission](../../docs/internals/tree.md#admitting-updates) has since been rewritten. With a development build of 0.3.0, 150% of
-the rate gave results after 1.4 times `--result-deadline`, and they recovered ([Scaling](../../docs/performance.md#overload-hot-ranges-and-bursts)).
+the rate gave results after 1.4 times `--result-deadline`, and they recovered ([the run](../scale.md#overload-and-small-batches-on-16-nodes-before-030)).
 The deadline is still missed: two nodes with disks of 8 MiB/s and a deadline of 3 s, offered 180,000 operations/s on a busy
 machine, returned results 24 s after their acknowledgement. Every row was right. A [lost host](../host-loss.md) has the same effect
 on a cluster near its peak rate.

@@ -158,12 +158,60 @@ def test_projection_subtracts_the_sweep_from_disk_and_cpu():
     assert projection.disk_bytes == pytest.approx(180e9)
 
 
-def test_scaling_page_shows_the_stored_reports(tmp_path):
+def test_projection_without_a_sweep_is_limited_by_disk_requests():
+    report = {
+        "trends": {"disk_bytes_per_record": {"last_third": 64}},
+        "replication_factor": 1,
+        "ops_per_second_per_node": 5000,
+        "disk_per_node": {"reads_per_second": 2400, "writes_per_second": 100},
+        "bytes_read_per_operation": 1900,
+        "bytes_written_per_operation": 100,
+        "bytes_sent_per_operation": 250,
+        "operations_per_cpu_second": 50_000,
+    }
+    projection = project_report(report, None, Deployment(1800e9, 10, 3, 1e9, 1e9, 2, 40_000))
+    rates = {name: limit / 10 / 3600 for name, limit in projection.limits.items()}
+    assert rates == pytest.approx(
+        {"disk": 500_000, "disk requests": 80_000, "CPU": 150_000, "network": 4_000_000}
+    )
+
+
+def test_scaling_table_has_one_column_per_size(tmp_path):
     page = tmp_path / "page.md"
     page.write_text(_EMPTY_PAGE)
-    reports = (REPOSITORY / "benchmarks" / "scaling_results").glob("*.json")
-    process = run_script("scaling", *reports, "--page", page)
+    load = {"connection_count": {"mean": 80}, "cpu_cores": {"max": 0.25}}
+    for node_count in (1000, 16):
+        write_result(
+            tmp_path,
+            "buftree",
+            30_000 - node_count,
+            node_count=node_count,
+            load_records_per_second=20_000 * node_count,
+            operations_per_cpu_second=150_000,
+            ack_p99_seconds=0.5,
+            round_p50_seconds=0.1,
+            round_p99_seconds=0.8,
+            bytes_sent_per_operation=275,
+            load_by_role={"node": load, "coordinator": load},
+            control_log_entries_per_second=10,
+            peak_memory_bytes=200 * MIB,
+        )
+    process = run_script("scaling", *sorted(tmp_path.glob("buftree/*.json")), "--page", page)
     assert process.returncode == 0, process.stderr
-    assert process.stdout.startswith("| Nodes | 16 | 256 |")
-    assert process.stdout in (REPOSITORY / "docs" / "performance.md").read_text()
+    assert process.stdout.startswith("| Nodes | 16 | 1,000 |")
+    assert "| Load, records/s per node | 20,000 | 20,000 |" in process.stdout
+    assert "| Flood, operations/s per node | 29,984 | 29,000 |" in process.stdout
+    assert page.read_text() == _EMPTY_PAGE.replace("old\n", process.stdout)
     assert "Connections per node" in page.with_suffix(".svg").read_text()
+
+
+def test_scaling_page_shows_the_stored_reports(tmp_path):
+    manual = (REPOSITORY / "docs" / "performance.md").read_text()
+    reports = list((REPOSITORY / "benchmarks" / "scaling_results").glob("*.json"))
+    assert ("<!-- begin results -->" in manual) == bool(reports)
+    if reports:
+        page = tmp_path / "performance.md"
+        page.write_text(manual)
+        process = run_script("scaling", *reports, "--page", page)
+        assert process.returncode == 0, process.stderr
+        assert page.read_text() == manual
