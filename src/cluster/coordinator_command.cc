@@ -26,7 +26,11 @@ struct CoordinatorArguments {
   // Without endpoints, the coordinator runs a bundled member.
   EtcdStoreOptions store;
   std::filesystem::path etcd_credentials_directory;
+  // Restores service while another coordinator cannot start. Off because an old copy of the
+  // directory would then vote, and lose batches. For one start, by hand; see journal/etcd.md.
   bool trusts_etcd_directory = false;
+  // Restores service from this directory alone. Off because it discards the writes that only the
+  // other members have. For one start, after their directories are lost; see journal/etcd.md.
   bool is_sole_survivor = false;
 };
 
