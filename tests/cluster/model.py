@@ -42,6 +42,10 @@ class Model:
         self._records: dict[Row, Row] = {}
         self._sorted_keys: list[Row] = []
 
+    def add_column(self, field: pa.Field) -> None:
+        self.schema = self.schema.append(field)
+        self._records = {key: (*record, None) for key, record in self._records.items()}
+
     def create_batch(self, operations: Sequence[Operation]) -> pa.Table:
         """Returns a table with the key columns and every column that an operation names."""
         types = {"op": pa.string(), "limit": pa.int64()}

@@ -150,7 +150,7 @@ def assign_fixed_ports(cluster: LocalCluster, node_count: int) -> None:
     cluster.stop()
 
 
-def _wait_until_durable(client: buftree.Client) -> None:
+def wait_until_durable(client: buftree.Client) -> None:
     def is_durable() -> bool:
         status = client.get_status()
         is_idle = status["backlog_bytes"] == status["backfilling_shard_count"] == 0
@@ -171,7 +171,7 @@ def _write_cluster(cluster: LocalCluster) -> None:
         session = client.open_session(SESSION)
         for batch in create_tree_batches():
             submit_batches(session, [batch])
-            _wait_until_durable(client)
+            wait_until_durable(client)
     cluster.stop()
     cluster.start(NODE_COUNT, "--flush-interval", "1h")
     with buftree.connect(cluster.directory) as client:

@@ -11,12 +11,14 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import features_fixture
 import loaded_fixture
 import pyarrow as pa
 import pytest
 import release_fixture
 from bounded_cluster import open_bounded_cluster
 from local_cluster import BINARY, LocalCluster, wait_until
+from log_files import count_fragments
 from model import Model, assert_rows_equal, convert_to_rows, read_export
 from outdated_fixture import replace_blocks, replace_values
 from restored_coordinators import Refusal, RestoreScenario, clear_directory
@@ -55,6 +57,7 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
         "cluster-0.3.2",
         "cluster-0.4.0",
         "cluster-0.5.0",
+        "cluster-0.6.0",
     ],
 )
 def test_released_directory_opens_whole(
@@ -99,7 +102,7 @@ def test_released_directory_opens_whole(
         _check_exports(client, models)
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.3.1", "0.3.2", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.3.1", "0.3.2", "0.4.0", "0.5.0", "0.6.0"])
 def test_directory_written_under_load_opens_whole(
     port_lock: None, private_cluster: LocalCluster, version: str
 ) -> None:
@@ -156,6 +159,42 @@ def test_released_tables_take_snapshots_and_added_columns(
             with client.open_export(name, since="released") as export:
                 rows = export.open_reader().read_all()
             assert rows["added"].to_pylist() == changes[name]["added"].to_pylist()
+
+
+@pytest.mark.parametrize("is_node_erased", [False, True])
+def test_released_deletions_patches_snapshots_and_fragments_open_whole(
+    port_lock: None, private_cluster: LocalCluster, is_node_erased: bool
+) -> None:
+    cluster = private_cluster
+    release_fixture.extract_archive("features-0.6.0", cluster)
+    holder_directories = sorted(filter(count_fragments, cluster.directory.glob("node*")))
+    assert len(holder_directories) >= 3
+    if is_node_erased:
+        shutil.rmtree(holder_directories[0])
+    cluster.start(features_fixture.NODE_COUNT, "--flush-interval=200ms")
+    models, snapshots = features_fixture.create_models(), {}
+
+    with buftree.connect(cluster.directory) as client:
+        last_sequence = client.get_status()["sequence"]
+        # The session recognizes every batch by its digest, and applies none again.
+        session = client.open_session(features_fixture.SESSION)
+        for step in features_fixture.create_tree_steps() + features_fixture.create_log_steps():
+            features_fixture.apply_step(models, step)
+            sequence = features_fixture.submit_step(session, models, step)
+            if step.added_column is not None:
+                snapshots[sequence] = models["events"].get_records()
+        assert sequence == last_sequence
+        # New batches and checkpoints preserve the old data.
+        for step in features_fixture.create_log_steps()[:2]:
+            _check_exports(client, models)
+            for sequence, records in snapshots.items():
+                assert_rows_equal(read_export(client, "events", sequence), records)
+            features_fixture.apply_step(models, step)
+            features_fixture.submit_step(session, models, step)
+            _wait_for_checkpoints(cluster)
+        _check_exports(client, models)
+    if not is_node_erased:
+        _assert_no_node_was_reset(cluster)
 
 
 def _create_models(batches: list[release_fixture.TableBatch]) -> dict[str, Model]:
