@@ -33,7 +33,7 @@ class BatchEncoder {
  public:
   // One call of EncodeRows appends at most this many bytes.
   static constexpr size_t kMaxStepBytes =
-      sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxInsertedValueBytes;
+      sizeof(EntryHeader) + kMaxEncodedKeyBytes + kMaxEncodedValueBytes;
 
   // A step of more than one row also appends at most `step_bytes`. Rows with op 'update' assign
   // `update_columns`, in every table.

@@ -328,6 +328,10 @@ class RowReader {
     ARROW_RETURN_NOT_OK(CheckLimit(sizes, kMaxKeyBytes, "key", rows_.keys,
                                    [&](size_t index) { return GetKeyName(index); }));
     AddSizes(rows_.values, sizes);
+    for (size_t row = 0; row < sizes.size(); ++row) {
+      if (sizes[row] <= kMaxRecordBytes) continue;
+      sizes[row] -= PatchEncoder::CountAssignableBytes(rows_.values, row);
+    }
     return CheckLimit(sizes, kMaxRecordBytes, "record", rows_.values,
                       [&](size_t index) { return GetName(table_.GetValueIndices()[index]); });
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <arrow/array.h>
 #include <arrow/type.h>
 #include <arrow/util/bit_util.h>
 
@@ -9,6 +10,10 @@
 
 namespace buftree {
 namespace {
+
+bool IsByteColumn(const arrow::DataType& type) {
+  return GetFixedWidth(type) == 0 || type.id() == arrow::Type::FIXED_SIZE_BINARY;
+}
 
 Status CheckUpdateColumns(const TableSchema& table, std::span<const std::string> names) {
   if (names.empty())
@@ -49,7 +54,7 @@ Result<PatchEncoder> PatchEncoder::Create(const TableSchema& table,
       const size_t width = GetFixedWidth(type);
       const bool is_added = index >= base_count;
       if ((width > 0 && !is_added) != is_fixed) continue;
-      byte_column_count += width == 0 || type.id() == arrow::Type::FIXED_SIZE_BINARY ? 1 : 0;
+      byte_column_count += IsByteColumn(type) ? 1 : 0;
       if (std::ranges::contains(update_columns, get_field(index).name())) {
         encoder.columns_.push_back({index, static_cast<uint32_t>(position), is_added});
         encoder.zeros_.resize(std::max(encoder.zeros_.size(), width));
@@ -62,6 +67,20 @@ Result<PatchEncoder> PatchEncoder::Create(const TableSchema& table,
       position - encoder.patch_.fixed_bytes - table.GetAddedColumnCount();
   encoder.max_value_bytes_ /= std::max<size_t>(byte_column_count, 1);
   return encoder;
+}
+
+size_t PatchEncoder::CountAssignableBytes(const arrow::ArrayVector& values, size_t row) {
+  size_t assignable_bytes = 0;
+  size_t byte_column_count = 0;
+  for (const auto& column : values) {
+    const ColumnView view(*column);
+    const size_t size = view.GetWidth() > 0 ? view.GetWidth() : view.GetVariable(row).size();
+    // A column had its largest share while it was the table's last.
+    if (!IsByteColumn(*column->type()) || size <= kSharedValueBytes / ++byte_column_count) {
+      assignable_bytes += size;
+    }
+  }
+  return assignable_bytes;
 }
 
 bool PatchEncoder::IsUpdated(size_t index) const {

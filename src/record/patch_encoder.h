@@ -24,6 +24,11 @@ class PatchEncoder {
   static Result<PatchEncoder> Create(const TableSchema& table,
                                      std::span<const std::string> update_columns);
 
+  // Returns the total size of the values in `row` that an update could have assigned, now or before
+  // columns were added. They do not count toward kMaxRecordBytes, so that no update makes a record
+  // invalid for an insert. `values` has all value columns, of their table types.
+  static size_t CountAssignableBytes(const arrow::ArrayVector& values, size_t row);
+
   // An index is that of an element of TableSchema::GetValueIndices.
   bool IsUpdated(size_t index) const;
   size_t max_value_bytes() const { return max_value_bytes_; }
