@@ -8,8 +8,9 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any, TypeVar
 
 from events import Anomaly, Batch, HistoryWriter, Note, Outcome, Result, Submission
 from workload import Workload
@@ -24,6 +25,8 @@ _LATE_RESULT_PROBABILITY = 0.05
 _MAX_RESULT_DELAY_SECONDS = 15
 _MAX_RESULTS_PER_STREAM = 2048
 _MAX_RESULT_LAG = 300  # in sequence numbers
+
+_Value = TypeVar("_Value")
 
 
 class ClientContext:
@@ -60,6 +63,19 @@ class ClientContext:
             retry_timeout=RETRY_TIMEOUT_SECONDS,
             credentials=self.credentials,
         )
+
+    def call_until_success(
+        self, function: Callable[..., _Value], /, *arguments: Any, **options: Any
+    ) -> _Value:
+        """Raises only an `InvalidInputError`, or any error once the load is aborted."""
+        while True:
+            try:
+                return function(*arguments, **options)
+            except buftree.BuftreeError as error:
+                if isinstance(error, buftree.InvalidInputError) or self.aborted.is_set():
+                    raise
+                self.record_note(f"calls repeated after {type(error).__name__}", error)
+                self.aborted.wait(RETRY_DELAY_SECONDS)
 
     @contextlib.contextmanager
     def announce_activity(self, name: str) -> Iterator[None]:

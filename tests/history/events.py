@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+from table_change_events import TableChangeEvent
 
 Integers = npt.NDArray[np.int64]
 
@@ -152,7 +153,17 @@ class Note:
     message: str
 
 
-Event = Batch | Submission | SessionOpened | Result | Export | Cancellation | Anomaly | Note
+Event = (
+    Batch
+    | Submission
+    | SessionOpened
+    | Result
+    | Export
+    | Cancellation
+    | Anomaly
+    | Note
+    | TableChangeEvent
+)
 
 
 class HistoryWriter:

@@ -28,6 +28,7 @@ from events import (
     read_history,
 )
 from sequential_model import Read, SequentialModel
+from table_change_checker import TableChangeChecker
 from unknown_outcomes import UnknownBatch, resolve_unknown_batches
 
 _PRINTED_VIOLATION_COUNT = 20
@@ -83,6 +84,7 @@ class _Checker:
         # Ascending times, and the highest sequence number acknowledged until each.
         self._acknowledgement_times: list[float] = []
         self._max_sequences = [0]
+        self._table_change_checker = TableChangeChecker(self._report, self.report.counts)
 
     def add_event(self, event: Event) -> None:
         match event:
@@ -104,6 +106,8 @@ class _Checker:
                 self._report("anomaly", event.message)
             case Note():
                 self.report.counts[event.kind] += 1
+            case _:
+                self._table_change_checker.add_event(event)
 
     def check_all(self) -> None:
         self._index_acknowledgements()
@@ -112,6 +116,7 @@ class _Checker:
         self._check_results()
         self._check_exports()
         self._check_reads(self._saved_batches | self._resolve_unknown_batches())
+        self._table_change_checker.check_all()
 
     def _report(self, promise: str, message: str) -> None:
         self.report.violations.append(f"{promise}: {message}")

@@ -26,6 +26,7 @@ from events import read_history
 from history_checker import Report, check_history
 from many_tables_client import run_many_tables_client
 from protocol_client import ProtocolClient
+from table_change_clients import TableChangeLoad
 from table_client import TableClient
 from table_format import KEY_COLUMNS, SCHEMA, TABLE
 
@@ -46,6 +47,7 @@ EXTRA_LOADS = {
     "cancellations": (),
     "large-results": (),
     "hot-keys": (),
+    "table-changes": (),
 }
 
 # Only a hang reaches this, also on two slow cores.
@@ -114,6 +116,7 @@ class LoadGenerator:
             "cancellations": result_clients.run_cancellation_client,
             "large-results": result_clients.run_large_result_client,
             "hot-keys": python_clients.run_hot_key_client,
+            "table-changes": lambda context, name: TableChangeLoad(context, name).run(),
         }
         clients |= {name: extra_clients[name] for name in extra_loads}
         if extra_loads:

@@ -3,33 +3,16 @@
 It is the only user of its tables, so it checks each result at once, without the offline checker.
 """
 
-import functools
 import itertools
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
 
 import pyarrow as pa
-from client_context import RETRY_DELAY_SECONDS, ClientContext
-
-import buftree
+from client_context import ClientContext
 
 _TABLE_COUNT = 100
 _ROW_COUNT = 300
 _SCHEMA = pa.schema({"key": pa.int64(), "version": pa.int64()})
 _WHOLE_TABLE_QUERY = pa.table({"op": ["range"], "key": pa.nulls(1, pa.int64())})
-
-_Value = TypeVar("_Value")
-
-
-def _retry_until_success(context: ClientContext, call: Callable[[], _Value]) -> _Value:
-    while True:
-        try:
-            return call()
-        except buftree.BuftreeError as error:
-            if isinstance(error, buftree.InvalidInputError) or context.aborted.is_set():
-                raise
-            context.aborted.wait(RETRY_DELAY_SECONDS)
 
 
 def run_many_tables_client(context: ClientContext, name: str) -> None:
@@ -51,12 +34,11 @@ def run_many_tables_client(context: ClientContext, name: str) -> None:
     with context.connect() as client:
         for version in itertools.count():
             table = f"small{version % _TABLE_COUNT}"
-            _retry_until_success(context, functools.partial(write_table, table, version))
+            context.call_until_success(write_table, table, version)
             if version >= _TABLE_COUNT:
                 table = context.random.choice(list(versions))
-                _retry_until_success(context, functools.partial(check_table, table))
+                context.call_until_success(check_table, table)
             if not context.wait_for_results(0.01):
                 break
         with ThreadPoolExecutor(16) as executor:
-            checks = [functools.partial(check_table, table) for table in versions]
-            list(executor.map(functools.partial(_retry_until_success, context), checks))
+            list(executor.map(context.call_until_success, itertools.repeat(check_table), versions))
