@@ -21,6 +21,7 @@
 #include "bench/status_monitor.h"
 #include "client/session.h"
 #include "console/command.h"
+#include "control/sequence_history.h"
 #include "output/export_directory.h"
 #include "output/export_shares.h"
 
@@ -30,6 +31,8 @@ namespace {
 constexpr uint64_t kLoadBatchSize = 100'000;
 // The load is drained once the nodes write less than this.
 constexpr double kIdleBytesPerNodeSecond = 256 * 1024;
+// Smaller buffers may stay unmerged for the whole history retention.
+constexpr double kMaxRetainedBytesPerNode = 128 * kMiB;
 constexpr double kMinRatePerNode = 2000;
 
 // The cluster is overloaded above any of these fractions of its limits and bounds.
@@ -38,10 +41,8 @@ constexpr double kMaxMergeDebtPercent = 100;
 constexpr double kMaxAcknowledgementFraction = 0.8;
 constexpr double kMaxResultDelayFraction = 0.95;
 
-// A warm-up has held its rate if at most this fraction of its second half was overloaded. It had
-// capacity to spare if none was, and the longest sweep took at most this fraction of the bound.
-constexpr double kMaxOverloadedFraction = 0.2;
-constexpr double kSpareCycleFraction = 0.65;
+// A warm-up below this fraction of the bound does not show how the sweep responds to its rate.
+constexpr double kMinTrialBoundFraction = 0.65;
 
 std::string DescribeQueues(const ClusterSample& sample) {
   return std::format("backlog {}, merge debt {:.0f}%",
@@ -138,7 +139,14 @@ class FloodRunner {
       const ClusterSample& sample = snapshot.sample;
       const double idle_bytes =
           kIdleBytesPerNodeSecond * snapshot.node_count * (sample.time - previous.time);
-      run_.is_drained = sample.backlog_bytes == 0 && sample.backfilling_shard_count == 0 &&
+      // The nodes merge a batch only once the sequence numbers before it have expired, and are idle
+      // until then. A rate that is derived from the load's duration must not include that wait.
+      const bool awaits_history =
+          !options_.load_rate_fraction &&
+          previous.time < run_.load.end + Seconds(kMinHistoryAge).count() &&
+          sample.buffered_bytes > kMaxRetainedBytesPerNode * snapshot.node_count;
+      run_.is_drained = !awaits_history && sample.backlog_bytes == 0 &&
+                        sample.backfilling_shard_count == 0 &&
                         sample.usage.written_bytes - previous.usage.written_bytes < idle_bytes;
       progress.SetProgress(std::nullopt, std::format("{}, {} shards moving", DescribeQueues(sample),
                                                      sample.backfilling_shard_count));
@@ -195,6 +203,7 @@ class FloodRunner {
         .signals = {.has_full_queue =
                         sample.backlog_bytes > kMaxBacklogFraction * sample.backlog_limit_bytes ||
                         sample.merge_debt_percent > kMaxMergeDebtPercent ||
+                        sample.commit_wait_reason == "sweep" ||
                         acknowledgement_seconds >
                             kMaxAcknowledgementFraction * kAcknowledgementBoundSeconds,
                     .has_late_results = delay_seconds > kMaxResultDelayFraction *
@@ -216,7 +225,8 @@ class FloodRunner {
     run_.search = StartWindow(options_.search_seconds);
     RateSearch search(kMinRatePerNode * GetSnapshot().node_count,
                       options_.result_delay_bound_seconds);
-    while (GetTime() < run_.search.end || !search.HasSeenOverload()) {
+    while (GetTime() < run_.search.end ||
+           search.regulated_second_count() < options_.search_seconds / 2) {
       // Every tick lasts a whole second.
       run_.search.end = std::max(run_.search.end, GetTime() + 1);
       SetRate(search.rate());
@@ -241,14 +251,14 @@ class FloodRunner {
       overloaded_count += tick.signals.IsOverloaded() ? 1 : 0;
       cycle_seconds_sum += tick.sweep_cycle_seconds;
     }
-    using enum RateTrials::Outcome;
-    if (overloaded_count > kMaxOverloadedFraction * half_seconds) return kOverloaded;
-    const double spare_cycle_seconds = kSpareCycleFraction * options_.result_delay_bound_seconds;
-    // A shorter warm-up does not show how the sweep responds to its rate.
-    const bool has_spare_capacity = overloaded_count == 0 &&
-                                    options_.warmup_seconds >= spare_cycle_seconds &&
-                                    cycle_seconds_sum < spare_cycle_seconds * tick_count;
-    return has_spare_capacity ? kHeldWithSpareCapacity : kHeld;
+    RateTrials::Outcome outcome;
+    if (tick_count == 0) return outcome;
+    outcome.overloaded_time_fraction = static_cast<double>(overloaded_count) / tick_count;
+    if (const double bound_seconds = options_.result_delay_bound_seconds;
+        options_.warmup_seconds >= kMinTrialBoundFraction * bound_seconds) {
+      outcome.cycle_fraction = cycle_seconds_sum / tick_count / bound_seconds;
+    }
+    return outcome;
   }
 
   Status FindRateAndWarmUp() {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
+#include <optional>
 #include <vector>
 
 namespace buftree::bench {
@@ -11,6 +12,8 @@ namespace buftree::bench {
 // average while there is no overload, and below it while there is. The cluster's queues then stay
 // near the signal's threshold, so its mean throughput is its capacity however late the signal is.
 // Late results lower the average slowly instead, since they respond only after a whole sweep.
+// If the average doubles without another overload, the earlier ones had a cause other than the
+// rate, and the exponential growth resumes.
 class RateSearch {
  public:
   struct Signals {
@@ -29,7 +32,8 @@ class RateSearch {
   // The rate to offer during the next second.
   [[nodiscard]] double rate() const { return rate_; }
 
-  [[nodiscard]] bool HasSeenOverload() const { return average_rate_ > 0; }
+  // The seconds since the exponential growth last ended, or 0 while it lasts.
+  [[nodiscard]] size_t regulated_second_count() const { return regulated_second_count_; }
 
   void AddSecond(double acknowledged_operation_count, Signals signals);
 
@@ -42,20 +46,27 @@ class RateSearch {
   double min_rate_;
   double result_delay_bound_seconds_;
   double rate_;
-  // 0 until the first overload.
   double average_rate_ = 0;
-  size_t growth_second_count_ = 0;
+  // The highest average during any overload.
+  double max_overloaded_rate_ = 0;
+  size_t regulated_second_count_ = 0;
   std::vector<double> throughputs_;
 };
 
 // Corrects that estimate by trials at fixed rates. A short search begins with empty buffers,
 // exceeds the capacity, and then measures the recovery.
 //
-// The rate rises while the trials have capacity to spare. After an overload it returns to the last
-// rate that was held, or else falls.
+// A trial is too short to overload a cluster that is a few percent above its capacity, but the
+// sweep's cycle shows how close it is. The rate rises while that is short, in steps that shrink as
+// it grows. After an overload it returns to the last rate that was held, or else falls in steps
+// that grow.
 class RateTrials {
  public:
-  enum class Outcome : uint8_t { kOverloaded, kHeld, kHeldWithSpareCapacity };
+  struct Outcome {
+    double overloaded_time_fraction = 0;
+    // The longest sweep cycle of any node over the result delay bound, if the trial has shown it.
+    std::optional<double> cycle_fraction;
+  };
 
   explicit RateTrials(double rate) : rate_(rate) {}
 
@@ -63,13 +74,13 @@ class RateTrials {
   [[nodiscard]] double rate() const { return rate_; }
 
   // Returns whether another trial follows.
-  bool AddTrial(Outcome outcome);
+  bool AddTrial(const Outcome& outcome);
 
  private:
   double rate_;
   double held_rate_ = 0;
   int increase_count_ = 0;
-  int reduction_count_ = 0;
+  size_t reduction_count_ = 0;
 };
 
 }  // namespace buftree::bench

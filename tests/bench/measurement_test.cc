@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <sstream>
 
@@ -11,7 +12,9 @@ namespace buftree::bench {
 namespace {
 
 // Simulates a cluster that accepts `burst_rate` until its queue is full, and drains `capacity`.
-double SearchQueue(double capacity, double queue_seconds, int search_seconds) {
+// It also signals overload during the first `false_signal_seconds`.
+double SearchQueue(double capacity, double queue_seconds, int search_seconds,
+                   int false_signal_seconds = 0) {
   const double burst_rate = 4 * capacity;
   const double queue_limit = queue_seconds * capacity;
   RateSearch search(16'000, 200);
@@ -20,7 +23,8 @@ double SearchQueue(double capacity, double queue_seconds, int search_seconds) {
     const double accepted = std::min({search.rate(), burst_rate, queue_limit - queue + capacity});
     queue = std::max(0.0, queue + accepted - capacity);
     search.AddSecond(accepted,
-                     {.has_full_queue = accepted < search.rate() || queue > 0.3 * queue_limit});
+                     {.has_full_queue = second < false_signal_seconds || accepted < search.rate() ||
+                                        queue > 0.3 * queue_limit});
   }
   return search.EstimateSustainableRate();
 }
@@ -35,6 +39,14 @@ TEST(RateSearchTest, EndsJustBelowTheCapacityWhateverTheQueueLength) {
   }
 }
 
+TEST(RateSearchTest, OverloadFarBelowTheCapacityDoesNotLowerTheEstimate) {
+  for (const int false_signal_seconds : {1, 5, 10}) {
+    const double fraction = SearchQueue(1.3e6, 1, 75, false_signal_seconds) / 1.3e6;
+    EXPECT_GT(fraction, 0.8) << false_signal_seconds;
+    EXPECT_LT(fraction, 1.0) << false_signal_seconds;
+  }
+}
+
 TEST(RateSearchTest, OneBoundOfLateResultsDoesNotEndNearTheMinimum) {
   RateSearch search(16'000, 200);
   while (search.rate() < 1e6) search.AddSecond(search.rate(), {});
@@ -46,26 +58,42 @@ TEST(RateSearchTest, OneBoundOfLateResultsDoesNotEndNearTheMinimum) {
   EXPECT_NEAR(search.rate() / first_rate, 0.75, 0.05);
 }
 
-// Returns the last rate of trials on a cluster that has capacity to spare below `spare_rate`.
-double RunTrials(double first_rate, double spare_rate, double peak_rate) {
-  using enum RateTrials::Outcome;
+double RunTrials(double first_rate, const std::function<RateTrials::Outcome(double)>& run_trial) {
   RateTrials trials(first_rate);
-  while (trials.AddTrial(trials.rate() > peak_rate    ? kOverloaded
-                         : trials.rate() < spare_rate ? kHeldWithSpareCapacity
-                                                      : kHeld)) {
+  while (trials.AddTrial(run_trial(trials.rate()))) {
   }
   return trials.rate();
 }
 
+// Returns the last rate of trials on a cluster whose sweeps are short, up to `peak_rate`.
+double RunTrialsWithShortCycles(double first_rate, double peak_rate) {
+  return RunTrials(first_rate, [&](double rate) {
+    return RateTrials::Outcome{rate > peak_rate ? 1.0 : 0.0, 0.1};
+  });
+}
+
 TEST(RateTrialsTest, EndsAtTheHighestRateThatWasHeld) {
-  EXPECT_NEAR(RunTrials(100, 120, 150), 125.4, 0.1);
-  EXPECT_NEAR(RunTrials(100, 135, 135), 125.4, 0.1);
-  EXPECT_NEAR(RunTrials(100, 80, 80), 72.3, 0.1);
+  EXPECT_NEAR(RunTrialsWithShortCycles(100, 135), 125.4, 0.1);
+  EXPECT_NEAR(RunTrialsWithShortCycles(100, 98), 95, 0.1);
+  EXPECT_NEAR(RunTrialsWithShortCycles(100, 90), 83.6, 0.1);
+}
+
+TEST(RateTrialsTest, EndsJustBelowAPeakThatOnlyTheCycleShows) {
+  // The cycle takes 74% of the bound at the peak of 100. A trial is overloaded only 15% above it.
+  const auto run_trial = [](double rate) {
+    return RateTrials::Outcome{rate > 115 ? 1.0 : 0.0, 0.74 * std::pow(rate / 100, 1.5)};
+  };
+  for (int first_rate = 65; first_rate <= 105; ++first_rate) {
+    const double rate = RunTrials(first_rate, run_trial);
+    EXPECT_GT(rate, 89) << first_rate;
+    EXPECT_LE(rate, 100) << first_rate;
+  }
 }
 
 TEST(RateTrialsTest, NumberOfTrialsIsBounded) {
-  EXPECT_NEAR(RunTrials(100, 1e9, 1e9), 157.4, 0.1);
-  EXPECT_NEAR(RunTrials(100, 0, 0), 61.4, 0.1);
+  EXPECT_NEAR(RunTrialsWithShortCycles(100, 1e9), 157.4, 0.1);
+  EXPECT_NEAR(RunTrialsWithShortCycles(100, 0), 62.7, 0.1);
+  EXPECT_NEAR(RunTrials(100, [](double) { return RateTrials::Outcome{0, 0.9}; }), 95, 0.1);
 }
 
 nlohmann::json MakeStatus(int pid, const nlohmann::json& counters) {
