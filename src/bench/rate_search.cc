@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -20,8 +19,8 @@ constexpr double kSustainableFraction = 0.9;
 // journal/bugs/quick-run-search.md has the measurements behind these constants.
 constexpr double kMaxOverloadedTimeFraction = 0.2;
 // The trials aim at a cycle between the first and the last of these fractions of the bound.
-constexpr double kMinCycleFraction = 0.63;
-constexpr double kTargetCycleFraction = 0.68;
+constexpr double kMinCycleFraction = 0.68;
+constexpr double kTargetCycleFraction = 0.70;
 constexpr double kMaxCycleFraction = 0.74;
 constexpr double kMaxIncreaseFactor = 1.12;
 constexpr int kMaxIncreaseCount = 4;
@@ -77,7 +76,9 @@ bool RateTrials::AddTrial(const Outcome& outcome) {
       reduction_count_ > 0 || ++increase_count_ > kMaxIncreaseCount) {
     return false;
   }
-  const double factor = std::sqrt(kTargetCycleFraction / cycle_fraction);
+  const double factor = kTargetCycleFraction / cycle_fraction;
+  // Near the target, further steps would only follow the noise of the cycle.
+  if (factor < kMaxIncreaseFactor) increase_count_ = kMaxIncreaseCount;
   held_rate_ = std::exchange(rate_, rate_ * std::min(factor, kMaxIncreaseFactor));
   return true;
 }

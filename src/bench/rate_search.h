@@ -57,8 +57,8 @@ class RateSearch {
 // exceeds the capacity, and then measures the recovery.
 //
 // A trial is too short to overload a cluster that is a few percent above its capacity, but the
-// sweep's cycle shows how close it is. The rate rises while that is short, in steps that shrink as
-// it grows. After an overload it returns to the last rate that was held, or else falls in steps
+// sweep's cycle shows how close it is. The rate rises while that is short, and the last step is
+// smaller. After an overload it returns to the last rate that was held, or else falls in steps
 // that grow.
 class RateTrials {
  public:

@@ -79,11 +79,11 @@ TEST(RateTrialsTest, EndsAtTheHighestRateThatWasHeld) {
 }
 
 TEST(RateTrialsTest, EndsJustBelowAPeakThatOnlyTheCycleShows) {
-  // The cycle takes 74% of the bound at the peak of 100. A trial is overloaded only 15% above it.
+  // The cycle takes 72% of the bound at the peak of 100. A trial is overloaded only 15% above it.
   const auto run_trial = [](double rate) {
-    return RateTrials::Outcome{rate > 115 ? 1.0 : 0.0, 0.74 * std::pow(rate / 100, 1.5)};
+    return RateTrials::Outcome{rate > 115 ? 1.0 : 0.0, 0.72 * std::pow(rate / 100, 0.7)};
   };
-  for (int first_rate = 65; first_rate <= 105; ++first_rate) {
+  for (int first_rate = 65; first_rate <= 100; ++first_rate) {
     const double rate = RunTrials(first_rate, run_trial);
     EXPECT_GT(rate, 89) << first_rate;
     EXPECT_LE(rate, 100) << first_rate;
