@@ -135,7 +135,7 @@ class LocalCluster:
 
     def start(self, node_count: int, *options: object) -> None:
         run_buftree("cluster", "start", "--dir", self.directory, "--nodes", node_count, *options)
-        self._record_pids()
+        self.record_pids()
 
     def initialize(self) -> None:
         """Starts a new cluster after `remove_data_directories`."""
@@ -145,7 +145,7 @@ class LocalCluster:
         """Returns the output of a rolling restart."""
         self._expected_processes.clear()
         output = run_buftree("cluster", "restart", "--dir", self.directory, *options).stdout
-        self._record_pids()
+        self.record_pids()
         return output
 
     def stop(self) -> None:
@@ -277,7 +277,7 @@ class LocalCluster:
             for name, text in self._read_logs().items()
         )
 
-    def _record_pids(self) -> None:
+    def record_pids(self) -> None:
         self._expected_processes = [ProcessHandle(item["pid"]) for item in self.get_processes()]
 
     def _read_logs(self) -> dict[str, str]:

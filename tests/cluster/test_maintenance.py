@@ -1,10 +1,17 @@
 """Planned changes to a cluster that is under load."""
 
+import contextlib
 import shutil
+import subprocess
+import time
+from collections.abc import Iterator
 
+import bulk_data
+import pyarrow as pa
 import pytest
 from checked_load import run_checked_load
-from local_cluster import LocalCluster, run_buftree, wait_until, with_and_without_routing
+from local_cluster import BINARY, LocalCluster, run_buftree, wait_until, with_and_without_routing
+from plain_flight import PlainClient, encode_json
 
 import buftree
 
@@ -13,17 +20,76 @@ def _get_pids(cluster: LocalCluster) -> set[int]:
     return {process["pid"] for process in cluster.get_processes()}
 
 
+@contextlib.contextmanager
+def _run_restart(cluster: LocalCluster, *options: str) -> Iterator[subprocess.Popen[str]]:
+    cluster.expect_exits(list(_get_pids(cluster)))
+    command = [str(BINARY), "cluster", "restart", "--dir", str(cluster.directory), *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+            wait_until(lambda: process.poll() is not None, cluster.get_status)
+        finally:
+            process.kill()
+    assert process.returncode == 0
+    cluster.record_pids()
+
+
+def _wait_for_answers(cluster: LocalCluster) -> int:
+    """Waits until the queries of the rounds that are planned now are answered. Returns the last."""
+    planned_round: int = cluster.get_status()["planned_round"]
+    cluster.wait_for_status(lambda status: status["answered_round"] >= planned_round)
+    return planned_round
+
+
 def test_rolling_restart_under_load(private_cluster: LocalCluster) -> None:
     cluster = private_cluster
     cluster.start(4)
     old_pids = _get_pids(cluster)
     with buftree.connect(cluster.directory) as client, run_checked_load(client):
         first_sequence = client.get_status()["sequence"]
-        output = cluster.restart("--result-interval=0")
+        lines, answered_rounds = [], []
+        with _run_restart(cluster, "--result-interval=0") as restart:
+            assert restart.stdout
+            for line in restart.stdout:
+                lines.append(line.rstrip())
+                # The results must not depend on the later steps.
+                with cluster.pause_process(restart.pid):
+                    answered_rounds.append(_wait_for_answers(cluster))
         assert client.get_status()["sequence"] > first_sequence
-    lines = output.splitlines()
+    assert answered_rounds == sorted(answered_rounds)
+    assert 0 < answered_rounds[0] < answered_rounds[-1]
     assert lines == [f"Restarted host{index} ({index + 1} of 4)" for index in range(4)]
     assert {process["handover"] for process in cluster.get_processes("node")} == {"none"}
+    assert not old_pids & _get_pids(cluster)
+
+
+def test_rolling_restart_stops_no_node_that_has_undelivered_results(
+    private_cluster: LocalCluster,
+) -> None:
+    cluster, ids = private_cluster, range(20_000)
+    cluster.start(2, "--memory=64MiB")
+    with buftree.connect(cluster.directory) as client:
+        bulk_data.create_table(client, "records")
+        client.submit("records", bulk_data.open_reader(ids))
+        # The result exceeds all buffers between the nodes and a client that does not read.
+        ranges = pa.concat_tables([bulk_data.create_range_batch(0, len(ids))] * 20)
+        sequence = client.submit("records", ranges).sequence
+    ticket = encode_json(type="results", table="records", sequences=[sequence])
+    reader = PlainClient(cluster.get_gateway_addresses()[0]).open_stream(ticket)
+    while not (rows := reader.read_chunk().data) or not rows.num_rows:
+        pass
+    old_pids = _get_pids(cluster)
+
+    with _run_restart(cluster, "--handover-timeout=1h"):
+        wait_until(
+            lambda: "pending" in _get_nodes(cluster, "handover").values(), cluster.get_status
+        )
+        pids = _get_pids(cluster)
+        for _ in range(25):
+            time.sleep(0.2)
+            assert "pending" in _get_nodes(cluster, "handover").values()
+            assert _get_pids(cluster) == pids
+        reader.cancel()
     assert not old_pids & _get_pids(cluster)
 
 
