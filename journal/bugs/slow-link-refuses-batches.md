@@ -16,3 +16,7 @@
 - **A second gap.** `test_batch_is_saved_over_slow_links` failed twice on a busy machine. By reading, a copy that had failed earlier, as during the start, marked its node until
   the next success. A slow write to that node was then refused after 10 s, without marking its gateway as slow, so the other gateway refused too. A node that is receiving
   the write's own copy now counts as slow. The failure was not reproduced, so this cause is unconfirmed.
+- **The test's proxy.** On a shared machine, 1 of 26 runs with that fix failed, with "too few answer it". The proxy held each new connection's handshake while it searched
+  `/proc/net/tcp` for the connecting process: up to 2.3 s at load averages of 75 to 100, and the failure, in which it was not timed, was at 135. A handshake has 3 s, and every reconnection repeated the search,
+  so the gateway was cut off. A sleep of 3.1 s there gave the same error, and one of 1.5 s passed. Such a stall also explains the failed copies of the second gap.
+  The proxy now asks the kernel for the one socket, which took 0.1 ms.

@@ -6,6 +6,7 @@ import random
 import select
 import socket
 import socketserver
+import struct
 import threading
 import time
 from collections.abc import Iterator
@@ -14,17 +15,38 @@ from pathlib import Path
 from bounded_cluster import BoundedCluster, open_bounded_cluster
 
 _PROXY_BYTES_PER_SECOND = 100_000
+_NETLINK_SOCK_DIAG = 4
+_SOCK_DIAG_BY_FAMILY = 20
+_NLM_F_REQUEST = 1
 
 
-def _has_connection(pid: int, local_port: int) -> bool:
-    targets = set()
+def _find_peer_inode(connection: socket.socket) -> int:
+    """Returns the inode of the socket at the other end of a loopback connection; see sock_diag(7).
+
+    /proc/net/tcp lists the whole machine's sockets, which can take longer than a handshake may.
+    """
+    (host, port), (peer_host, peer_port) = connection.getsockname(), connection.getpeername()
+    addresses = socket.inet_aton(peer_host), socket.inet_aton(host)
+    # An inet_diag_req_v2 for any state, interface and cookie.
+    request = struct.pack(
+        "!BB2xiHH16s16s4xq", socket.AF_INET, socket.IPPROTO_TCP, -1, peer_port, port, *addresses, -1
+    )
+    header = struct.pack("=IHH8x", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(header + request)
+        reply = netlink.recv(4096)
+    if struct.unpack_from("=4xH", reply) != (_SOCK_DIAG_BY_FAMILY,):
+        raise ConnectionError(f"no socket has the port {peer_port}")
+    inode: int = struct.unpack_from("=84xI", reply)[0]
+    return inode
+
+
+def _has_socket(pid: int, inode: int) -> bool:
     for path in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
-            targets.add(str(path.readlink()))
-    return any(
-        fields[1].endswith(f":{local_port:04X}") and f"socket:[{fields[9]}]" in targets
-        for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-    )
+            if str(path.readlink()) == f"socket:[{inode}]":
+                return True
+    return False
 
 
 class _SlowProxy(socketserver.ThreadingTCPServer):
@@ -50,7 +72,8 @@ class _SlowProxy(socketserver.ThreadingTCPServer):
                     request.sendall(data)
                     continue
                 if is_slow is None and self.slow_pids:
-                    is_slow = any(_has_connection(pid, client_address[1]) for pid in self.slow_pids)
+                    inode = _find_peer_inode(request)
+                    is_slow = any(_has_socket(pid, inode) for pid in self.slow_pids)
                 if is_slow:
                     self.slow_byte_count += len(data)
                     time.sleep(len(data) / _PROXY_BYTES_PER_SECOND)
