@@ -3,6 +3,7 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include <asio/ip/tcp.hpp>
 
@@ -15,9 +16,12 @@
 #include "etcd/member_supervisor.h"
 #include "etcd/store_probe.h"
 #include "net/heartbeat_sender.h"
+#include "net/peer_version.h"
 
 namespace buftree {
 namespace {
+
+constexpr int kHeartbeatsPerTimeout = 6;
 
 struct CoordinatorArguments {
   // The listen address is by default the advertised one.
@@ -70,17 +74,19 @@ Result<MemberOptions> MakeMemberOptions(ServerProcess& process, const std::strin
   return options;
 }
 
-Result<std::unique_ptr<HeartbeatSender>> StartHeartbeats(const ServerProcess& process,
-                                                         const CoordinatorArguments& arguments) {
-  constexpr int kHeartbeatsPerTimeout = 6;
-  TcpOptions network = arguments.server.network;
+// How to connect to the other coordinators.
+struct Peers {
+  TcpOptions network;
+  std::vector<std::string> addresses;
+};
+
+Result<Peers> DescribePeers(const ServerProcess& process, const TcpOptions& network) {
+  Peers peers{network, process.options().coordinator_addresses};
   if (const auto& credentials = process.credentials()) {
-    ARROW_ASSIGN_OR_RAISE(network.tls, MakeTlsContext(*credentials, TlsPeers::kProcesses));
+    ARROW_ASSIGN_OR_RAISE(peers.network.tls, MakeTlsContext(*credentials, TlsPeers::kProcesses));
   }
-  std::vector<std::string> peers = process.options().coordinator_addresses;
-  std::erase(peers, network.advertised_address);
-  return HeartbeatSender::Start(std::move(network), std::move(peers),
-                                arguments.coordinator.takeover_timeout / kHeartbeatsPerTimeout);
+  std::erase(peers.addresses, network.advertised_address);
+  return peers;
 }
 
 EtcdRecovery GetRecovery(const CoordinatorArguments& arguments) {
@@ -103,7 +109,14 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   arguments.server.has_network_thread = true;
   arguments.server.has_probe_responder = true;
   ARROW_ASSIGN_OR_RAISE(const auto process, ServerProcess::Open("coordinator", arguments.server));
-  ARROW_ASSIGN_OR_RAISE(const auto heartbeat_sender, StartHeartbeats(*process, arguments));
+  ARROW_ASSIGN_OR_RAISE(const Peers peers, DescribePeers(*process, network));
+  ARROW_ASSIGN_OR_RAISE(
+      const auto heartbeat_sender,
+      HeartbeatSender::Start(peers.network, peers.addresses,
+                             arguments.coordinator.takeover_timeout / kHeartbeatsPerTimeout));
+  arguments.coordinator.check_peer_versions = [peers] {
+    return CheckPeerVersions(peers.addresses, peers.network);
+  };
 
   std::stop_source store_stop;
   Status exit_status;

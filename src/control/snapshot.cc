@@ -163,6 +163,7 @@ Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
   ARROW_RETURN_NOT_OK(CheckControlFormatVersion(snapshot.format_version()));
   const auto get_process_id = [](const auto& record) { return record.process().id(); };
   ControlState state;
+  state.entry_version = snapshot.format_version();
   state.cluster = snapshot.cluster();
   MoveRecords(snapshot.mutable_nodes(), state.nodes, get_process_id);
   MoveRecords(snapshot.mutable_gateways(), state.gateways, get_process_id);

@@ -124,6 +124,15 @@ class CoordinatorProcess final : public Coordinator {
           state_.cluster.active_coordinator() != options_.process.id) {
         continue;
       }
+      // The release that wrote the log could not read this coordinator's first entry.
+      if (status.ok() && state_.entry_version < kControlFormatVersion) {
+        status = co_await Offload(runtime_, options_.check_peer_versions);
+        if (!status.ok()) {
+          spdlog::warn("not taking over the log of an earlier release: {}", status.message());
+          timeout_count = kDeposedTimeouts;
+          continue;
+        }
+      }
       if (status.ok()) {
         status = co_await sequencer_.RunTerm();
         // An unknown outcome is resolved by reading the log back and starting another term.

@@ -3,9 +3,11 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/bytes.h"
 #include "base/runtime.h"
+#include "base/status.h"
 #include "control/process.h"
 
 namespace buftree {
@@ -69,6 +71,8 @@ struct CoordinatorOptions {
   HotRangePolicy hot_range_policy = HotRangePolicy::kMixed;
   // A range is unstriped when it has had little part in this much traffic per node.
   uint64_t cooling_bytes_per_node = 4 * kGiB;
+  // Blocks, and returns an error while another coordinator runs an incompatible release.
+  std::function<Status()> check_peer_versions = [] { return Status::OK(); };
 };
 
 }  // namespace buftree

@@ -28,7 +28,7 @@ SESSION = "fixture-session"
 DROPPED_TABLE = "dropped"
 
 # etcd stores its members' ports. These are below the range that local clusters allocate from.
-_FIRST_PORT = 9410
+FIRST_PORT = 9410
 _PAYMENT_COUNT = 240_000
 _WAVE_COUNT = 6
 
@@ -143,7 +143,7 @@ def assign_fixed_ports(cluster: LocalCluster, node_count: int) -> None:
     shutil.rmtree(cluster.directory)
     config = document["config"]
     for index, process in enumerate(config["coordinators"] + config["nodes"] + config["gateways"]):
-        process["port"] = _FIRST_PORT + 4 * index
+        process["port"] = FIRST_PORT + 4 * index
     cluster.directory.mkdir(mode=0o700)
     (cluster.directory / "cluster.json").write_text(json.dumps(document))
     cluster.initialize()

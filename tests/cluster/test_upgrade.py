@@ -6,7 +6,10 @@ import json
 import os
 import re
 import shutil
+import socketserver
+import struct
 import subprocess
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +19,7 @@ import loaded_fixture
 import pyarrow as pa
 import pytest
 import release_fixture
-from bounded_cluster import open_bounded_cluster
+from bounded_cluster import BoundedCluster, open_bounded_cluster
 from local_cluster import BINARY, LocalCluster, wait_until
 from log_files import count_fragments
 from model import Model, assert_rows_equal, convert_to_rows, read_export
@@ -268,19 +271,29 @@ def test_differing_replicas_are_not_served_until_one_is_removed(
     cluster.wait_for_status(lambda status: status["underreplicated_shard_count"] == 0)
 
 
+def _start_released_cluster(cluster: BoundedCluster, archive_name: str) -> Path:
+    """This start only yields the command lines. Returns a copy of the directory from before it."""
+    release_fixture.extract_archive(archive_name, LocalCluster(cluster.directory))
+    released_directory = cluster.directory.with_name("released")
+    shutil.copytree(cluster.directory, released_directory)
+    cluster.run_command("cluster", "start", "--timeout=300s")
+    return released_directory
+
+
+def _restore_released_directories(cluster: BoundedCluster, released_directory: Path) -> None:
+    cluster.kill_servers()
+    for directory in [*cluster.directory.glob("coordinator?"), *cluster.directory.glob("node?")]:
+        shutil.rmtree(directory)
+        (released_directory / directory.name).rename(directory)
+
+
 def test_upgrade_serves_without_one_host_and_its_copy_is_refused(
     port_lock: None, tmp_path: Path
 ) -> None:
     with open_bounded_cluster(tmp_path, timeout_seconds=300) as cluster:
-        release_fixture.extract_archive("cluster-0.2.0", LocalCluster(cluster.directory))
-        released_directory = shutil.copytree(cluster.directory, tmp_path / "released")
-        # This start only yields the command lines.
-        cluster.run_command("cluster", "start", "--timeout=300s")
+        released_directory = _start_released_cluster(cluster, "cluster-0.2.0")
         scenario = RestoreScenario(cluster, "empty")
-        cluster.kill_servers()
-        for directory in [*scenario.directories, *cluster.directory.glob("node?")]:
-            shutil.rmtree(directory)
-            (released_directory / directory.name).rename(directory)
+        _restore_released_directories(cluster, released_directory)
 
         scenario.copy_directories()
         scenario.commit_on_nodes({0, 1})
@@ -288,6 +301,57 @@ def test_upgrade_serves_without_one_host_and_its_copy_is_refused(
         clear_directory(scenario.get_node_directory(1))
         scenario.assert_refusal_on_nodes({1, 2}, Refusal.UNVERIFIED)
         scenario.assert_refusal_on_nodes({0, 2}, Refusal.HALTED)
+
+
+class _EarlierCoordinator(socketserver.ThreadingTCPServer):
+    """Answers each connection with the handshake of transport version 5."""
+
+    allow_reuse_address = True
+    daemon_threads = True
+
+    def finish_request(self, request, client_address) -> None:
+        with contextlib.suppress(OSError):
+            request.sendall(struct.pack("<4sHBBQ", b"BTNT", 5, 1, 0, 0))
+            while request.recv(4096):
+                pass
+
+
+def test_log_is_not_upgraded_while_an_earlier_coordinator_runs(
+    port_lock: None, tmp_path: Path
+) -> None:
+    with open_bounded_cluster(tmp_path, timeout_seconds=300) as cluster:
+        released_directory = _start_released_cluster(cluster, "cluster-0.5.0")
+        command_lines = cluster.read_command_lines()
+        _restore_released_directories(cluster, released_directory)
+        for path in cluster.directory.glob("logs/*"):
+            path.unlink()
+
+        def read_logs() -> list[str]:
+            return [path.read_text() for path in cluster.directory.glob("logs/coordinator[12].log")]
+
+        # The etcd member of coordinator 0 is absent, and the others would wait for it.
+        first_arguments = command_lines.pop("coordinator0")
+        for name in ("coordinator1", "coordinator2"):
+            command_lines[name].append("--etcd-trust-directory")
+        address = ("127.0.0.1", release_fixture.FIRST_PORT)
+        with _EarlierCoordinator(address, socketserver.BaseRequestHandler) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            try:
+                cluster.launch_servers(command_lines)
+                wait_until(
+                    lambda: (
+                        all(log.count("not taking over") >= 2 for log in read_logs())
+                        or any("active from" in log for log in read_logs())
+                    ),
+                    read_logs,
+                )
+                assert not any("active from" in log for log in read_logs())
+            finally:
+                server.shutdown()
+
+        cluster.launch_servers({"coordinator0": first_arguments})
+        with buftree.connect(cluster.directory) as client:
+            _check_exports(client, _create_final_models())
 
 
 def test_export_of_differing_replicas_fails(port_lock: None, private_cluster: LocalCluster) -> None:
