@@ -14,13 +14,14 @@ constexpr double kRegrowthFactor = 2;
 constexpr double kSwing = 0.3;
 constexpr double kAverageSeconds = 8;
 constexpr size_t kThroughputSeconds = 3;
-constexpr double kSustainableFraction = 0.9;
+// Buffers that are still filling let a short search exceed the capacity by up to 15%.
+constexpr double kSustainableFraction = 0.85;
 
 // journal/bugs/quick-run-search.md has the measurements behind these constants.
 constexpr double kMaxOverloadedTimeFraction = 0.2;
 // The trials aim at a cycle between the first and the last of these fractions of the bound.
-constexpr double kMinCycleFraction = 0.68;
-constexpr double kTargetCycleFraction = 0.70;
+constexpr double kMinCycleFraction = 0.67;
+constexpr double kTargetCycleFraction = 0.69;
 constexpr double kMaxCycleFraction = 0.74;
 constexpr double kMaxIncreaseFactor = 1.12;
 constexpr int kMaxIncreaseCount = 4;
