@@ -5,6 +5,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Coordinators and etcd
 
+- [One coordinator of a new release stops a running cluster](new-coordinator-stops-old-cluster.md)
 - [A term stays unfenced after random faults](unfenced-term-in-random-faults.md)
 - [A control backup that had been unreadable outranked a later one](backup-generation-restart.md)
 - [A recursive chown or chmod made the coordinators' directories count as copies](chown-counts-as-copy.md)
@@ -72,6 +73,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Exports and restores
 
+- [An export with an updated record cannot be restored](updated-record-cannot-be-restored.md)
 - [An export took any manifest for its own](export-accepts-any-manifest.md)
 - [`export --at` refused a recent sequence number after many small batches](export-at-after-many-batches.md)
 - [After a recovery, a takeover made `export --at` refuse recent sequence numbers](export-at-after-recovery.md)
@@ -268,6 +270,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Tests and documents
 
+- [The quick run settled at a random fraction of the peak](quick-run-search.md)
 - [The test of a drop on a full disk raced with the flush](drop-test-repeats-keys.md)
 - [A test of etcd's rebuild aborted now and then](etcd-test-inherits-lock.md)
 - [The test of late results raced with the pause detector](late-results-test-race.md)
