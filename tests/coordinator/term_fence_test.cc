@@ -1,7 +1,9 @@
 #include "coordinator/sequencing/term_fence.h"
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -40,11 +42,80 @@ bool CanFenceThreeHosts(uint32_t replication_factor, wire::HolderState state_of_
                           is_node_2_rejected ? std::set<NodeId>{2} : std::set<NodeId>{});
 }
 
-TEST(TermFenceTest, MemberWithAnEmptyDirectoryCountsForTheMajorityAndAsMissing) {
+TEST(TermFenceTest, MemberWithAnEmptyDirectoryCountsAsMissing) {
   for (const uint32_t factor : {1, 2, 3}) {
     SCOPED_TRACE(factor);
-    EXPECT_EQ(CanFenceThreeHosts(factor, wire::HOLDER_STATE_MEMBER, true), factor == 3);
+    EXPECT_FALSE(CanFenceThreeHosts(factor, wire::HOLDER_STATE_MEMBER, true));
   }
+}
+
+TEST(TermFenceTest, OneEmptyDirectoryNeverPreventsAFence) {
+  for (uint32_t factor = 1; factor <= 5; ++factor) {
+    for (size_t host_count = std::max(factor, 2U); host_count <= 7; ++host_count) {
+      const ControlState state =
+          MakeState(factor, std::vector(host_count, wire::HOLDER_STATE_MEMBER));
+      const auto get_fenced_index = [](NodeId node) { return node == 0 ? 0 : kTermStartIndex; };
+      EXPECT_TRUE(CanCompleteFence(state, get_fenced_index, {0})) << factor << " " << host_count;
+    }
+  }
+}
+
+TEST(TermFenceTest, TwoEmptyDirectoriesPreventAFenceWithThreeCopiesOnlyOnThreeHosts) {
+  for (const size_t host_count : {3, 4, 5}) {
+    const ControlState state = MakeState(3, std::vector(host_count, wire::HOLDER_STATE_MEMBER));
+    const auto get_fenced_index = [](NodeId node) { return node < 2 ? 0 : kTermStartIndex; };
+    EXPECT_EQ(CanCompleteFence(state, get_fenced_index, {0, 1}), host_count > 3);
+  }
+}
+
+// Returns whether the first `synced_count` of `host_count` members suffice to admit a new host.
+bool CanAdmitHost(uint32_t replication_factor, size_t host_count, size_t synced_count) {
+  std::vector holder_states(host_count, wire::HOLDER_STATE_MEMBER);
+  holder_states.push_back(wire::HOLDER_STATE_ENTERING);
+  ControlState state = MakeState(replication_factor, holder_states);
+  state.cluster.set_last_table_id(1);
+  for (auto& [node, record] : state.nodes) {
+    record.set_mode(wire::NODE_MODE_ACTIVE);
+    record.set_state(wire::NODE_STATE_UP);
+    record.set_holder_state_index(kTermStartIndex);
+  }
+  const auto get_synced_index = [&](NodeId node) {
+    return node < synced_count ? kTermStartIndex : 0;
+  };
+  const auto has_checkpoint = [](NodeId) { return true; };
+  return !PlanHolderChanges(state, get_synced_index, has_checkpoint, std::chrono::hours(1)).empty();
+}
+
+TEST(TermFenceTest, OneSilentHostNeverPreventsAnAdmission) {
+  for (uint32_t factor = 1; factor <= 5; ++factor) {
+    for (size_t host_count = std::max(factor, 2U); host_count <= 7; ++host_count) {
+      EXPECT_TRUE(CanAdmitHost(factor, host_count, host_count - 1)) << factor << " " << host_count;
+    }
+  }
+}
+
+TEST(TermFenceTest, MissingHostsCannotHaveAdmittedAHostWithThreeOrMoreCopies) {
+  size_t fence_count = 0;
+  for (uint32_t factor = 3; factor <= 5; ++factor) {
+    for (size_t host_count = 2; host_count <= 9; ++host_count) {
+      const ControlState state =
+          MakeState(factor, std::vector(host_count, wire::HOLDER_STATE_MEMBER));
+      for (size_t missing_count = 1; missing_count <= host_count; ++missing_count) {
+        const auto get_fenced_index = [&](NodeId node) {
+          return node < missing_count ? 0 : kTermStartIndex;
+        };
+        for (NodeId empty_count = 0; empty_count <= missing_count; ++empty_count) {
+          const std::set empty_nodes(std::from_range, std::views::iota(NodeId{0}, empty_count));
+          const bool is_fenced = CanCompleteFence(state, get_fenced_index, empty_nodes);
+          fence_count += is_fenced ? 1 : 0;
+          EXPECT_FALSE(is_fenced && CanAdmitHost(factor, host_count, missing_count))
+              << factor << " copies, " << host_count << " hosts, " << missing_count << " missing, "
+              << empty_count << " empty";
+        }
+      }
+    }
+  }
+  EXPECT_GT(fence_count, 0);
 }
 
 TEST(TermFenceTest, NodeThatEntersReentersOrLeavesDoesNotCountForTheMajority) {

@@ -371,6 +371,27 @@ TEST_F(RestoredLogTest, RemovedNodeDoesNotCountAsMissing) {
   EXPECT_EQ(OpenSession(), Status::OK());
 }
 
+TEST_F(RestoredLogTest, SpareHostWithoutReplicasFencesATermAfterItWasDown) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = 2;
+  shape.host_count = 3;
+  shape.coordinator.repair_delay = std::chrono::hours(1);
+  // The added node gets no replicas.
+  shape.coordinator.min_move_bytes = kGiB;
+  StartCluster(shape);
+  SubmitUntilSaved(MakeInserts(0, 100));
+  RunFor(seconds(5));
+  cluster_->AddNode();
+  WaitForStatus([](const Json& status) { return status["available_host_count"] == 3; });
+  KillNodes(2);
+  RunFor(seconds(5));
+  SubmitUntilSaved(MakeInserts(100, 200));
+  RunFor(seconds(10));
+  RestartWithoutNodes({0});
+  ASSERT_EQ(OpenSession(), Status::OK());
+  ExpectService();
+}
+
 TEST_F(RestoredLogTest, ReplacedHostDoesNotCountAsMissing) {
   KillNodes(0);
   RunFor(seconds(60));
@@ -467,6 +488,64 @@ TEST_F(RestoredLogTest, OldLogServesNoExportFromAHostThatWasDrainedWhileDown) {
   }
 }
 
+// Nodes 0 and 1 admit the third host of the later batch while node 2 is down.
+TEST_F(RestoredLogTest, OldLogWithThreeCopiesServesNoExportBesideAnEmptyDirectory) {
+  for (const bool is_node_1_empty : {false, true}) {
+    SCOPED_TRACE(is_node_1_empty);
+    StartClusterWithBatch(3, /*replication_factor=*/3);
+    const SimulatedControlStore::Contents old_contents = cluster_->store().contents();
+    KillNodes(2);
+    cluster_->AddNode();
+    RunFor(seconds(10));
+    ASSERT_NO_FATAL_FAILURE(SubmitUntilSaved(MakeInserts(100, 200)));
+    CutAllPower();
+    cluster_->store().contents() = old_contents;
+    GetNode(0).disk.Wipe();
+    if (is_node_1_empty) GetNode(1).disk.Wipe();
+    RestartWithoutNodes(is_node_1_empty ? std::set{3U} : std::set{1U, 3U});
+    EXPECT_THAT(BeginExport().message(), HasSubstr("too few nodes have started"));
+    ExpectHaltOnceAllNodesStart();
+  }
+}
+
+// The running nodes and the log are the same as in the previous test.
+TEST_F(RestoredLogTest, TakeoverWithTwoOfThreeCopiesMissingNeedsARecovery) {
+  StartClusterWithBatch(3, /*replication_factor=*/3);
+  CutAllPower();
+  GetNode(0).disk.Wipe();
+  RestartWithoutNodes({1});
+  ExpectRefusal();
+  RecoverWithoutNodes({1});
+}
+
+// Hosts 2 and 3 would fence an old log while one of the others is down, and one is empty.
+TEST_F(RestoredLogTest, TwoOfFourHostsWithThreeCopiesAdmitNoOtherHost) {
+  StartClusterWithBatch(4, /*replication_factor=*/3);
+  KillNodes(2);
+  KillNodes(3);
+  cluster_->AddNode();
+  RunFor(seconds(60));
+  ASSERT_EQ(GetStatus()["available_host_count"], 2);
+  RestartProcesses(Role::kCoordinator);
+  RecoverWithoutNodes({2, 3});
+  SubmitUntilSaved(MakeInserts(100, 200));
+}
+
+TEST_F(RestoredLogTest, TwoOfFourHostsWithThreeCopiesAreReplacedUnderTheirNames) {
+  for (const bool has_takeover : {false, true}) {
+    StartClusterWithBatch(4, /*replication_factor=*/3);
+    for (const uint32_t host : {2, 3}) {
+      KillNodes(host);
+      GetNode(host).disk.Wipe();
+    }
+    if (has_takeover) RestartProcesses(Role::kCoordinator);
+    RunFor(seconds(60));
+    cluster_->StartProcess(GetNode(2));
+    ExpectService();
+    CheckRecordedHistory();
+  }
+}
+
 // The two drained hosts would fence an old log without the third.
 TEST_F(RestoredLogTest, DrainsOfTwoOfThreeHostsThatAreDownAdmitNoOtherHost) {
   StartClusterWithBatch(3);
@@ -512,11 +591,12 @@ TEST_F(RestoredLogTest, TakeoverDuringTheReentryOfANodeWaitsForALostHostWithThre
   RestartWithoutNodes({1});
   // Node 1 is one of two members, so it may have continued alone in a later log.
   ExpectRefusal();
+  // An empty directory does not show that it has not.
   GetNode(1).disk.Wipe();
   cluster_->StartProcess(GetNode(1));
-  WaitForStatus([](const Json& status) { return status["is_log_unverified"] == false; });
-  ASSERT_EQ(OpenSession(), Status::OK());
-  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+  RunFor(seconds(20));
+  ExpectRefusal();
+  RecoverWithoutNodes({});
 }
 
 TEST_F(RestoredLogTest, ErasedDrainedNodeDoesNotCountAsMissing) {

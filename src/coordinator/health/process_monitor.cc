@@ -263,7 +263,7 @@ uint64_t ProcessMonitor::ComputeDurableRound() const {
     if (state_.IsDown(node)) {
       // Its reports do not count. One could overtake its registration, which would then look like
       // that of an outdated disk.
-      if (state_.directory->HasReplicas(node)) return state_.cluster.durable_round();
+      if (NeedsLogWhileDown(state_, node)) return state_.cluster.durable_round();
       continue;
     }
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);

@@ -1,5 +1,7 @@
 #include "coordinator/sequencing/log_retention.h"
 
+#include "control/holder_set.h"
+
 namespace buftree {
 namespace {
 
@@ -25,6 +27,12 @@ bool IsRefillUnfinished(const ControlState& state, NodeId node) {
 }
 
 }  // namespace
+
+bool NeedsLogWhileDown(const ControlState& state, NodeId node) {
+  // With one copy, batches may commit although too few hosts run for the node to leave the set.
+  return state.directory->HasReplicas(node) ||
+         (IsInHolderSet(state.nodes.at(node)) && state.cluster.replication_factor() > 1);
+}
 
 bool KeepsLogForFormerDirectory(const ControlState& state, uint64_t durable_round) {
   for (const auto& [node, record] : state.nodes) {

@@ -6,6 +6,10 @@
 
 namespace buftree {
 
+// Returns whether the log is retained for a node that is down. A node of the holder set needs it
+// even without replicas, because an outdated directory cannot fence a term.
+bool NeedsLogWhileDown(const ControlState& state, NodeId node);
+
 // Returns whether the log should be kept although every node has `durable_round` on disk, because a
 // former data directory of some node may return and replay it.
 //

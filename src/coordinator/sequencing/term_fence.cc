@@ -18,6 +18,11 @@ size_t GetEvidenceHostCount(const ControlState& state) {
   return std::max(state.cluster.replication_factor(), 2U);
 }
 
+// Returns whether a set on `host_count` hosts can lose one and still leave its positions.
+bool HasSpareHost(const ControlState& state, size_t host_count) {
+  return host_count > GetEvidenceHostCount(state);
+}
+
 // Decides when a change that has started is synced on enough hosts.
 class ChangeQuorum {
  public:
@@ -60,7 +65,7 @@ class ChangeQuorum {
   // counts as remaining in later calls.
   bool TryRetain(const wire::NodeRecord& record) {
     const std::string_view host = record.process().host();
-    const bool has_spare_host = remaining_hosts_.size() > GetEvidenceHostCount(state_);
+    const bool has_spare_host = HasSpareHost(state_, remaining_hosts_.size());
     if (known_hosts_.size() <= 1 || (has_spare_host && !retained_hosts_.contains(host))) {
       return false;
     }
@@ -86,7 +91,8 @@ class ChangeQuorum {
 
   // Every fence includes a node of one of these hosts, because of HasHostMajority.
   bool IsSyncedOnHalfOfHosts(const wire::NodeRecord& record) const {
-    return 2 * CountSyncedHosts(record, &SyncedIndexes::lowest) >= known_hosts_.size();
+    return !HasSpareHost(state_, known_hosts_.size()) &&
+           2 * CountSyncedHosts(record, &SyncedIndexes::lowest) >= known_hosts_.size();
   }
 
   const ControlState& state_;
@@ -97,14 +103,31 @@ class ChangeQuorum {
   std::set<std::string_view> retained_hosts_;
 };
 
+// Returns whether a member with a rejected directory counts for the majority. It may have lost the
+// position of a change by half of the hosts, which only a set without a spare host makes. With up
+// to two copies it counts there too, so that the replacement of one disk needs no recovery.
+bool CountsRejectedMembers(const ControlState& state) {
+  if (state.cluster.replication_factor() <= 2) return true;
+  std::set<std::string_view> member_hosts;
+  for (const wire::NodeRecord& record : std::views::values(state.nodes)) {
+    if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
+      member_hosts.insert(record.process().host());
+    }
+  }
+  return HasSpareHost(state, member_hosts.size());
+}
+
 // Returns whether the hosts on which a member has responded outnumber the other hosts with a silent
 // node, which could otherwise have changed the set in a later log. A node that enters, reenters or
 // leaves is no member, because that log may have counted the hosts without it.
 bool HasHostMajority(const ControlState& state, const std::vector<NodeId>& unfenced_nodes,
                      const std::set<NodeId>& rejected_nodes) {
+  const bool counts_rejected_members = CountsRejectedMembers(state);
   std::map<std::string_view, bool> has_response_by_host;
   for (const auto& [node, record] : state.nodes) {
-    if (std::ranges::binary_search(unfenced_nodes, node) && !rejected_nodes.contains(node)) {
+    const bool is_rejection_a_response = counts_rejected_members || !IsAdmittedHolder(record);
+    if (std::ranges::binary_search(unfenced_nodes, node) &&
+        !(is_rejection_a_response && rejected_nodes.contains(node))) {
       has_response_by_host.emplace(record.process().host(), false);
     } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
       has_response_by_host[record.process().host()] = true;

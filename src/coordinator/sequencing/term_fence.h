@@ -11,9 +11,9 @@
 
 // The quorums of the holder set of control/holder_set.h. A batch and a change of the set each leave
 // a position on replication_factor hosts, and a fence misses fewer hosts than that. A log that
-// lacks either thus meets a node that halts it. A small set cannot spare that many hosts, so a
-// change may instead be on all nodes of half of the hosts, and a fence includes a node of more than
-// half. See journal/term-fence.md.
+// lacks either thus meets a node that halts it. A set without a spare host must survive the
+// loss of one, so there a change may instead be on all nodes of half of the hosts, and a fence
+// includes a node of more than half. See journal/term-fence.md.
 
 namespace buftree {
 
