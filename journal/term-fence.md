@@ -83,24 +83,59 @@ represented its host, so B was one of two. One entry earlier, as a member with a
 | A node that reenters always counts | Unsafe with two copies. A later log drops A without a sync, and C then goes on alone while B is down |
 | It counts like a member with an empty directory: as a response, and as a missing host | Built in 2757a5d, and reverted. Unsafe with three copies; see below |
 | It counts, and leaves only after a sync | Not built. The removal needs an entry that is later than any copy with A as reentering, and so another holder state: a leaving node is admitted, and may take segments |
-| It does not count, as in 0.5.0 | Chosen. The takeover waits until the operator starts C on empty directories, or recovers |
+| It does not count, as in 0.5.0 | Chosen. The takeover waits until the operator recovers |
 
 The argument for 2757a5d was that it serves only where the log of one entry earlier would. That was wrong: the earlier log serves only if A's directory is empty or outdated,
 and the rule also served with an intact one. A review found this execution. etcd is copied while A reenters. A and B go down, and A leaves the set without a sync.
 C is then half of {B, C}, admits D and E alone, and the three commit batches. After a restore of the copy, A and B completed the fence and served old data.
 `TermFenceTest.OldLogIsNotFencedWithoutTheOnlyMemberThatHasSyncedALaterAdmission` has that execution.
 
-A variant remains, as in 0.5.0, and is a [documented limit](../docs/known-issues.md#faults). The copy is from before A's registration, so A is a member in it, and A starts
-with an empty or outdated directory. Leaving only after a sync would not end that: A and C can also sync the admissions together, as half of three or four hosts, before A loses its disk.
-The disks then equal those of a current log with C lost and A's disk replaced. Refusing there is possible, but makes that double fault need the operator although B has every record.
+A variant remained until 0.6.0; see [the next section](#empty-directories-with-three-copies).
 
-The fault injector had stopped combining drains with a destroyed host on three hosts. That leaves one of two hosts, which the next section shows to need
-the operator. It combines them again. If the destroyed host has been one of two with members in a fence, or one of `replication_factor` missing ones, for 30 s, the simulated operator
-starts it on empty disks, as the manual says. Every other outage fails the scenario.
+The fault injector had stopped combining drains with a destroyed host on three hosts. That leaves one of two hosts, which [a later section](#what-no-design-can-detect) shows to need
+the operator. It combines them again, with [a simulated operator](#the-simulated-operator).
 
 Scenarios with only drains, kills, power losses, destroyed hosts and hung, old or empty disks found one more. With two copies and three hosts, one was destroyed, and a drained one
 hung until the log was truncated without it. The third was then drained onto nodes that could not enter, and a takeover followed. No node was a member, so even
 the empty disks gave no majority. A majority only has to outnumber the silent hosts, so none is needed if no host is silent.
+
+## Empty directories with three copies
+
+Until 0.6.0 a member that ran with an empty or outdated directory counted for the majority. With three copies, that served old data after two faults.
+The set is {A, B, C}, and etcd is copied. B goes down, A and C admit D, and those three commit a batch. Then the copy is restored, A starts empty, and C and D
+stay down. A and B were two of three. It also worked with four hosts, and with C empty instead of down.
+
+B and etcd have the same bytes as after a plain loss of C and of A's disk. So a design waits there, or does not let A and C admit D.
+
+| Option | Result |
+|---|---|
+| A change always needs three hosts | The loss of one of three hosts, a single fault, needs a recovery before any replacement is admitted |
+| An empty directory never counts for the majority | The replaced disk of one of two hosts, a single fault, needs a recovery after a takeover |
+| It counts only with up to two copies | Built first. On four hosts, the default of a local cluster, two replaced disks and a power loss then needed a recovery, which `DurabilityTest` showed. So did 3 of 106 simulated runs |
+| It counts only while no host is silent | Leaves the same wrong answer with A and C both empty |
+| Three hosts wait there, and four do not let two admit | Chosen. Only a set without a spare host makes changes by half of its hosts, and only there does an empty directory count as silent |
+
+Two double faults now need `--allow-missing-hosts`, which keeps every batch: a takeover while two of three hosts are lost or empty, and the replacement of two
+of four lost hosts by hosts with other names. The coordinator decides both quorums from reports, so no transition changes. An admission by two of four hosts
+under 0.6.0 or earlier remains undetectable for a copy from before it.
+
+`TermFenceTest.MissingHostsCannotHaveAdmittedAHostWithThreeOrMoreCopies` enumerates three to five copies on up to nine hosts. Two other tests there show that a single fault
+prevents neither an admission nor, if it is an empty directory, a fence.
+
+A directory that is restored to the time of etcd's copy still counts as intact. It equals that of a host which was down since then.
+
+## The simulated operator
+
+It acted only in runs with drains, and whenever the product's holder set needed the destroyed host. A set that had shrunk wrongly would thus have called for
+the operator, and passed. `FenceFaultModel` now decides, in every run, from the hosts that the injector has damaged and from a holder set of its own.
+
+- It adds a node once the log has made it a member. That can only make the operator act less often. A node that is never admitted fails the scenario's last check.
+- It removes a node only if the injector has drained it or damaged its host, if more than R hosts remain, or if the node has been down for `repair_delay`.
+  The log tells when a node is down, because partitions and delays leave no simpler definition; the duration is the simulator's.
+- The operator acts if the term is unfenced 30 s after the last fault, and the damaged hosts are R, or at least as many as the intact ones of that set.
+  Except with three copies on three hosts, only a destroyed host counts for the second condition.
+- With two copies it starts that host on empty disks. Otherwise it recovers with `--allow-missing-hosts`. The clients continue in new sessions, and the exports must
+  have every batch of the log. Results that were open are not checked, because a recovery discards them.
 
 ## What no design can detect
 

@@ -69,6 +69,7 @@ Task<> FaultInjector::Run(Duration duration) {
     if (enabled_faults_.empty()) continue;
     cluster_.Spawn(RunFault(enabled_faults_[random_.GenerateBelow(enabled_faults_.size())]));
   }
+  is_ending_ = true;
   while (running_count_ > 0) co_await Sleep(cluster_.runtime(), milliseconds(100));
   // A restored snapshot may have brought back a fault that had ended.
   for (Process* node : once_unreadable_nodes_) node->disk.ClearReadFaults();
@@ -109,7 +110,7 @@ std::vector<FaultInjector::Process*> FaultInjector::GetHostProcesses(
 
 void FaultInjector::Restart(const std::vector<Process*>& processes) {
   for (Process* process : processes) {
-    if (process->host != destroyed_host_) cluster_.StartProcess(*process);
+    if (process->host != faults_.destroyed_host) cluster_.StartProcess(*process);
   }
 }
 
@@ -123,10 +124,11 @@ Task<std::optional<uint32_t>> FaultInjector::AcquireExpendableHost() {
       co_await Sleep(cluster_.runtime(), seconds(4) * check);
       const auto status = co_await cluster_.GetStatus();
       is_repaired = status.ok() && IsFullyReplicated(*status) &&
-                    (status->at("is_ready") == true || destroyed_host_);
+                    (status->at("is_ready") == true || faults_.destroyed_host);
     }
     if (is_repaired && destructive_count_ == 0 && last_destruction_time_ == destruction_time) {
       expendable_hosts_.clear();
+      faults_.damaged_hosts.clear();
     }
   }
   if (expendable_hosts_.size() + 1 < cluster_.shape().coordinator.replication_factor) {
@@ -135,6 +137,12 @@ Task<std::optional<uint32_t>> FaultInjector::AcquireExpendableHost() {
   if (expendable_hosts_.empty()) co_return std::nullopt;
   last_destruction_time_ = cluster_.simulator().GetTime();
   co_return expendable_hosts_[random_.GenerateBelow(expendable_hosts_.size())];
+}
+
+Task<std::optional<uint32_t>> FaultInjector::AcquireHostForDamage() {
+  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  if (host) faults_.damaged_hosts.insert(*host);
+  co_return host;
 }
 
 Task<> FaultInjector::KillProcess() {
@@ -275,14 +283,15 @@ Task<> FaultInjector::HangDisk() {
 
 Task<> FaultInjector::AddNode() {
   const ClusterShape& shape = cluster_.shape();
-  if (shape.node_count < kMaxNodeCount && shape.node_count % shape.host_count != destroyed_host_) {
+  if (shape.node_count < kMaxNodeCount &&
+      shape.node_count % shape.host_count != faults_.destroyed_host) {
     cluster_.AddNode();
   }
   co_return;
 }
 
 Task<> FaultInjector::WipeHost() {
-  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  const std::optional<uint32_t> host = co_await AcquireHostForDamage();
   if (!host) co_return;
   ++destructive_count_;
   const auto nodes = GetHostProcesses(*host, false);
@@ -321,7 +330,7 @@ Task<> FaultInjector::RunOnEmptyDisks(const std::vector<Process*>& nodes) {
 
 Task<> FaultInjector::RestoreHostAfter(
     Task<> (FaultInjector::*interlude)(const std::vector<Process*>& nodes)) {
-  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  const std::optional<uint32_t> host = co_await AcquireHostForDamage();
   if (!host) co_return;
   ++destructive_count_;
   const auto nodes = GetHostProcesses(*host, false);
@@ -339,7 +348,7 @@ Task<> FaultInjector::RestoreHostAfter(
 }
 
 Task<> FaultInjector::FlipBits() {
-  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  const std::optional<uint32_t> host = co_await AcquireHostForDamage();
   if (!host) co_return;
   has_silent_damage_ = true;
   for (Process* node : GetHostProcesses(*host, false)) {
@@ -351,7 +360,7 @@ Task<> FaultInjector::FlipBits() {
 
 // Bad sectors, which fail a few times or until they are written, or whole files for a while.
 Task<> FaultInjector::FailReads() {
-  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  const std::optional<uint32_t> host = co_await AcquireHostForDamage();
   if (!host) co_return;
   has_silent_damage_ = true;
   const auto nodes = GetHostProcesses(*host, false);
@@ -376,7 +385,7 @@ Task<> FaultInjector::FailReads() {
 }
 
 Task<> FaultInjector::FailAllReads() {
-  const std::optional<uint32_t> host = co_await AcquireExpendableHost();
+  const std::optional<uint32_t> host = co_await AcquireHostForDamage();
   if (!host) co_return;
   has_silent_damage_ = true;
   const auto nodes = GetHostProcesses(*host, false);
@@ -390,8 +399,9 @@ Task<> FaultInjector::DestroyHost() {
   const ClusterShape& shape = cluster_.shape();
   if (shape.host_count <= shape.coordinator.replication_factor) co_return;
   const std::optional<uint32_t> host = co_await AcquireExpendableHost();
-  if (!host || destroyed_host_) co_return;
-  destroyed_host_ = host;
+  if (!host || faults_.destroyed_host) co_return;
+  faults_.destroyed_host = host;
+  faults_.damaged_hosts.insert(*host);
   for (Process* process : GetHostProcesses(*host, true)) {
     cluster_.KillProcess(*process);
     process->disk.Wipe();
@@ -399,8 +409,7 @@ Task<> FaultInjector::DestroyHost() {
 }
 
 void FaultInjector::ReplaceDestroyedHost() {
-  ++fault_counts_["replaced host"];
-  Restart(GetHostProcesses(std::exchange(destroyed_host_, std::nullopt).value(), true));
+  Restart(GetHostProcesses(std::exchange(faults_.destroyed_host, std::nullopt).value(), true));
 }
 
 Task<bool> FaultInjector::WaitUntilDrained(uint32_t node_id) {
@@ -421,6 +430,7 @@ Task<> FaultInjector::DrainNode() {
   Process& node = cluster_.PickProcess(Role::kNode);
   if (!draining_node_ids_.insert(node.id).second) co_return;
   spdlog::info("target: {}", node.address);
+  faults_.drained_nodes.insert(node.id);
   const Status status = co_await cluster_.SetNodeMode(node.id, NodeMode::kDraining);
   if (status.ok() && co_await WaitUntilDrained(node.id)) {
     ++fault_counts_["erased drained node"];
@@ -431,11 +441,24 @@ Task<> FaultInjector::DrainNode() {
     co_await Wait();
     Restart({&node});
   }
-  // A removed node is invalid until its registration makes it active.
-  for (Status result = MakeRefusal("not tried yet"); !result.ok() && !result.IsInvalid();) {
-    result = co_await cluster_.SetNodeMode(node.id, NodeMode::kActive);
+  co_await CancelDrain(node.id);
+}
+
+Task<> FaultInjector::CancelDrain(uint32_t node_id) {
+  while (true) {
+    const Status result = co_await cluster_.SetNodeMode(node_id, NodeMode::kActive);
+    // A removed node is invalid until its registration makes it active.
+    if (result.ok() || result.IsInvalid()) break;
+    if (!is_ending_) continue;
+    // The term may need the operator, who acts only after Run.
+    const auto status = co_await cluster_.GetStatus();
+    if (status.ok() && status->at("is_log_unverified") == true) co_return;
   }
-  draining_node_ids_.erase(node.id);
+  draining_node_ids_.erase(node_id);
+}
+
+Task<> FaultInjector::CancelRemainingDrains() {
+  while (!draining_node_ids_.empty()) co_await CancelDrain(*draining_node_ids_.begin());
 }
 
 }  // namespace buftree

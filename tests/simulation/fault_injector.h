@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/fence_fault_model.h"
 #include "simulation/simulated_cluster.h"
 
 namespace buftree {
@@ -23,14 +24,16 @@ class FaultInjector {
   // Adds drains to the faults. Some are cancelled, and after the others the node's disk is erased.
   void EnableDrains();
 
-  // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away.
+  // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away,
+  // and a drain remains if an unfenced term refuses to cancel it.
   Task<> Run(Duration duration);
+  Task<> CancelRemainingDrains();
 
   // Starts the processes of the destroyed host again, on their empty disks.
   void ReplaceDestroyedHost();
 
   bool has_silent_damage() const { return has_silent_damage_; }
-  std::optional<uint32_t> destroyed_host() const { return destroyed_host_; }
+  const InjectedFaults& faults() const { return faults_; }
   // By name.
   const std::map<std::string, uint64_t>& fault_counts() const { return fault_counts_; }
 
@@ -48,6 +51,8 @@ class FaultInjector {
   void Restart(const std::vector<Process*>& processes);
   // Returns a host whose data may be destroyed now.
   Task<std::optional<uint32_t>> AcquireExpendableHost();
+  // Also counts it as damaged.
+  Task<std::optional<uint32_t>> AcquireHostForDamage();
   // Returns the disks of an expendable host to their present contents after `interlude`.
   Task<> RestoreHostAfter(Task<> (FaultInjector::*interlude)(const std::vector<Process*>& nodes));
   Task<> KeepRunning(const std::vector<Process*>& nodes);
@@ -77,6 +82,7 @@ class FaultInjector {
   Task<> RestartGateways();
   Task<> RestartNodeAfterHandover();
   Task<> DrainNode();
+  Task<> CancelDrain(uint32_t node_id);
   Task<bool> WaitUntilDrained(uint32_t node_id);
 
   SimulatedCluster& cluster_;
@@ -84,6 +90,7 @@ class FaultInjector {
   std::vector<Fault> enabled_faults_;
   std::map<std::string, uint64_t> fault_counts_;
   size_t running_count_ = 0;
+  bool is_ending_ = false;
   // The hosts that may lack data. Silent damage is never known to be repaired.
   std::vector<uint32_t> expendable_hosts_;
   bool has_silent_damage_ = false;
@@ -91,7 +98,7 @@ class FaultInjector {
   std::vector<Process*> once_unreadable_nodes_;
   size_t destructive_count_ = 0;
   Time last_destruction_time_{};
-  std::optional<uint32_t> destroyed_host_;
+  InjectedFaults faults_;
 };
 
 }  // namespace buftree

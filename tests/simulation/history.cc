@@ -93,6 +93,11 @@ std::vector<std::string> CheckHistory(const History& history) {
   };
   check_exports();
   for (const auto& [sequence, batch] : history.batches) {
+    if (const auto skipped = history.skipped_sequences.find(last_sequence);
+        skipped != history.skipped_sequences.end()) {
+      last_sequence = skipped->second;
+      check_exports();
+    }
     if (sequence != ++last_sequence) {
       violations.push_back(
           std::format("sequence {} was saved but not acknowledged", last_sequence));

@@ -12,12 +12,15 @@
 #include <tuple>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "block/patch_model.h"
 #include "control/holder_set.h"
 #include "control/invariants.h"
 #include "control/transitions.h"
 #include "simulation/copy_checker.h"
 #include "simulation/fault_injector.h"
+#include "simulation/fence_fault_model.h"
 #include "simulation/table_administrator.h"
 #include "simulation/view_checker.h"
 
@@ -30,6 +33,7 @@ using std::chrono::seconds;
 constexpr int kClientCount = 3;
 constexpr Duration kFaultDuration = seconds(40);
 constexpr Duration kRecoveryTimeout = seconds(300);
+constexpr Duration kOperatorDelay = seconds(30);
 
 template <typename T>
 T PickOne(SeededRandom& random, std::initializer_list<T> values) {
@@ -124,10 +128,9 @@ class Scenario {
     if (changes_tables_) Start(AdministerTable());
     if (purges_) Start(PurgeRepeatedly());
     Start(CountLayoutChanges());
-    if (has_drains_) cluster_.Spawn(ReplaceRequiredHost());
     cluster_.RunTask(injector_.Run(kFaultDuration));
     is_stopping_ = true;
-    if (WaitForTasks("the clients did not finish")) {
+    if (WaitForClients()) {
       Start(CheckRecovery());
       WaitForTasks("the cluster did not recover");
       if (purges_) {
@@ -161,7 +164,7 @@ class Scenario {
     }
     report.counts["stripings"] = striping_ids_.size();
     report.counts["unstripings"] = unstriping_ids_.size();
-    report.counts.insert_range(tree_event_counts_);
+    report.counts.insert_range(event_counts_);
     report.counts["exports"] = history_.exports.size();
     return report;
   }
@@ -172,6 +175,8 @@ class Scenario {
   // Processes check only the shards that an entry edits.
   void CheckEntry(const std::string& entry) {
     Status status = ApplyEntry(control_state_, entry).status();
+    LogHolderSet();
+    fault_model_.RecordEntry(control_state_, injector_.faults(), cluster_.simulator().GetTime());
     status &= CheckShards(control_state_);
     status &= copy_checker_.CheckEntry(control_state_);
     status &= view_checker_.CheckEntry(control_state_, entry);
@@ -180,16 +185,41 @@ class Scenario {
         std::format("control log entry {}: {}", control_state_.cluster.index(), status.message()));
   }
 
+  void LogHolderSet() {
+    if (!spdlog::should_log(spdlog::level::info)) return;
+    std::string description = control_state_.cluster.awaits_fence() ? "unfenced" : "fenced";
+    for (const auto& [node, record] : control_state_.nodes) {
+      if (!IsInHolderSet(record)) continue;
+      description += std::format(", node {} on {} is {}", node, record.process().host(),
+                                 std::string(wire::HolderState_Name(record.holder_state())));
+    }
+    if (std::exchange(holder_set_description_, description) == description) return;
+    spdlog::info("holder set at {} ms, durable round {}: {}",
+                 cluster_.simulator().GetTime() / milliseconds(1),
+                 control_state_.cluster.durable_round(), description);
+  }
+
   Task<> CountTask(Task<> task) {
     ++running_count_;
     co_await task;
     --running_count_;
   }
 
-  bool WaitForTasks(const std::string& violation) {
-    if (cluster_.simulator().RunUntil([this] { return running_count_ == 0; }, kRecoveryTimeout)) {
-      return true;
+  // The operator acts only if the injected faults are more than a takeover must tolerate.
+  bool WaitForClients() {
+    const Time deadline = cluster_.simulator().GetTime() + kRecoveryTimeout;
+    cluster_.simulator().RunUntil(
+        [this] { return running_count_ == 0 && !control_state_.cluster.awaits_fence(); },
+        kOperatorDelay);
+    if (control_state_.cluster.awaits_fence() && fault_model_.IsExceeded(injector_.faults())) {
+      RestoreService();
     }
+    Start(injector_.CancelRemainingDrains());
+    return WaitForTasks("the clients did not finish", deadline - cluster_.simulator().GetTime());
+  }
+
+  bool WaitForTasks(const std::string& violation, Duration timeout = kRecoveryTimeout) {
+    if (cluster_.simulator().RunUntil([this] { return running_count_ == 0; }, timeout)) return true;
     // The chosen gateway may be on a destroyed host.
     Result<nlohmann::json> status;
     for (int attempt = 0; attempt < 10 && !status.ok(); ++attempt) {
@@ -325,11 +355,13 @@ class Scenario {
       if (random_.GenerateBool(0.05)) std::ignore = co_await client->ExportTable();
       if (random_.GenerateBool(0.9)) continue;
       // A drop with an unknown outcome may still strike its name, which is therefore given up.
+      replaced_side_client_ = client;
       if (const Status status = co_await client->DropTable(); status.ok()) {
         co_await client->CreateTable();
       } else {
         client = co_await CreateSideTable();
       }
+      replaced_side_client_ = nullptr;
     }
     for (SimulatedClient* client : side_tables_) {
       while (client->HasOutstandingResults()) co_await client->FetchResults();
@@ -372,43 +404,56 @@ class Scenario {
         if (!process.at("counters").contains(name)) continue;
         const uint64_t count = process["counters"][name];
         const uint64_t previous_count = std::exchange(tree_counters_[{process["id"], name}], count);
-        tree_event_counts_[name] += count - std::min(count, previous_count);
+        event_counts_[name] += count - std::min(count, previous_count);
       }
     }
   }
 
-  // Does what docs/operations.md tells the operator to do if the holder set lacks too many hosts.
-  Task<> ReplaceRequiredHost() {
-    constexpr Duration kOperatorDelay = seconds(30);
-    for (Duration outage{}; outage < kOperatorDelay;) {
-      co_await Sleep(cluster_.runtime(), seconds(1));
-      outage = IsDestroyedHostRequired() ? outage + seconds(1) : Duration::zero();
+  // Does what docs/operations.md tells the operator to do if a takeover lacks too many hosts.
+  void RestoreService() {
+    const InjectedFaults& faults = injector_.faults();
+    if (cluster_.shape().coordinator.replication_factor == 2 && faults.destroyed_host &&
+        faults.damaged_hosts.size() == faults.damaged_hosts.count(*faults.destroyed_host)) {
+      ++event_counts_["operator: replaced host"];
+      injector_.ReplaceDestroyedHost();
+    } else {
+      ++event_counts_["operator: recovered control log"];
+      RecoverControlLog();
     }
-    injector_.ReplaceDestroyedHost();
   }
 
-  // Drains can leave it as one of two hosts with members, or of replication_factor missing ones.
-  bool IsDestroyedHostRequired() {
-    bool is_in_holder_set = false;
-    std::set<uint32_t> other_hosts;
-    std::set<uint32_t> missing_hosts;
-    for (const auto& [node, record] : control_state_.nodes) {
-      const uint32_t host = cluster_.GetProcess(SimulatedCluster::Role::kNode, node).host;
-      if (host == injector_.destroyed_host() && IsInHolderSet(record)) {
-        is_in_holder_set = true;
-        missing_hosts.insert(host);
-      } else if (record.holder_state() == wire::HOLDER_STATE_REENTERING) {
-        missing_hosts.insert(host);
-      } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
-        other_hosts.insert(host);
-      }
+  // A recovery ends all sessions, results and exports, so the clients' tasks end too. The
+  // acknowledged batches, and the others of the log, must be in the tables afterwards.
+  void RecoverControlLog() {
+    cluster_.CancelTasks();
+    running_count_ = 0;
+    std::erase(side_tables_, replaced_side_client_);
+    for (SimulatedClient& client : clients_) client.ReplaceSession(control_state_);
+    for (SimulatedClient& client : side_clients_) client.ReplaceSession(control_state_);
+    atomic_client_.ReplaceSession(control_state_);
+    for (const wire::TableRecord& table : std::views::values(control_state_.tables)) {
+      for (const auto& column : table.added_columns()) history_.batches[column.sequence()];
     }
-    return is_in_holder_set &&
-           (missing_hosts.size() >= control_state_.cluster.replication_factor() ||
-            (control_state_.cluster.awaits_fence() && other_hosts.size() <= 1));
+    const auto response =
+        cluster_.RunTask(cluster_.RecoverControlLog(/*allows_missing_hosts=*/true));
+    if (!response.ok()) {
+      history_.violations.push_back("the recovery failed: " + response.status().message());
+      return;
+    }
+    const wire::RecoveryRecord& recovery = response->recovery();
+    history_.skipped_sequences[recovery.complete_sequence()] = recovery.reserved_sequence();
   }
 
-  // Waits for full replication and a truncated log, then has every replica answer for its keys.
+  bool AreRunningNodesMembers() const {
+    return std::ranges::all_of(cluster_.processes(), [this](const auto& process) {
+      if (process->role != SimulatedCluster::Role::kNode || !process->IsRunning()) return true;
+      const wire::NodeRecord* record = control_state_.FindNode(process->id);
+      return record != nullptr && record->holder_state() == wire::HOLDER_STATE_MEMBER;
+    });
+  }
+
+  // Waits for full replication, a truncated log and a complete holder set, then has every replica
+  // answer for its keys.
   Task<> CheckRecovery() {
     SimulatedClient& client = clients_.front();
     client.set_commit_delay({});
@@ -418,7 +463,8 @@ class Scenario {
     for (bool is_recovered = false; !is_recovered; co_await Pause(seconds(1))) {
       const auto status = co_await cluster_.GetStatus();
       is_recovered = status.ok() && IsFullyReplicated(*status) &&
-                     status->at("durable_round") == status->at("planned_round");
+                     status->at("durable_round") == status->at("planned_round") &&
+                     AreRunningNodesMembers();
     }
     co_await ExportAllTables();
     // Without one host, the export reads the other copies of that host's ranges.
@@ -441,7 +487,10 @@ class Scenario {
   // Each has a table of its own. Those in `side_tables_` are in use.
   std::list<SimulatedClient> side_clients_;
   std::vector<SimulatedClient*> side_tables_;
+  // Its table is being dropped and created again.
+  SimulatedClient* replaced_side_client_ = nullptr;
   ControlState control_state_;
+  std::string holder_set_description_;
   CopyChecker copy_checker_;
   ViewChecker view_checker_;
   bool is_stopping_ = false;
@@ -449,13 +498,14 @@ class Scenario {
   size_t submitting_count_ = 0;
   uint64_t refused_count_ = 0;
   std::map<std::pair<uint32_t, std::string>, uint64_t> tree_counters_;  // By node and name.
-  std::map<std::string, uint64_t> tree_event_counts_;
+  std::map<std::string, uint64_t> event_counts_;
   std::set<uint32_t> striping_ids_;
   std::set<uint32_t> unstriping_ids_;
   SimulatedCluster cluster_;
   SeededRandom& random_;
   WorkloadGenerator generator_;
   FaultInjector injector_;
+  FenceFaultModel fault_model_{cluster_.shape()};
   const size_t side_table_count_;
   SimulatedClient atomic_client_{cluster_, history_, "atomic"};
   TableAdministrator administrator_{cluster_, history_};

@@ -1,7 +1,6 @@
 #include "simulation/scenario.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -31,15 +30,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, kSeedC
 // Damage blocks resumed queries, which have rows beyond it. See journal/isolation.md.
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568));
 
-// Known issue; see journal/bugs/unfenced-term-in-random-faults.md. Like most seeds, it runs without
-// sanitizers only.
+// See journal/bugs/unfenced-term-in-random-faults.md. Like most seeds, these run without sanitizers
+// only.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-TEST(UnfencedTermTest, ServiceResumesWithoutTheOperator) {
-  spdlog::set_level(spdlog::level::critical);
-  const ScenarioReport report = RunScenario(7996);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report.violations, testing::IsEmpty()),
-                          "the clients did not finish");
-}
+INSTANTIATE_TEST_SUITE_P(UnfencedTermSeeds, ScenarioTest, testing::Values(7792, 7996));
+// The simulated operator has recovered the control log in this one.
+INSTANTIATE_TEST_SUITE_P(RecoverySeeds, ScenarioTest, testing::Values(110015));
 #endif
 
 class DrainScenarioTest : public ScenarioTest {};

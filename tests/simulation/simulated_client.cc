@@ -175,6 +175,8 @@ Task<Status> SimulatedClient::DropTable() {
 
 Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
   const uint64_t earlier_sequence = history_.batches.empty() ? 0 : history_.batches.rbegin()->first;
+  submitted_batches_ = batches;
+  first_submitted_counter_ = next_counter_;
   size_t acknowledged_count = 0;
   uint64_t saved_count = next_counter_;
   for (bool is_refused = false; acknowledged_count < batches.size();) {
@@ -217,6 +219,23 @@ Task<size_t> SimulatedClient::SubmitBatches(std::vector<Batch> batches) {
     }
   }
   co_return acknowledged_count;
+}
+
+void SimulatedClient::ReplaceSession(const ControlState& state) {
+  if (const auto entry = state.sessions.find(session_); entry != state.sessions.end()) {
+    const wire::SessionRecord& session = entry->second;
+    while (next_counter_ < session.next_counter()) {
+      const int age = static_cast<int>(session.next_counter() - next_counter_);
+      RecordAcknowledgement(submitted_batches_.at(next_counter_ - first_submitted_counter_),
+                            session.sequences(session.sequences_size() - age),
+                            /*earlier_sequence=*/0);
+    }
+  }
+  session_ += "-recovered";
+  attempt_.reset();
+  next_counter_ = 0;
+  outstanding_sequences_.clear();
+  unconfirmed_sequences_.clear();
 }
 
 Task<> SimulatedClient::SubmitBatch(const Batch& batch, BatchId id, Result<uint64_t>& sequence) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "control/control_state.h"
 #include "pushdown/partial_combiner.h"
 #include "simulation/history.h"
 #include "simulation/simulated_cluster.h"
@@ -34,6 +35,10 @@ class SimulatedClient {
   // Pipelines `batches`, and returns once each is acknowledged or certain never to be applied.
   // Returns the number of acknowledged ones, which come first.
   Task<size_t> SubmitBatches(std::vector<Batch> batches);
+
+  // Continues in a new session, as is necessary after a recovery of the control log. Adds the
+  // batches of a cancelled SubmitBatches that `state`, from before the recovery, has saved.
+  void ReplaceSession(const ControlState& state);
 
   // Applies to the batches that are submitted later.
   void set_result_deadline(std::optional<Duration> deadline) { result_deadline_ = deadline; }
@@ -76,7 +81,7 @@ class SimulatedClient {
 
   SimulatedCluster& cluster_;
   History& history_;
-  const std::string session_;
+  std::string session_;
   const std::string table_name_;
   // Nothing if the session must be opened again.
   std::optional<uint64_t> attempt_;
@@ -85,6 +90,9 @@ class SimulatedClient {
   Selection selection_;
   uint64_t repeated_batch_count_ = 0;
   uint64_t next_counter_ = 0;
+  // Those of the last SubmitBatches, and the counter of the first.
+  std::vector<Batch> submitted_batches_;
+  uint64_t first_submitted_counter_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t received_row_count_ = 0;
   std::set<uint64_t> outstanding_sequences_;

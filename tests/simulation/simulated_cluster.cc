@@ -10,15 +10,18 @@
 
 namespace buftree {
 
+SimulatedCluster::Harness::Harness(Simulator& simulator, SimulatedNetwork& network)
+    : runtime(simulator),
+      transport(network.CreateTransport(runtime, "operator:1")),
+      rpc(runtime, *transport),
+      scope(runtime) {}
+
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
     : shape_(std::move(shape)),
       simulator_(seed),
       network_(simulator_),
       store_(simulator_),
-      harness_runtime_(simulator_),
-      operator_transport_(network_.CreateTransport(harness_runtime_, "operator:1")),
-      operator_rpc_(harness_runtime_, *operator_transport_),
-      scope_(std::make_unique<TaskScope>(harness_runtime_)) {
+      harness_(std::in_place, simulator_, network_) {
   if (shape_.cost_model) {
     cost_model_ = std::make_unique<CostModel>(simulator_, *shape_.cost_model, shape_.host_count);
   }
@@ -35,9 +38,11 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
 }
 
 SimulatedCluster::~SimulatedCluster() {
-  harness_runtime_.Kill();
+  harness_->runtime.Kill();
   for (const auto& process : processes_) KillProcess(*process);
 }
+
+void SimulatedCluster::CancelTasks() { harness_.emplace(simulator_, network_); }
 
 SimulatedCluster::Process& SimulatedCluster::AddProcess(Role role, uint32_t id) {
   static constexpr std::array kRoleNames = {"coordinator", "gateway", "node"};
@@ -183,14 +188,14 @@ Task<> SimulatedCluster::StopGateway(Process& process) {
 }
 
 Task<Status> SimulatedCluster::CreateCluster() {
-  co_return (co_await RequestClusterCreation(operator_rpc_, coordinator_addresses_,
+  co_return (co_await RequestClusterCreation(harness_->rpc, coordinator_addresses_,
                                              std::chrono::hours(1), [](const Status&) {}))
       .status();
 }
 
 Task<Result<wire::RecoverControlLog::Response>> SimulatedCluster::RecoverControlLog(
     bool allows_missing_hosts) {
-  co_return co_await RequestRecovery(operator_rpc_, coordinator_addresses_, allows_missing_hosts,
+  co_return co_await RequestRecovery(harness_->rpc, coordinator_addresses_, allows_missing_hosts,
                                      std::chrono::seconds(60), [](const Status&) {});
 }
 

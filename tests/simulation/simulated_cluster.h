@@ -87,7 +87,7 @@ class SimulatedCluster {
   // Null unless the shape has one.
   CostModel* cost_model() { return cost_model_.get(); }
   // For clients and fault schedules, which no fault affects.
-  Runtime& runtime() { return harness_runtime_; }
+  Runtime& runtime() { return harness_->runtime; }
   const ClusterShape& shape() const { return shape_; }
   const std::vector<std::unique_ptr<Process>>& processes() const { return processes_; }
   Process& GetProcess(Role role, uint32_t id);
@@ -101,11 +101,13 @@ class SimulatedCluster {
   // Does not start it. GetProcess returns the first process with an id.
   Process& AddProcess(Role role, uint32_t id);
 
-  void Spawn(Task<> task) { scope_->Spawn(std::move(task)); }
+  void Spawn(Task<> task) { harness_->scope.Spawn(std::move(task)); }
   template <typename T>
   T RunTask(Task<T> task) {
-    return simulator_.RunTask(*scope_, std::move(task));
+    return simulator_.RunTask(harness_->scope, std::move(task));
   }
+  // Destroys the spawned tasks, and replaces runtime(). Must not be called by one of them.
+  void CancelTasks();
 
   // Runs `call` inside a gateway process, as a client's request would. Returns an unknown outcome
   // if the gateway dies or `timeout` passes; in the second case the call goes on.
@@ -123,6 +125,16 @@ class SimulatedCluster {
   Task<Result<wire::RecoverControlLog::Response>> RecoverControlLog(bool allows_missing_hosts);
 
  private:
+  struct Harness {
+    Harness(Simulator& simulator, SimulatedNetwork& network);
+    ~Harness() { runtime.Kill(); }
+
+    SimulatedRuntime runtime;
+    std::unique_ptr<Transport> transport;
+    Rpc rpc;
+    TaskScope scope;
+  };
+
   template <typename T>
   static Task<> RunCall(Gateway& gateway, std::function<Task<Result<T>>(Gateway&)> call,
                         std::shared_ptr<std::optional<Result<T>>> result) {
@@ -136,12 +148,9 @@ class SimulatedCluster {
   SimulatedNetwork network_;
   SimulatedControlStore store_;
   std::unique_ptr<CostModel> cost_model_;
-  SimulatedRuntime harness_runtime_;
-  std::unique_ptr<Transport> operator_transport_;
-  Rpc operator_rpc_;
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::unique_ptr<Process>> processes_;
-  std::unique_ptr<TaskScope> scope_;
+  std::optional<Harness> harness_;
 };
 
 template <typename T>

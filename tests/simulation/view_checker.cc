@@ -56,6 +56,12 @@ ViewChecker::ViewChecker() : views_(2) {
 }
 
 Status ViewChecker::CheckEntry(const ControlState& state, std::string_view log_entry) {
+  // The followers restart after a recovery, and fetch their views again.
+  if (state.cluster.recovery().count() != views_.front().state.cluster.recovery().count()) {
+    encoder_ = ViewEncoder(state);
+    for (View& view : views_) view.state = MakeView(state, view.follower);
+    return Status::OK();
+  }
   const std::string entry = encoder_.EncodeEntry(state, log_entry);
   for (View& view : views_) {
     ARROW_RETURN_NOT_OK(ApplyViewEntry(view.state, view.follower, entry));
