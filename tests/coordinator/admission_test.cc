@@ -1,6 +1,7 @@
 #include "coordinator/admission/admission.h"
 
 #include <chrono>
+#include <deque>
 
 #include <gtest/gtest.h>
 
@@ -75,6 +76,27 @@ TEST_F(AdmissionTest, BacklogHoldsATenthOfTheDeadlineWithinOneToEightRounds) {
     EXPECT_NEAR(admission_.limit_bytes(), expected_mebibytes * kMiB, 0.3 * kMiB);
     EXPECT_NEAR(Flood(10, applied_mebibytes * kMiB), 10 * applied_mebibytes, 1);
   }
+}
+
+TEST_F(AdmissionTest, RoundsWithAFixedLatencyStayFullInALargeCluster) {
+  for (NodeId node = 0; node < 1000; ++node) state_.nodes[node].set_state(wire::NODE_STATE_UP);
+  state_.cluster.set_group_size(25);
+  limits_.result_deadline = seconds(90);
+  limits_.round_bytes = 64 * kMiB;
+  // Where each open round ends in the committed bytes. One closes every 3.5 s, whatever its size.
+  std::deque<uint64_t> round_ends(4, 0);
+  for (int round = 0; round < 100; ++round) {
+    for (int step = 0; step < 35; ++step) {
+      for (Advance(milliseconds(100)); admission_.AdmitBatch(MakeCommit(kMiB));) {
+        state_.cluster.set_committed_bytes(state_.cluster.committed_bytes() + kMiB);
+      }
+    }
+    state_.cluster.set_durable_bytes(round_ends.front());
+    round_ends.pop_front();
+    round_ends.push_back(
+        std::min(state_.cluster.committed_bytes(), round_ends.back() + limits_.round_bytes));
+  }
+  EXPECT_EQ(round_ends.back() - round_ends.front(), 3 * limits_.round_bytes);
 }
 
 TEST_F(AdmissionTest, IdleTimeDoesNotLowerTheBacklogLimit) {

@@ -12,9 +12,10 @@ namespace buftree {
 namespace {
 
 // The backlog may take this fraction of the result deadline, and at least this many control
-// intervals, which is several times the latency from a commit to the report of its round.
+// intervals. That exceeds the latency of a window of rounds in a large cluster with slow hosts,
+// which smaller rounds do not shorten. With less, the rounds and the limit would shrink each other.
 constexpr int kBacklogDeadlineDivisor = 10;
-constexpr int kMinBacklogControlIntervals = 25;
+constexpr int kMinBacklogControlIntervals = 100;
 constexpr Duration kMinBacklogDuration = std::chrono::milliseconds(500);
 constexpr Duration kOverloadLifetime = std::chrono::seconds(10);
 // The allowance for a large batch shrinks by this fraction of the applied bytes. Other clients may
