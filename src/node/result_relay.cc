@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/control_timeouts.h"
+#include "round/relay_choice.h"
 
 namespace buftree {
 namespace {
@@ -85,8 +86,7 @@ std::vector<std::string> ResultRelay::ChooseRelays(const wire::GatewayRecord& ga
   if (relays[first_index] == local_.id()) return {};
   std::ranges::rotate(relays, relays.begin() + static_cast<ptrdiff_t>(first_index));
   std::erase(relays, local_.id());
-  relays.resize(std::min<size_t>(relays.size(), 2));
-  return state_.GetAddresses(relays);
+  return state_.GetAddresses(ListRelayCandidates(state_, relays, 0));
 }
 
 Task<DeliveryOutcome> ResultRelay::DeliverRows(StreamRows rows, size_t failure_count,

@@ -12,6 +12,7 @@
 #include "base/work_counters.h"
 #include "control/batch_tables.h"
 #include "round/entry_transfer.h"
+#include "round/relay_choice.h"
 #include "round/stored_entries.h"
 
 namespace buftree {
@@ -23,7 +24,6 @@ constexpr int kWarningInterval = 100;
 // After this many failed fetches without a part in between, the round counts as blocked.
 constexpr int kMinBlockedFailureCount = 20;
 constexpr Duration kTreeWarningInterval = std::chrono::seconds(5);
-constexpr size_t kRelayCandidateCount = 2;
 constexpr size_t kMaxCreditDivisor = 4;
 
 // Cuts queries down to a set of keys, in portions. A range query becomes one query per piece.
@@ -85,18 +85,6 @@ class QueryClipper {
 
 const wire::RoundItem& GetItem(const Round& round, uint32_t item_index) {
   return round.plan.items(static_cast<int>(item_index));
-}
-
-// Returns the index in `members` of the relay for `segment`. It has the position in its group that
-// the first holder has in its own, so a relay fetches from one node per group.
-// REQUIRES: `members` are those of one group that are not down, and not empty.
-size_t FindRelayIndex(const ControlState& state, const std::vector<NodeId>& members,
-                      const wire::SegmentRecord& segment) {
-  const NodeSpan group = state.GetGroup(members.front());
-  const NodeId relay = group.first + segment.holders(0) % group.count;
-  const auto member = std::ranges::lower_bound(members, relay);
-  return member != members.end() && *member == relay ? static_cast<size_t>(member - members.begin())
-                                                     : relay % members.size();
 }
 
 // Returns none without the routing level.
@@ -303,7 +291,8 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
     const size_t item_count = takes_queries ? items.size() : update_count;
     if (item_count == 0) co_return;
 
-    auto parts = co_await FetchParts(progress, fetcher, item_count);
+    const Time start_time = rpc_.runtime().GetTime();
+    auto parts = co_await FetchParts(progress, fetcher, item_count, failure_count > 0);
     if (!parts.ok()) {
       ++progress.failure_counts[&fetcher];
       if (++failure_count % kWarningInterval == 0) {
@@ -313,6 +302,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
       co_await Sleep(rpc_.runtime(), kRetryDelay);
       continue;
     }
+    fetch_latency_.RecordFetch(round.plan.number(), rpc_.runtime().GetTime() - start_time);
     if (!parts->empty()) progress.failure_counts.erase(&fetcher);
     for (SlicePart& part : *parts) {
       // An urgent item is reported as answered even if this node has none of its queries.
@@ -344,7 +334,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
 
 Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& progress,
                                                               SliceFetcher& fetcher,
-                                                              size_t item_count) {
+                                                              size_t item_count, bool has_failed) {
   wire::FetchSlices request;
   request.set_round(progress.round.plan.number());
   request.set_destination(local_.id());
@@ -356,17 +346,21 @@ Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& pr
           FindLiveSegment(state_, GetItem(progress.round, fetcher.item_indexes().front()))) {
     sources = ListRelays(state_, local_.id());
     if (!sources.empty()) {
-      const auto relay_index = static_cast<ptrdiff_t>(FindRelayIndex(state_, sources, *segment));
-      std::ranges::rotate(sources, sources.begin() + relay_index);
-      sources.resize(std::min(sources.size(), kRelayCandidateCount));
+      sources = ListRelayCandidates(state_, sources, FindRelayIndex(state_, sources, *segment));
       request.set_first_relay(sources.front());
       request.set_is_compressed(sources.front() != local_.id());
     }
-    for (const NodeId holder : segment->holders()) {
-      if (!std::ranges::contains(sources, holder)) sources.push_back(holder);
+    // If relays on two hosts are briefly silent, this node is probably the slow one. A call to a
+    // holder would cost it a connection, and the holder a decode, for one small slice.
+    if (sources.empty() || has_failed) {
+      for (const NodeId holder : segment->holders()) {
+        if (!std::ranges::contains(sources, holder)) sources.push_back(holder);
+      }
     }
   }
-  const CallTimeouts timeouts = request.has_first_relay() ? kRelayTimeouts : kHolderTimeouts;
+  const CallTimeouts timeouts = request.has_first_relay()
+                                    ? fetch_latency_.ExtendHedgeTimeout(kRelayTimeouts)
+                                    : kHolderTimeouts;
   std::vector<std::string> addresses = state_.GetAddresses(sources);
   if (!addresses.empty() && !IsSameMachine(addresses.front(), rpc_.transport().GetAddress())) {
     request.set_is_compressed(true);

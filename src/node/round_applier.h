@@ -14,6 +14,7 @@
 #include "net/rpc.h"
 #include "node/local_replica.h"
 #include "node/stream_throttle.h"
+#include "round/fetch_latency.h"
 #include "round/slice_fetcher.h"
 #include "round/slice_ranges.h"
 
@@ -74,8 +75,9 @@ class RoundApplier {
   Task<> RunWorkers(Progress& progress);
   Task<> RunWorker(Progress& progress);
   Task<> RunFetcher(Progress& progress, SliceFetcher& fetcher);
+  // `has_failed`: an earlier call of `fetcher` has failed.
   Task<Result<std::vector<SlicePart>>> FetchParts(const Progress& progress, SliceFetcher& fetcher,
-                                                  size_t item_count);
+                                                  size_t item_count, bool has_failed);
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;
   Task<> WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck);
   const RangeSet& GetAnswerableRanges(Progress& progress, const wire::RoundItem& item) const;
@@ -94,6 +96,7 @@ class RoundApplier {
   uint64_t applied_bytes_ = 0;
   // Null between rounds.
   const Progress* progress_ = nullptr;
+  FetchLatency fetch_latency_;
   BusyTimer round_timer_;
   BusyTimer tree_wait_timer_;
   std::shared_ptr<const Directory> directory_;

@@ -111,11 +111,13 @@ Task<Status> SliceLoader::LoadSlices(SliceStore& store, const Round& round, Load
   while (!fetcher.item_indexes().empty()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await store.queue().ReserveBytes(load, credit_bytes));
     request.set_credit_bytes(credit_bytes);
+    const Time start_time = rpc_.runtime().GetTime();
     BUFTREE_CO_ASSIGN(
         const auto parts,
         co_await fetcher.FetchParts(request, fetcher.item_indexes().size(),
                                     state_.GetAddresses(holders.at(fetcher.item_indexes().front())),
-                                    kHolderTimeouts));
+                                    fetch_latency_.ExtendHedgeTimeout(kHolderTimeouts)));
+    fetch_latency_.RecordFetch(load.round, rpc_.runtime().GetTime() - start_time);
     for (const SlicePart& part : parts) {
       relayed_bytes_ += part.packed->size();
       CountWork(Work::kRelayedBytes, part.packed->size());

@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "log/segment_log.h"
 #include "net/rpc.h"
+#include "round/fetch_latency.h"
 #include "round/slice_store.h"
 
 namespace buftree {
@@ -62,6 +63,7 @@ class SliceLoader {
   uint64_t next_read_number_ = 0;
   Time read_progress_time_{};
   OffloadQueue decodes_{rpc_.runtime(), /*max_running_count=*/4};
+  FetchLatency fetch_latency_;
   uint64_t decoded_bytes_ = 0;
   uint64_t relayed_bytes_ = 0;
   TaskScope scope_;

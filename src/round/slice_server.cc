@@ -5,11 +5,13 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/data_scale.h"
 #include "control/batch_tables.h"
 #include "round/entry_transfer.h"
+#include "round/relay_choice.h"
 #include "round/slice_fetcher.h"
 
 namespace buftree {
@@ -31,6 +33,14 @@ std::optional<Entry> FindResumeEntry(const wire::FetchSlices& request, uint32_t 
     return Entry{.key = item.position().key(), .stamp = item.position().stamp()};
   }
   return std::nullopt;
+}
+
+// Returns whether `store` has the slice of any member of `group`, or is loading it.
+bool HasMemberSlice(const SliceStore& store, uint64_t round, uint32_t item_index,
+                    Destination group) {
+  return std::ranges::any_of(std::views::iota(0U, group.node_count), [&](uint32_t index) {
+    return store.FindSource(round, item_index, {group.node + index}).has_value();
+  });
 }
 
 }  // namespace
@@ -75,12 +85,61 @@ Task<Reply<wire::FetchSlices>> SliceServer::ServeFetch(Message<wire::FetchSlices
     co_return Status::IOError("round ", request.round(), " is not retained");
   }
   fetch.store.cache().RecordRequest(fetch.destination, request.round());
+  if (is_relayed) newest_relayed_round_ = std::max(newest_relayed_round_, request.round());
   BUFTREE_CO_RETURN_NOT_OK(FindSources(fetch));
   BUFTREE_CO_RETURN_NOT_OK(co_await WaitForSources(fetch));
   if (message.caller.HasLeft()) co_return Status::IOError("the caller has left");
   Message<wire::FetchSlices::Response> response = BuildResponse(fetch);
   fetch.store.queue().AdmitLoads();
+  if (is_relayed) PrefetchNextRound(*fetch.round);
   co_return response;
+}
+
+void SliceServer::PrefetchNextRound(const Round& round) {
+  const uint64_t number = round.plan.number();
+  const std::shared_ptr<const Round> next_round = state_.FindRound(number + 1);
+  const SliceCache& cache = relay_store_.cache();
+  // A prefetch must not displace the slices of members that lag.
+  if (next_round == nullptr || number != newest_relayed_round_ || relay_store_.HasLoads() ||
+      cache.byte_count() - cache.unscheduled_bytes() > relay_store_.queue().capacity_bytes() / 2) {
+    return;
+  }
+  ++newest_relayed_round_;
+  // A request for the next round makes a holder release the group's slices of this one.
+  if (!std::ranges::all_of(ListRelayedItems(round), [&](uint32_t item_index) {
+        return relay_store_.HasScheduledItem(number, item_index);
+      })) {
+    return;
+  }
+  wire::FetchSlices request;
+  request.set_first_relay(options_.node);
+  for (const uint32_t item_index : ListRelayedItems(*next_round)) {
+    request.add_item_indexes(item_index);
+  }
+  Fetch fetch{.request = request,
+              .round = next_round,
+              .destination = {options_.node},
+              .is_relayed = true,
+              .store = relay_store_,
+              .waiter = {Caller(), std::make_shared<Notifier>(runtime_)}};
+  // The members' requests repeat a load that has failed.
+  std::ignore = FindSources(fetch);
+}
+
+std::vector<uint32_t> SliceServer::ListRelayedItems(const Round& round) const {
+  const std::vector<NodeId> members = state_.GetGroupMembers(options_.node);
+  if (members.empty()) return {};
+  SliceRanges ranges(round, GetGroupDestination(state_, options_.node));
+  std::vector<uint32_t> item_indexes;
+  for (int index = 0; index < round.plan.items_size(); ++index) {
+    const wire::RoundItem& item = round.plan.items(index);
+    const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
+    if (segment != nullptr && members[FindRelayIndex(state_, members, *segment)] == options_.node &&
+        !ranges.GetRanges(item).IsEmpty()) {
+      item_indexes.push_back(index);
+    }
+  }
+  return item_indexes;
 }
 
 Task<Result<bool>> SliceServer::WaitForRound(uint64_t number) {
@@ -143,8 +202,12 @@ Status SliceServer::FindSources(Fetch& fetch) {
       }
       if (!is_current) is_current = store.IsCurrent(round, shared_scope);
       const NodeId holder = GetFirstHolder(state_, *segment);
-      const bool is_scheduled = *is_current && IsFirstChoice(fetch, holder) &&
-                                !store.HasScheduledItem(number, item_index);
+      // From the second member on, a substitute relay loads for the whole group. A load per member
+      // would multiply the calls to the holders by the group's size.
+      const bool is_scheduled =
+          *is_current && !store.HasScheduledItem(number, item_index) &&
+          (IsFirstChoice(fetch, holder) ||
+           (fetch.is_relayed && HasMemberSlice(store, number, item_index, shared_scope)));
       const Destination scope =
           is_scheduled || !fetch.is_relayed ? shared_scope : fetch.destination;
       OpenLoad& open = open_loads[{holder, is_scheduled}];

@@ -57,6 +57,11 @@ class SliceServer {
   // Returns once enough sources are ready for a response, or after kFetchPollInterval.
   Task<Status> WaitForSources(const Fetch& fetch);
   Message<wire::FetchSlices::Response> BuildResponse(const Fetch& fetch);
+  // Starts this relay's loads for the round after `round`, once those of `round` have finished. A
+  // group that lags then waits for the holders and for its relays at the same time.
+  void PrefetchNextRound(const Round& round);
+  // Returns the items of `round` that this node relays for its group.
+  std::vector<uint32_t> ListRelayedItems(const Round& round) const;
 
   Runtime& runtime_;
   ControlReplica& replica_;
@@ -66,6 +71,8 @@ class SliceServer {
   SliceStore holder_store_;
   SliceStore relay_store_;
   SliceLoader loader_;
+  // The newest round that a member has asked this relay for, or that was due for a prefetch.
+  uint64_t newest_relayed_round_ = 0;
 };
 
 }  // namespace buftree

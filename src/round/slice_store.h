@@ -41,6 +41,7 @@ class SliceStore {
 
   // Returns whether a load for `scope` would serve at least half of its readers that are up.
   bool IsCurrent(const Round& round, Destination scope) const;
+  bool HasLoads() const { return !loads_.empty(); }
   bool HasScheduledItem(uint64_t round, uint32_t item_index) const {
     return scheduled_items_.contains({round, item_index});
   }
