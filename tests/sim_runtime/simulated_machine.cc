@@ -20,12 +20,20 @@ void SimulatedMachine::SetSpeed(double speed) {
   ScheduleCompletion();
 }
 
+void SimulatedMachine::SetStopped(bool is_stopped) {
+  AdvanceService();
+  is_stopped_ = is_stopped;
+  ++timer_generation_;
+  ScheduleCompletion();
+}
+
 Duration SimulatedMachine::GetBusyTime() {
   AdvanceService();
   return Duration(std::llround(busy_microseconds_));
 }
 
 double SimulatedMachine::GetServiceRate() const {
+  if (is_stopped_) return 0;
   return 1000 * speed_ * std::min(1.0, core_count_ / static_cast<double>(jobs_.size()));
 }
 
@@ -38,7 +46,7 @@ void SimulatedMachine::AdvanceService() {
 }
 
 void SimulatedMachine::ScheduleCompletion() {
-  if (jobs_.empty()) return;
+  if (jobs_.empty() || is_stopped_) return;
   const double remaining_nanoseconds = std::max(jobs_.begin()->first - service_nanoseconds_, 0.0);
   const Duration delay(static_cast<int64_t>(remaining_nanoseconds / GetServiceRate()) + 1);
   simulator_.Schedule(delay, [this, generation = ++timer_generation_] {

@@ -20,6 +20,8 @@ class SimulatedMachine {
 
   void SetSpeed(double speed);
   double speed() const { return speed_; }
+  // A stopped machine gives its threads no CPU time.
+  void SetStopped(bool is_stopped);
 
   // Returns the time for which the cores have been busy, averaged over the cores.
   Duration GetBusyTime();
@@ -34,6 +36,7 @@ class SimulatedMachine {
   Simulator& simulator_;
   const double core_count_;
   double speed_;
+  bool is_stopped_ = false;
   // The CPU time that a job would have received by `service_time_` if it had always been runnable.
   double service_nanoseconds_ = 0;
   Time service_time_{0};

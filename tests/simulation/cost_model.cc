@@ -173,7 +173,9 @@ class CostModel::MeteredTransport final : public Transport {
 };
 
 CostModel::CostModel(Simulator& simulator, const CostModelOptions& options, uint32_t host_count)
-    : options_(options), coordinator_machine_(simulator, kCoordinatorCoreCount, kUnchargedSpeed) {
+    : simulator_(simulator),
+      options_(options),
+      coordinator_machine_(simulator, kCoordinatorCoreCount, kUnchargedSpeed) {
   data_scale_divisor = options.data_scale;
   // Earlier work of this thread is not that of a simulated process.
   thread_work_counts = {};
@@ -195,7 +197,21 @@ void CostModel::StartCharging() {
     // minimum.
     const double step = host_machines_.size() == 1 ? 0.5 : static_cast<double>(index % 4) / 3;
     host_machines_[index].SetSpeed(options_.speed * (1 + spread * step) / (1 + spread / 2));
+    if (index == 0 || index > options_.slow_host_count) continue;
+    SimulatedMachine& machine = host_machines_[index];
+    machine.SetSpeed(machine.speed() * options_.slow_host_speed);
+    if (options_.max_steal_duration > Duration::zero()) {
+      StealCpuTime(machine, SeededRandom(options_.steal_seed + index), /*is_stopped=*/false);
+    }
   }
+}
+
+void CostModel::StealCpuTime(SimulatedMachine& machine, SeededRandom random, bool is_stopped) {
+  machine.SetStopped(is_stopped);
+  const Duration duration(random.Generate() % options_.max_steal_duration.count());
+  simulator_.Schedule(duration, [this, &machine, random, is_stopped] {
+    StealCpuTime(machine, random, !is_stopped);
+  });
 }
 
 void CostModel::SetExemptProcess(const std::string& process) {

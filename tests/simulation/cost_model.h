@@ -34,6 +34,13 @@ struct CostModelOptions {
   double speed = 1;
   // The speed of the fastest host over that of the slowest.
   double speed_spread = 1;
+  // This many hosts, from the second one on, have `slow_host_speed` times their speed. They are
+  // also stopped for half of the time, in random intervals of up to `max_steal_duration`.
+  uint32_t slow_host_count = 0;
+  double slow_host_speed = 1;
+  Duration max_steal_duration{};
+  // The intervals depend on nothing else, so that two builds can be compared.
+  uint64_t steal_seed = 1;
   // Of each node's disk, each way. 0 is no cap.
   uint64_t disk_bytes_per_second = 0;
 };
@@ -84,10 +91,13 @@ class CostModel {
   class CappedDiskRuntime;
   class MeteredTransport;
 
+  // Alternates between stopping and resuming `machine`.
+  void StealCpuTime(SimulatedMachine& machine, SeededRandom random, bool is_stopped);
   double TakeCost(ProcessUsage& usage);
   void ChargeFrame(const Frame& frame, uint64_t call_id);
   void RecordControlCall(uint64_t call_id);
 
+  Simulator& simulator_;
   const CostModelOptions options_;
   std::deque<SimulatedMachine> host_machines_;
   SimulatedMachine coordinator_machine_;

@@ -40,6 +40,8 @@ void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
   app.add_option("--group-size", options.group_size,
                  "By default the square root of --nodes; 0 omits the routing level");
   app.add_option("--nodes-per-host", options.nodes_per_host)->check(CLI::PositiveNumber);
+  app.add_flag("--consecutive-ids", options.has_consecutive_ids,
+               "The nodes of a host have consecutive ids, as with `deploy`");
   app.add_option("--nodes-per-gateway", options.nodes_per_gateway)->check(CLI::PositiveNumber);
   app.add_option("--nodes-per-client", options.nodes_per_client)->check(CLI::PositiveNumber);
   app.add_option("--memory", options.node_memory_bytes, "Of a node")
@@ -54,6 +56,16 @@ void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
   app.add_option("--speed", costs.speed, "Of the mean core")->check(CLI::PositiveNumber);
   app.add_option("--speed-spread", costs.speed_spread, "The fastest host over the slowest")
       ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--slow-hosts", costs.slow_host_count, "From the second host on");
+  app.add_option("--slow-host-speed", costs.slow_host_speed, "Relative to the other hosts")
+      ->check(CLI::PositiveNumber);
+  app.add_option_function<uint32_t>(
+      "--max-steal-milliseconds",
+      [&costs](uint32_t count) { costs.max_steal_duration = std::chrono::milliseconds(count); },
+      "A slow host is stopped for half of the time, in random intervals of up to this length");
+  app.add_option_function<uint32_t>(
+      "--result-deadline-seconds",
+      [&options](uint32_t count) { options.result_deadline = seconds(count); }, "10 by default");
   app.add_option("--disk-bandwidth", costs.disk_bytes_per_second,
                  "A node's bytes per second, each way; 0 is no cap")
       ->transform(CLI::AsSizeValue(false));

@@ -36,12 +36,15 @@ uint32_t CountClientGateways(const ScaleRunOptions& options) {
 
 ClusterShape MakeShape(const ScaleRunOptions& options) {
   const size_t scale = options.cost_model.data_scale;
-  ClusterShape shape{.node_count = options.node_count,
-                     .host_count = std::max(options.node_count / options.nodes_per_host, 2U),
-                     .gateway_count = CountClientGateways(options) + 1,
-                     .node_memory_bytes = options.node_memory_bytes,
-                     .gateway_memory_bytes = 256 * kMiB,
-                     .cost_model = options.cost_model};
+  ClusterShape shape{
+      .node_count = options.node_count,
+      .host_count = std::max(options.node_count / options.nodes_per_host, 2U),
+      .consecutive_node_count = options.has_consecutive_ids ? options.nodes_per_host : 1,
+      .gateway_count = CountClientGateways(options) + 1,
+      .node_memory_bytes = options.node_memory_bytes,
+      .gateway_memory_bytes = 256 * kMiB,
+      .cost_model = options.cost_model};
+  shape.cost_model->steal_seed = options.seed * shape.host_count;
   shape.coordinator.group_size = GetGroupSize(options);
   shape.coordinator.round_bytes_per_node /= scale;
   shape.coordinator.min_move_bytes /= scale;

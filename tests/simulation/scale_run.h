@@ -24,6 +24,8 @@ struct ScaleRunOptions {
   // By default the square root of `node_count`. 0 omits the routing level.
   std::optional<uint32_t> group_size;
   uint32_t nodes_per_host = 4;
+  // Whether the nodes of a host have consecutive ids, and so mostly share a routing group.
+  bool has_consecutive_ids = false;
   uint32_t nodes_per_gateway = 4;
   uint32_t nodes_per_client = 4;
   size_t node_memory_bytes = 256 * kMiB;

@@ -49,7 +49,7 @@ SimulatedCluster::Process& SimulatedCluster::AddProcess(Role role, uint32_t id) 
   return *processes_.emplace_back(new Process{
       .role = role,
       .id = id,
-      .host = id % shape_.host_count,
+      .host = id / (role == Role::kNode ? shape_.consecutive_node_count : 1) % shape_.host_count,
       .address = kRoleNames.at(std::to_underlying(role)) + std::to_string(id) + ":1",
       .disk = SimulatedFileSystem(random().Generate()),
   });

@@ -26,6 +26,8 @@ namespace buftree {
 struct ClusterShape {
   uint32_t node_count = 4;
   uint32_t host_count = 4;
+  // This many nodes with consecutive ids share a host. `deploy` numbers a machine's nodes so.
+  uint32_t consecutive_node_count = 1;
   uint32_t gateway_count = 2;
   uint32_t coordinator_count = 3;
   size_t node_memory_bytes = kMiB;
