@@ -1,0 +1,41 @@
+// A flood while one host loses most of its CPU time to other tenants. See journal/slow-hosts.md.
+
+#include <chrono>
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "simulation/scale_run.h"
+
+namespace buftree {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(SlowHostTest, LatenessAddsFewPeersAndRelayedBytes) {
+  spdlog::set_level(spdlog::level::critical);
+  ScaleRun run(
+      {.node_count = 64,
+       .has_consecutive_ids = true,
+       .nodes_per_gateway = 16,
+       .node_memory_bytes = 64 * kMiB,
+       .cost_model = {.slow_host_count = 1, .slow_host_speed = 0.3, .max_steal_duration = 2s},
+       .load_batch_size = 12'800,
+       .flood_batch_size = 1000,
+       .flood_operations_per_node_second = 1500});
+  run.StartFlood();
+  run.RunFor(1s);
+  const ScaleReport report = run.RunFor(6s);
+  SCOPED_TRACE(FormatScaleReport(report));
+  EXPECT_GT(report.max_utilization, 0.8);
+  // A node that substitutes for a relay adds one holder per group.
+  EXPECT_LE(report.max_peer_count, report.peer_floor * 3 / 2);
+  EXPECT_LE(report.relayed_ratio, 1.1);
+  // 40% of the operations are inserts.
+  EXPECT_GT(report.inserts_per_node_second, 0.95 * 0.4 * 1500);
+  EXPECT_EQ(report.false_down_count, 0);
+  EXPECT_EQ(report.mismatch_count, 0);
+}
+
+}  // namespace
+}  // namespace buftree
