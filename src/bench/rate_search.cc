@@ -73,8 +73,8 @@ bool RateTrials::AddTrial(const Outcome& outcome) {
     rate_ = held_rate_ > 0 ? std::exchange(held_rate_, 0) : reduced_rate;
     return true;
   }
-  if (outcome.overloaded_time_fraction > 0 || cycle_fraction >= kMinCycleFraction ||
-      reduction_count_ > 0 || ++increase_count_ > kMaxIncreaseCount) {
+  if (cycle_fraction >= kMinCycleFraction || reduction_count_ > 0 ||
+      ++increase_count_ > kMaxIncreaseCount) {
     return false;
   }
   const double factor = kTargetCycleFraction / cycle_fraction;

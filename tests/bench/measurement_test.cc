@@ -90,6 +90,12 @@ TEST(RateTrialsTest, EndsJustBelowAPeakThatOnlyTheCycleShows) {
   }
 }
 
+TEST(RateTrialsTest, OneLateSecondDoesNotEndTheIncreases) {
+  RateTrials trials(100);
+  EXPECT_TRUE(trials.AddTrial({.overloaded_time_fraction = 1.0 / 15, .cycle_fraction = 0.6}));
+  EXPECT_NEAR(trials.rate(), 112, 0.1);
+}
+
 TEST(RateTrialsTest, NumberOfTrialsIsBounded) {
   EXPECT_NEAR(RunTrialsWithShortCycles(100, 1e9), 157.4, 0.1);
   EXPECT_NEAR(RunTrialsWithShortCycles(100, 0), 62.7, 0.1);
