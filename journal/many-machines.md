@@ -63,7 +63,7 @@ Coordinators had 8 cores. Rates are acknowledged operations per node and second,
   commit pacing also shrank the backlog's limit from 16 GiB to about 3.
 
 Not tried: giving a slow node no relay work and no segments, closing rounds across groups' replicas, and the two builds on the same machines.
-A slow relay can be reproduced with `simulate_scale --speed-spread`, or with a CPU quota on one host's processes.
+[Slow hosts](slow-hosts.md) has the feedback loops that these runs showed, and their changes.
 
 ## The final run
 

@@ -12,7 +12,7 @@ These are 82 s of the third flood, in which 22 rounds closed. Two adjacent machi
 | Relayed, MB/s | 0.35 | 0.37 to 0.49 | 0.40 to 0.62 |
 | Connections | 348 | 550 to 900 | 650 to 1,640 |
 
-Holders decoded 2.9 times the bytes that relays received. A node applied 2.3 MB per round, less than half of a full one. No node waited for its tree.
+Holders decoded 2.9 times the bytes that relays received. A node applied 2.3 MB per round, about half of a full one. No node waited for its tree.
 So rounds were bound by latency, at 3.5 s in that group, and the code had these loops:
 
 1. **The backlog's limit and the rounds shrank each other.** The backlog is spread over 4 open rounds, so with a latency T per round the rate is the limit over 4T.
@@ -36,3 +36,43 @@ Besides, a relay fetched a round only when a member asked, so a lagging group pa
 | s | With the routing level, the hedge timeout is at least the slowest fetch of each of the last two rounds, up to 3 s |
 | p | A relay prefetches the next round, if it is planned and half of the pool is free |
 
+## Measurements
+
+**b** needs the control interval of 1,000 nodes, and was measured only in `RoundsWithAFixedLatencyStayFullInALargeCluster`, where a round closes every 3.5 s.
+Before, three successive rounds ended with 2% of their capacity. Now they are full. The cost is that under overload a small batch can wait behind 20 s of work.
+
+The others, in virtual time, one run each, with temporary switches. The steal intervals depend only on the seed. Any other change of timing moves the figures, so differences of a tenth mean little.
+
+```sh
+simulate_scale --nodes 144 --consecutive-ids --cores-per-host 2 --slow-hosts 2 --slow-host-speed 0.4 --max-steal-milliseconds 2000 \
+    --phases flood --rate 12000 --warmup-seconds 6 --seconds 20 --data-scale 512 --result-deadline-seconds 200
+```
+
+| Changes | Rounds | Acknowledgement p99, s | Result p99, s | Decoded / applied | Most peers (floor 22) |
+|---|---|---|---|---|---|
+| None | 35 | 0.86 | 13.5 | 1.34 | 59 |
+| h | 42 | 0.60 | 13.8 | 1.27 | 36 |
+| g | 34 | 0.85 | 17.5 | 1.32 | 47 |
+| d | 27 | 0.62 | 14.0 | 1.35 | 34 |
+| s | 36 | 0.84 | 10.7 | 1.24 | 54 |
+| p | 33 | 0.86 | 13.6 | 1.42 | 56 |
+| All but h | 35 | 1.13 | 15.5 | 1.27 | 33 |
+| All but p | 39 | 0.87 | 9.0 | 1.34 | 33 |
+| All | 46 | 0.69 | 10.5 | 1.28 | 34 |
+| Seed 2: none, all | 65, 65 | 0.60, 0.60 | 9.3, 9.2 | 1.33, 1.30 | 62, 33 |
+| Seed 3: none, all | 53, 52 | 1.03, 0.74 | 8.1, 8.5 | 1.23, 1.24 | 42, 33 |
+| `--rate 24000 --seconds 40`: none, all | 24, 25 | 9.3, 5.1 | 34, 33 | 1.68, 1.55 | 91, 34 |
+| The same with seed 2 | 24, 27 | 14.8, 8.1 | 31, 30 | 1.65, 1.62 | 95, 44 |
+
+No lookup was wrong. The last run with all changes declared one slow node down. The overloaded runs applied 8,400 to 8,800 inserts/s per node with or without the changes, since the slow hosts were saturated.
+
+**The simulator shows the added peers, but not the collapse, and no gain in rate.** It charges nothing for a connection, loses no packet, and has 12 groups instead of 40. The prefetch gained nothing by itself.
+
+## Tried, and left
+
+- With 64 nodes in groups of 16, and steal intervals that still differed between runs, the two runs that had h without g applied 6,300 and 7,100 inserts/s per node, and the others 8,000 to 9,600. That suggested loop 3, and g was added.
+- Not planning a round that is less than half full while two are open had no clear effect there. By calculation it only moves loop 1's threshold to 4.5 s. A floor of 5 rounds for the backlog
+  cut the acknowledgement p99 from 6.3 to 2.3 s, but is unbounded in time on slow disks. Both were removed in favour of b.
+- **A slow host keeps its share of the relay work.** Members that each avoid it would disagree, since the slow ones find every relay slow, and both relays would then load the slice. The choice belongs in the control state.
+  The slow nodes took twice the median CPU time per applied byte, which `SlowCpuDetector` already measures, but ignores while the disks are saturated. Not built.
+- A holder releases a segment once its groups have it, so a hedge after that decodes it again.

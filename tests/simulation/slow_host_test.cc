@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -35,6 +36,8 @@ TEST(SlowHostTest, LatenessAddsFewPeersAndRelayedBytes) {
   EXPECT_GT(report.inserts_per_node_second, 0.95 * 0.4 * 1500);
   EXPECT_EQ(report.false_down_count, 0);
   EXPECT_EQ(report.mismatch_count, 0);
+  // Known issue: a hedge makes a holder decode a segment again.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.decoded_ratio, 1.1), "decoded_ratio");
 }
 
 }  // namespace
