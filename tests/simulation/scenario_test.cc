@@ -33,9 +33,26 @@ INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568
 // See journal/bugs/unfenced-term-in-random-faults.md. Like most seeds, these run without sanitizers
 // only.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-INSTANTIATE_TEST_SUITE_P(UnfencedTermSeeds, ScenarioTest, testing::Values(7792, 7996));
-// The simulated operator has recovered the control log in this one.
-INSTANTIATE_TEST_SUITE_P(RecoverySeeds, ScenarioTest, testing::Values(110015));
+void ExpectOperatorActions(uint64_t seed, uint64_t replacement_count, uint64_t recovery_count) {
+  spdlog::set_level(spdlog::level::critical);
+  ScenarioReport report = RunScenario(seed);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["exports"], 0);
+  EXPECT_EQ(report.counts["operator: replaced host"], replacement_count);
+  EXPECT_EQ(report.counts["operator: recovered control log"], recovery_count);
+}
+
+TEST(UnfencedTermTest, ServiceResumesWithoutTheOperator) {
+  ExpectOperatorActions(7792, /*replacement_count=*/0, /*recovery_count=*/0);
+}
+
+TEST(UnfencedTermTest, ServiceResumesOnceOneOfTwoAdmittedHostsIsReplaced) {
+  ExpectOperatorActions(7996, /*replacement_count=*/1, /*recovery_count=*/0);
+}
+
+TEST(UnfencedTermTest, RecoveryKeepsEveryBatchAfterTwoOfThreeHostsAreDamaged) {
+  ExpectOperatorActions(110015, /*replacement_count=*/0, /*recovery_count=*/1);
+}
 #endif
 
 class DrainScenarioTest : public ScenarioTest {};
