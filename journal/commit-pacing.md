@@ -64,6 +64,17 @@ On seeds 7 to 10, the kept rule has 59, 51, 57 and 56 s instead of 59, 62, 56 an
 Constant rates of 170,000 and 180,000 operations/s have the same rates and delays as before on seeds 1 to 3, since the sustained rate is a floor and ignores the debt.
 Neither version holds 190,000, of which the new one admits up to 3% less. The rule was not measured on real processes, or after a lost host.
 
+## Near the peak
+
+Timelines of [quick runs on 4 nodes](bugs/quick-run-search.md), which hold 164,700 operations/s each, show two costs. Neither is fixed.
+
+- A flood near the peak has a steady merge debt of 0.65 to 0.8, which adds 0.2 to 0.45 to the load although no merge is being deferred. A node that has not yet sustained
+  the rate then reports less. At 160,800, commits waited in 21 of 90 s, for up to 0.5 s. After an overload, with parity, 139,000 to 181,000 were admitted in periods of 20 s, at cycles of 15 to 21 s.
+- While many commits wait, their segments exceed the holders' caches. Reading them back took 4 to 6 of 32 MiB/s, which lengthens the cycle and lowers the limit further.
+
+Counting twice the debt above 0.625 instead was tried with the model's command above. Over seeds 1 to 6, the delay rose from a mean of 52 s and a maximum of 56 s to 56 and 62 s,
+with 170,000 completed instead of 171,000. It was not kept. Untried: counting only the debt's growth.
+
 ## First comparison on real processes
 
 `python -m benchmarks.failures`, 6 bounds, one run each. Fourteen runs shared 32 cores, **which was too many**: the load average was 270 at one sample, so the figures

@@ -41,8 +41,9 @@ Each row is one run, and none had a mismatch.
 | Copies | 149,900 | 22.8 s | 199, 194 B | 75.2 B |
 | Parity | 59,800 | 19.6 s | 374, 177 B | 50.7 B |
 
-The last rate is no limit of the log, since the next table holds twice as much. One early signal of overload would explain it, because the search then rises by only 4% per second.
-That run's timeline was not kept, so the cause is not established.
+The last rate is no limit of the log, but [a bug of the benchmark](bugs/quick-run-search.md), which the faster load with parity always triggered.
+Without it, 4 nodes held 153,900 with parity, at a cycle like that of copies at this rate. Reads limit a quick run, so it does not show the saved writes.
+On those 4 nodes the log still took 59 to 61 B per operation; why it took more than on 8 is not established.
 
 | The same size, paused for 2 s in every 10 s | Offered | Completed | Acknowledgement p99 | Longest round | Written per operation |
 |---|---|---|---|---|---|

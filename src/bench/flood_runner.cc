@@ -261,6 +261,19 @@ class FloodRunner {
     return outcome;
   }
 
+  // Offers half of `rate` until no queue is full, for at most one bound. Paced commits drain a
+  // queue so slowly that the next trial would count as overloaded at any rate near the peak.
+  Status DrainQueues(double rate) {
+    PhaseProgress phase("recovery");
+    const TimeWindow window = StartWindow(options_.result_delay_bound_seconds);
+    SetRate(rate / 2);
+    while (GetTime() < window.end) {
+      ARROW_ASSIGN_OR_RAISE(const Tick tick, WaitForTick(phase, window));
+      if (!tick.signals.has_full_queue) break;
+    }
+    return Status::OK();
+  }
+
   Status FindRateAndWarmUp() {
     if (options_.rate) return WarmUp(*options_.rate).status();
     if (options_.load_rate_fraction) {
@@ -271,6 +284,7 @@ class FloodRunner {
       run_.search.end = GetTime();
       ARROW_ASSIGN_OR_RAISE(const RateTrials::Outcome outcome, WarmUp(trials.rate()));
       if (!trials.AddTrial(outcome)) return Status::OK();
+      if (outcome.overloaded_time_fraction > 0) ARROW_RETURN_NOT_OK(DrainQueues(trials.rate()));
     }
   }
 
