@@ -37,6 +37,7 @@ One file per design decision, with its options, measurements and failures. Each 
 
 ## Placement and scale
 
+- [Slow hosts in a routed cluster](slow-hosts.md)
 - [Placing a table when it stops being small](final-placement.md)
 - [Placing a table from its first batches](first-batches.md)
 - [Hot ranges: exports, one hot key, and the limit on updates](hot-range-followups.md)
