@@ -182,3 +182,12 @@ still makes the node count as missing.
 | The same, once the fence's reports and entry skip the control interval | | 0.86 s, with a fence of 130 ms |
 
 The machine was heavily loaded. The simulation is `simulate_scale --nodes 1000 --phases flood,pauses --rate 2000 --cores-per-host 2 --warmup-seconds 2 --seconds 1`.
+
+The same simulation at d291b4a, with `--verbose`, in the pause of the coordinator. Times are simulated, from one seed each. 1,000 nodes need over 5 GB, and were not repeated.
+
+| Nodes | Fence | Longest acknowledgement | Batches completed in the phase |
+|---|---|---|---|
+| 8 | 75 ms | 0.05 s, so it missed the takeover | 1 |
+| 64 | 151 ms | 0.43 s | 10 |
+| 256 | 184 ms | 0.65 s | 41 |
+| 512 | 168 ms | 0.92 s | 79 |

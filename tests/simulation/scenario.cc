@@ -448,7 +448,11 @@ class Scenario {
     return std::ranges::all_of(cluster_.processes(), [this](const auto& process) {
       if (process->role != SimulatedCluster::Role::kNode || !process->IsRunning()) return true;
       const wire::NodeRecord* record = control_state_.FindNode(process->id);
-      return record != nullptr && record->holder_state() == wire::HOLDER_STATE_MEMBER;
+      if (record == nullptr) return false;
+      // A request for a drain that has timed out may take effect after its cancellation.
+      return record->holder_state() == wire::HOLDER_STATE_MEMBER ||
+             (record->mode() == wire::NODE_MODE_DRAINING &&
+              injector_.faults().drained_nodes.contains(process->id));
     });
   }
 
