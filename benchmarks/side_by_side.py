@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 # Clusters that start at the same moment could choose the same free ports.
-_START_INTERVAL_SECONDS = 3
+START_INTERVAL_SECONDS = 3
 
 
 def format_field(document: Any, path: str) -> str:
@@ -62,7 +62,7 @@ def main() -> None:
             lines.append(
                 executor.submit(run_variant, variant, own_cores, arguments.fields.split(","))
             )
-            time.sleep(_START_INTERVAL_SECONDS)
+            time.sleep(START_INTERVAL_SECONDS)
         for line in lines:
             print(line.result(), flush=True)
 
