@@ -2,7 +2,7 @@
 
     PYTHONPATH=python python -m benchmarks.large_node build/release/buftree /var/tmp/large-node
 
-The directory must be on a real disk, and needs 25 GB. It is kept, so only the first run loads the
+The directory must be on a real disk, and takes 13 GB. It is kept, so only the first run loads the
 table. Prints the report of `bench flood`, which gets all other options.
 """
 
