@@ -112,6 +112,7 @@ One file per design decision, with its options, measurements and failures. Each 
 
 ## Measurements
 
+- [The figures of a release](release-figures.md)
 - [The allocator of the server processes](allocator.md)
 - [The baseline](baseline.md)
 - [Measuring against RocksDB and the baseline](comparison-runs.md)

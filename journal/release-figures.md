@@ -1,0 +1,30 @@
+# The figures of a release
+
+## Problem
+
+The manual's figures came from a dozen builds, most of them before 0.3.0, so a regression could hide for several releases. It now has
+only [measurements of 0.6.0 and later](../docs/performance.md), and says "not measured" for the rest. This file has the comparisons with 0.3.2 (`6aaa532`).
+
+## Costs
+
+`965ef0e` and `6aaa532` in the suites `cost-1` and `cost-2`, three runs, on one virtual machine with 32 cores. Other tenants took 0%, 6% and 0.4% of its CPU time
+in `cost-1`, and 19%, 1.6% and 2.6% in `cost-2`. Only the suites' summaries were kept.
+
+| | 0.6.0 | 0.3.2 |
+|---|---|---|
+| 4 nodes without caps at 500,000 operations/s: operations per server CPU-second | 232,000, 217,000, 231,000 | 231,000, 214,000, 227,000 |
+| Their result delay p99, s | 8.0, 9.1, 6.4 | 6.5, 10.1, 6.8 |
+| Their bytes read per operation | 1,063, 720, 1,077 | 1,045, 695, 1,105 |
+| Text table: the nodes' CPU time per insert, µs | 3.9, 4.7, 4.0 | 4.1, 4.9, 4.0 |
+| One core: acknowledged, millions of operations/s | 1.00, 1.33, 1.17 | 1.10, 1.79, 1.70 |
+| Its longest lag of results, s | 90, 76, 77 | 83, 59, 73 |
+| 8 cores: acknowledged | 1.53, 3.03, 2.53 | 1.31, 2.36, 2.60 |
+| Their longest lag of results, s | 51, 43, 43 | 15, 32, 35 |
+| Light load: result delay p99, ms | 127, 171, 150 | 135, 175, 123 |
+| Export: share of the read bandwidth | 90%, 74%, 84% | 84%, 82%, 74% |
+| `sort` of 16 million rows with 512 MiB, s | 6.67, 6.42, 5.95 | 7.00, 5.48, 5.59 |
+| `sort` of 8 million rows with 4 GiB, s | 2.85, 2.03, 1.74 | 2.88, 2.16, 2.05 |
+
+- **A possible regression:** a saturated node acknowledges 9% to 31% less on one core, and on 8 its results lag longer. Neither build sustains those rates, and the cause was not examined.
+- CPU time per operation without caps is unchanged. On a tmpfs both builds sweep far more often than the deadline of 45 s needs.
+- Deferred RocksDB without caps did 115,000, 174,000 and 151,000 operations per CPU-second, with its generator and checker.
