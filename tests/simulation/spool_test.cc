@@ -3,7 +3,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <string>
+
+#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster_fixture.h"
 
@@ -89,6 +92,41 @@ TEST_F(SpoolTest, PausedReadersDelayNoReaderOfTheSameKeys) {
   EXPECT_LT(measure_range_duration(), kMaxRangeDuration);
   ASSERT_NO_FATAL_FAILURE(OpenPausedStreams(/*stream_count=*/20, /*range_count=*/1));
   EXPECT_LT(measure_range_duration(), kMaxRangeDuration);
+}
+
+// Known issue: each chunk is read back with its own request. See journal/many-machines.md.
+TEST_F(SpoolTest, RowsOfManyStreamsAreReadBackInLargeRequests) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = 2;
+  shape.node_memory_bytes = 64 * kMiB;
+  // The records stay in memory, so that the sweep reads nothing.
+  shape.tree.flush_interval = std::chrono::hours(1);
+  StartCluster(shape);
+  SubmitUntilSaved(MakeInserts(0, kKeyCount));
+  RunFor(seconds(5));
+  const IoCounters before = GetNode(0).disk.GetCounters();
+
+  std::deque<SimulatedClient> clients;
+  for (int index = 0; index < 32; ++index) {
+    SimulatedClient& client =
+        clients.emplace_back(*cluster_, history_, "reader" + std::to_string(index));
+    ASSERT_EQ(cluster_->RunTask(client.SubmitBatches({MakeRanges(3)})), 1);
+  }
+  for (SimulatedClient& client : clients) cluster_->Spawn(client.FetchResults(seconds(2)));
+  const auto get_spooled_bytes = [](const Json& status) {
+    return GetNodeCounter(status, 0, "spooled_bytes");
+  };
+  WaitForStatus([&](const Json& status) { return get_spooled_bytes(status) > kMiB; });
+  ASSERT_TRUE(cluster_->simulator().RunUntil(
+      [&] { return std::ranges::none_of(clients, &SimulatedClient::HasOutstandingResults); },
+      kTimeout));
+
+  const IoCounters after = GetNode(0).disk.GetCounters();
+  const uint64_t mean_read_bytes =
+      (after.read_bytes - before.read_bytes) / (after.read_count - before.read_count);
+  // With smaller reads, a disk of 8 MiB/s and 200 IOPS returns rows more slowly than it stores
+  // them.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mean_read_bytes, 8 * kMiB / 200), "mean_read_bytes");
 }
 
 }  // namespace
