@@ -119,6 +119,9 @@ Two double faults now need `--allow-missing-hosts`, which keeps every batch: a t
 of four lost hosts by hosts with other names. The coordinator decides both quorums from reports, so no transition changes. An admission by two of four hosts
 under 0.6.0 or earlier remains undetectable for a copy from before it.
 
+Seed 301755 at d291b4a found the rule too strict: one of four hosts was destroyed while it reentered, and another was empty. The first did not count against the
+majority with an empty directory, which proves nothing, so it no longer counts when silent either.
+
 `TermFenceTest.MissingHostsCannotHaveAdmittedAHostWithThreeOrMoreCopies` enumerates three to five copies on up to nine hosts. Two other tests there show that a single fault
 prevents neither an admission nor, if it is an empty directory, a fence.
 

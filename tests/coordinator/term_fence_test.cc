@@ -68,6 +68,14 @@ TEST(TermFenceTest, TwoEmptyDirectoriesPreventAFenceWithThreeCopiesOnlyOnThreeHo
   }
 }
 
+TEST(TermFenceTest, TwoOfThreeMembersFenceATermWhileAFourthHostReenters) {
+  const ControlState state = MakeState(3, {wire::HOLDER_STATE_REENTERING, wire::HOLDER_STATE_MEMBER,
+                                           wire::HOLDER_STATE_MEMBER, wire::HOLDER_STATE_MEMBER});
+  const auto get_fenced_index = [](NodeId node) { return node < 2 ? 0 : kTermStartIndex; };
+  EXPECT_TRUE(CanCompleteFence(state, get_fenced_index, {0, 1}));
+  EXPECT_TRUE(CanCompleteFence(state, get_fenced_index, {1}));
+}
+
 // Returns whether the first `synced_count` of `host_count` members suffice to admit a new host.
 bool CanAdmitHost(uint32_t replication_factor, size_t host_count, size_t synced_count) {
   std::vector holder_states(host_count, wire::HOLDER_STATE_MEMBER);

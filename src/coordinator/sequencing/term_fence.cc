@@ -125,9 +125,10 @@ bool HasHostMajority(const ControlState& state, const std::vector<NodeId>& unfen
   const bool counts_rejected_members = CountsRejectedMembers(state);
   std::map<std::string_view, bool> has_response_by_host;
   for (const auto& [node, record] : state.nodes) {
-    const bool is_rejection_a_response = counts_rejected_members || !IsAdmittedHolder(record);
-    if (std::ranges::binary_search(unfenced_nodes, node) &&
-        !(is_rejection_a_response && rejected_nodes.contains(node))) {
+    // Where a rejection equals silence, both count only for a node that could sync a later change.
+    const bool is_silent =
+        counts_rejected_members ? !rejected_nodes.contains(node) : IsAdmittedHolder(record);
+    if (is_silent && std::ranges::binary_search(unfenced_nodes, node)) {
       has_response_by_host.emplace(record.process().host(), false);
     } else if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
       has_response_by_host[record.process().host()] = true;
