@@ -151,6 +151,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 - [A hot range in a shard that spans two tables was never striped](hot-range-beside-another-table.md)
 - [A whole-table range with a limit returned the wrong rows](limit-over-adjacent-stripes.md)
+- [Levelling delayed the striping that five tests waited for](levelling-delays-striping.md)
 - [The levelling of queries can move the same shards back and forth](query-levelling-oscillates.md)
 - [Striping a range with records near 1 MiB aborted every gateway](striping-copy-overflows-segment.md)
 - [An urgent query of a hot key made no progress](urgent-hot-key.md)

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import NO_TAKEOVER_OPTION, wait_until, with_and_without_routing
+from local_cluster import STRIPING_OPTIONS, wait_until, with_and_without_routing
 from model import CheckedTable, Model, Operation, assert_rows_equal, read_export
 from payments import create_model, create_operation, generate_operations, write_schema_file
 from plain_flight import PlainClient
@@ -132,8 +132,8 @@ def test_range_deletions_are_refused_until_their_memory_returns(private_cluster)
 
 
 def test_striped_range_returns_its_space_after_a_crash(private_cluster):
-    # A takeover resets the traffic counts, and no range is striped while a node is down.
-    private_cluster.start(4, NO_TAKEOVER_OPTION, "--node-timeout=1h", "--history-retention=1s")
+    # No range is striped while a node is down.
+    private_cluster.start(4, *STRIPING_OPTIONS, "--node-timeout=1h", "--history-retention=1s")
     generator = np.random.default_rng(1)
     schema = pa.schema({"id": pa.int64(), "day": pa.int64(), "data": pa.binary(100)})
     row_count = 0
