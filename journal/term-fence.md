@@ -140,6 +140,15 @@ the operator, and passed. `FenceFaultModel` now decides, in every run, from the 
 - With two copies it starts that host on empty disks. Otherwise it recovers with `--allow-missing-hosts`. The clients continue in new sessions, and the exports must
   have every batch of the log. Results that were open are not checked, because a recovery discards them.
 
+| Commit | Seeds | Runs | Failures | Runs with the operator |
+|---|---|---|---|---|
+| 4595bd8 | 140000-140401 | 402 | None | 5 |
+| 4595bd8 | 240000-240357, with `--drains` | 358 | None | 3 |
+| d291b4a | 300000-302323 | 2324 | 301755, the outage above | 15 |
+| d291b4a | 400000-401125, with `--drains` | 1126 | 400168: the last check expected a node to be a member although the injector's drain was in force | 8 |
+
+None had a loss or a wrong answer.
+
 ## What no design can detect
 
 Take a log L whose set is {A, B}, and two executions.
