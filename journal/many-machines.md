@@ -72,3 +72,54 @@ Questions that one machine cannot answer:
 1. Which rate do 16 nodes hold with 8M records per node and a bound of 200 s? That is the reference.
 2. Which rate do 1,000 nodes hold at that size, on machines that lose CPU time to other tenants, and what limits it?
 3. Does that cluster pass through a hot range, pauses, a burst of 50 million, a lost host and an export, with every row right?
+
+### 16 nodes
+
+| Servers of | Offered | Completed | Acknowledgement p99, s | Result delay p99, s |
+|---|---|---|---|---|
+| `965ef0e` | 30,000 | 30,000 | 3.2 | 185 |
+
+Only one client's log shows late acknowledgements, for about 20 s. Its machine lost a quarter of its busy time to other tenants, but so did another whose client was on time.
+A run at 36,000 on that table kept its results within 181 s by the first client's log. Its machines were returned seconds before the report was written.
+
+### 1,000 nodes, offered 24,000
+
+`07446ff` has the changes for [slow hosts](slow-hosts.md). It loaded 8 billion records at 17,000 to 25,000 per node and second, mostly with the disks' writes 80 to 95% busy. Rounds closed
+1.5 times per second instead of 0.3. The first load's 12,000 to 19,000 were on other machines, so the gain is not isolated.
+
+That load suggested that 24,000 operations/s would hold. **The guess was wrong**, and it spent the budget for a run at a lower rate.
+
+| Seconds of flood | Acknowledged per node, over intervals of 17 s | Rounds per second | State |
+|---|---|---|---|
+| 0 to 60 | 23,900 | 1.1 | Backlog at a quarter of its limit |
+| 60 to 320 | 13,000 to 24,500 | 0.4 to 0.8 | Backlog at its limit; results in 145 to 170 s |
+| 320 to 600 | 0 to 16,000 | 0.4 to 1.1 | Nodes of a starved machine are declared down. Views reach their limit, and results take up to 393 s |
+| 600 to 1,000 | 7,000 to 20,000 | 0.3 to 0.7 | Backlog at its limit |
+
+The measurement acknowledged 13,500 per node and completed 8,200. All 16.2 billion operations had the right results. One node's memory peaked at 265 MiB, above its 256; that is not explained.
+
+- **Starved machines still set the pace.** One lost 31 to 63% of its CPU time and had none idle; a typical one lost 5% and was 35% idle. Nodes kept a capacity of 100%, so no data left it.
+- **A node that has spooled cannot catch up.** A node on another lagging machine wrote 1.1 GB of results for 250 streams in 1,114 requests. It read them back with one request per chunk, 80,427 of 13.6 KB, which its cap of
+  200 per second limits to 3 MB/s. So 110 clients' results ended up to 4 minutes after all queries had been answered. `status` showed a result delay of 0 meanwhile.
+  Wrong guesses on the way: slow confirmations, and one control entry per completed batch. Reading a stream's adjacent chunks together is the obvious change, and is not built.
+- The coordinator's thread was about 80% busy, and the process used at most 1.06 cores.
+- Commits waited for `disk_space` for two minutes near the end, although the one machine that was checked later had 16 GB free. That is not explained.
+
+### 1,000 nodes, through faults
+
+The budget left 19 minutes, so this used a second table with 1M records per node, beside the first. Its first batches waited 100 s for the placement, while the first table's shards were still moving.
+It was offered 12,000 for 40 s of warm-up and 160 s of measurement, with `--hot append --burst range --check-export`. During the measurement, a random node or gateway was paused for 2 s about every 10 s,
+the active coordinator once, and the 4 nodes of one machine were killed and erased. That machine's gateway and client stayed, since the report needs every client.
+
+| | |
+|---|---|
+| Acknowledged per node | 11,990 |
+| Acknowledgement p50, p99, longest gap | 0.58 s, 17 s, 7.2 s |
+| Result delay p99, maximum | 188 s, 202 s |
+| Burst of 50 million: acknowledged, applied | after 20.7 s and 32.3 s |
+| Its deletion | after 14.8 s and 41.9 s |
+| Export | 1,000 million rows in 246 s |
+| Mismatches | none in 4.2 billion operations and the export |
+
+The report's rate of 7,618 counts completions in a measurement that began before the first results were due. Acknowledgements were late after the takeover, when commits waited for `disk_space`, and after the lost host.
+245 of the 250 clients had finished their part of the export after 150 s, and the disks were nearly idle from about 70 s on. The last two probably had the hot range's stripes; that was not checked.
