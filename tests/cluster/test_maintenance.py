@@ -47,6 +47,22 @@ def test_rolling_restart_under_load(private_cluster: LocalCluster) -> None:
     old_pids = _get_pids(cluster)
     with buftree.connect(cluster.directory) as client, run_checked_load(client):
         first_sequence = client.get_status()["sequence"]
+        output = cluster.restart("--result-interval=0")
+        assert client.get_status()["sequence"] > first_sequence
+    lines = output.splitlines()
+    assert lines == [f"Restarted host{index} ({index + 1} of 4)" for index in range(4)]
+    assert {process["handover"] for process in cluster.get_processes("node")} == {"none"}
+    assert not old_pids & _get_pids(cluster)
+
+
+def test_rounds_are_answered_after_each_step_of_a_rolling_restart(
+    private_cluster: LocalCluster,
+) -> None:
+    cluster = private_cluster
+    cluster.start(4)
+    old_pids = _get_pids(cluster)
+    with buftree.connect(cluster.directory) as client, run_checked_load(client):
+        first_sequence = client.get_status()["sequence"]
         lines, answered_rounds = [], []
         with _run_restart(cluster, "--result-interval=0") as restart:
             assert restart.stdout
