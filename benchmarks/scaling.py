@@ -16,7 +16,7 @@ _MIB = 1 << 20
 
 # Each row of the table: its number format, and how it follows from a report.
 _ROWS: dict[str, tuple[str, Callable[[Report], float]]] = {
-    "Load, records/s per node": (",.0f", lambda r: r["load_records_per_second"] / r["node_count"]),
+    "Offered per node": (",.0f", lambda r: r["offered_ops_per_second"] / r["node_count"]),
     "Flood, operations/s per node": (",.0f", lambda r: r["ops_per_second_per_node"]),
     "Operations per server CPU-second": (",.0f", lambda r: r["operations_per_cpu_second"]),
     "Acknowledgement p99, s": (".2f", lambda r: r["ack_p99_seconds"]),
@@ -37,7 +37,7 @@ _ROWS: dict[str, tuple[str, Callable[[Report], float]]] = {
     "Peak memory of any process, MiB": (".0f", lambda r: r["peak_memory_bytes"] / _MIB),
 }
 _PLOTTED_ROWS = (
-    "Load, records/s per node",
+    "Flood, operations/s per node",
     "Operations per server CPU-second",
     "Result delay p99, s",
     "Connections per node",

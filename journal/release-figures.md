@@ -28,3 +28,29 @@ in `cost-1`, and 19%, 1.6% and 2.6% in `cost-2`. Only the suites' summaries were
 - **A possible regression:** a saturated node acknowledges 9% to 31% less on one core, and on 8 its results lag longer. Neither build sustains those rates, and the cause was not examined.
 - CPU time per operation without caps is unchanged. On a tmpfs both builds sweep far more often than the deadline of 45 s needs.
 - Deferred RocksDB without caps did 115,000, 174,000 and 151,000 operations per CPU-second, with its generator and checker.
+
+## The quick run
+
+`c529f0d`, which precedes the last two [corrections of the search](bugs/quick-run-search.md), ran beside `6aaa532` on 8 cores each, in the suite `faults-1`.
+
+| | `c529f0d` | 0.3.2 | 0.1.0 |
+|---|---|---|---|
+| Operations/s per node | 135,700, 153,700, 122,800 | 146,600, 158,400, 166,600 | 38,500 |
+| Result delay p99, s (bound 25) | 20.2, 23.5, 20.2 | 22.5, 35.0, 27.9 | 33.9 |
+| Bytes read per operation | 217, 196, 228 | 206, 184, 178 | 654 |
+| Bytes written per operation | 197, 191, 201 | 196, 185, 184 | 171 |
+
+The median is 14% below that of 0.3.2, whose two higher runs missed the bound. The two low runs had 5 s to spare, so their search stopped early. A second run of 0.1.0 did not end in time.
+
+## Faults near the peak
+
+Three runs of `c529f0d`, and in brackets one of 0.3.2. Delays of the flood are maxima.
+
+| Scenario | Completed, % | Acknowledgement, s | Result, s | Small batches' p99, s |
+|---|---|---|---|---|
+| `none` | 96, 99, 100 (100) | 0.2, 0.1, 0.1 (0.1) | 44, 53, 40 (44) | 0.36, 0.36, 0.40 (0.34) |
+| `rolling_restart` | 98, 98, 98 (75) | 2.6, 11.9, 1.9 (81) | 61, 73, 72 (191) | 3.2, 4.1, 2.3 (70) |
+| `host_lost` | 97, 94, 99 (96) | 21, 23, 15 (35) | 138, 89, 92 (92) | 3.8, 2.5, 3.2 (33) |
+| `slow_disk` | 99, 98, 98 (95) | 5.3, 1.9, 5.8 (0.4) | 84, 82, 69 (133) | 0.85, 1.4, 1.2 (14.7) |
+
+Worse than 0.3.2 are one run's results after a lost host, the acknowledgements with a slow disk, and the time of a rolling restart: 288 to 301 s instead of 199.

@@ -186,7 +186,7 @@ def test_scaling_table_has_one_column_per_size(tmp_path):
             "buftree",
             30_000 - node_count,
             node_count=node_count,
-            load_records_per_second=20_000 * node_count,
+            offered_ops_per_second=30_000 * node_count,
             operations_per_cpu_second=150_000,
             ack_p99_seconds=0.5,
             round_p50_seconds=0.1,
@@ -199,7 +199,7 @@ def test_scaling_table_has_one_column_per_size(tmp_path):
     process = run_script("scaling", *sorted(tmp_path.glob("buftree/*.json")), "--page", page)
     assert process.returncode == 0, process.stderr
     assert process.stdout.startswith("| Nodes | 16 | 1,000 |")
-    assert "| Load, records/s per node | 20,000 | 20,000 |" in process.stdout
+    assert "| Offered per node | 30,000 | 30,000 |" in process.stdout
     assert "| Flood, operations/s per node | 29,984 | 29,000 |" in process.stdout
     assert page.read_text() == _EMPTY_PAGE.replace("old\n", process.stdout)
     assert "Connections per node" in page.with_suffix(".svg").read_text()
