@@ -151,6 +151,24 @@ without any fault. `docs/monitoring.md` now says so.
 
 ### On separate machines
 
+Eight virtual machines ran 8 nodes, 4 gateways and 3 coordinators with TLS, 2 copies,
+`--memory 64MiB`, `--group-size 4`, `--repair-delay 8s` and the striping options above. A ninth ran all
+loads for about 6 minutes. Each run had these 21 faults, most of which waited for a striping, an
+unstriping, a burst, a drain or an export:
+
+| Kind | Faults |
+|---|---|
+| Kills and pauses | 3 kills and 2 pauses of a host; a kill and a pause of the active coordinator |
+| Partitions | Two hosts cut off, twice in both directions and once in each single direction |
+| Power loss | Of one host twice, and of all once |
+| Data loss | 2 old disks, an empty disk, and a destroyed and replaced host, on 3 hosts in turn |
+| Others | A clock jump of 9 days, a disk capped at 3 MiB/s and 40 IOPS, and a full disk |
+
+| Commit | Cores per machine | Operations | Queries | Exports | Rows compared | Violations |
+|---|---|---|---|---|---|---|
+| `0a51ede` | 1 | 8,848,171 | 87,241 | 19 | 18,486,411 | 0 |
+| `0f9cd98` | 2 | 17,495,893 | 175,562 | 25 | 27,133,044 | 0 |
+
 The empty disk and the second old disk waited until `status --wait` succeeded, so they test that a
 repair which is reported as finished really is. Faults on one host polled `status` there and struck
 within milliseconds; the others were injected about a second after the clients saw their activity.
