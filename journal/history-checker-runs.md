@@ -1,7 +1,6 @@
 # Runs of the history checker
 
-The early runs found the bugs in [fault-bugs.md](fault-bugs.md). The latest are in
-`docs/internals/history-checker.md`, and [at the end](#urgent-batches-selections-and-cancellation).
+The early runs found the bugs in [fault-bugs.md](fault-bugs.md). The latest are at the end.
 
 No run has lost an acknowledged batch, applied a refused one, or returned a wrong row.
 
