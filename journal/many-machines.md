@@ -81,6 +81,7 @@ Questions that one machine cannot answer:
 
 Only one client's log shows late acknowledgements, for about 20 s. Its machine lost a quarter of its busy time to other tenants, but so did another whose client was on time.
 A run at 36,000 on that table kept its results within 181 s by the first client's log. Its machines were returned seconds before the report was written.
+Repeated on a fresh cluster of `07446ff`, 36,000 was sustained, with acknowledgements in 0.50 s and results in 208 s.
 
 ### 1,000 nodes, offered 24,000
 

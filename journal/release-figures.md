@@ -42,6 +42,9 @@ in `cost-1`, and 19%, 1.6% and 2.6% in `cost-2`. Only the suites' summaries were
 
 The median is 14% below that of 0.3.2, whose two higher runs missed the bound. The two low runs had 5 s to spare, so their search stopped early. A second run of 0.1.0 did not end in time.
 
+With the final search, `7ab00bb` gave 136,900, 135,000 and 126,100 on another machine, with result delays of 20.4, 23.8 and 20.2 s. **That is still 15% below 0.3.2's median**, and 8% below
+its one run within the bounds. The builds were not compared at one fixed rate, so a slower server is not excluded.
+
 ## Faults near the peak
 
 Three runs of `c529f0d`, and in brackets one of 0.3.2. Delays of the flood are maxima.
