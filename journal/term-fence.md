@@ -147,7 +147,7 @@ the operator, and passed. `FenceFaultModel` now decides, in every run, from the 
 | d291b4a | 300000-302323 | 2324 | 301755, the outage above | 15 |
 | d291b4a | 400000-401125, with `--drains` | 1126 | 400168: the last check expected a node to be a member although the injector's drain was in force | 8 |
 
-None had a loss or a wrong answer.
+None had a loss or a wrong answer. After the last fix, 97c1dbb passed 2,370 plain seeds and 975 with `--drains`.
 
 ## What no design can detect
 
