@@ -275,6 +275,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [The test of a drop on a full disk raced with the flush](drop-test-repeats-keys.md)
 - [A test of etcd's rebuild aborted now and then](etcd-test-inherits-lock.md)
 - [The test of late results raced with the pause detector](late-results-test-race.md)
+- [The parity test killed a second node before the first loss was noticed](parity-test-killed-a-second-node-early.md)
 - [The test of windows sent its deletes to a table without a name](positional-operation-fields.md)
 - [The documents claimed speeds of other builds, and contradicted each other](published-claims.md)
 - [A session test failed under ThreadSanitizer now and then](session-test-data-race.md)

@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from typing import Any
 
 import bulk_data
 import numpy as np
@@ -18,6 +19,16 @@ _TABLE = "records"
 _BATCH_COUNT = 6
 # A batch of this many rows is one segment with enough bytes for three data fragments.
 _BATCH_ROW_COUNT = 1500
+
+
+def _shows_loss(status: dict[str, Any], node_id: int, lost_pid: int, is_replaced: bool) -> bool:
+    """Returns whether the node's replacement is up, or without one, whether the node is down."""
+    [node] = [
+        item for item in status["processes"] if (item["role"], item["id"]) == ("node", node_id)
+    ]
+    if is_replaced:
+        return bool(node["state"] == "up" and node["pid"] != lost_pid)
+    return bool(node["state"] == "down")
 
 
 @pytest.mark.parametrize(
@@ -57,9 +68,11 @@ def test_unflushed_batches_survive_the_loss_of_a_host(
 
         with buftree.connect(cluster.directory) as client:
             assert_records_equal(read_export(client, _TABLE), ids)
+            # The counts are also 0 until the coordinator has noticed the loss.
             cluster.wait_for_status(
                 lambda status: (
-                    status["underreplicated_shard_count"] == 0
+                    _shows_loss(status, lost_id, pids[f"node{lost_id}"], is_replaced)
+                    and status["underreplicated_shard_count"] == 0
                     and status["underreplicated_segment_count"] == 0
                 )
             )
