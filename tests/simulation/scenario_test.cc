@@ -37,6 +37,7 @@ void ExpectOperatorActions(uint64_t seed, uint64_t replacement_count, uint64_t r
   spdlog::set_level(spdlog::level::critical);
   ScenarioReport report = RunScenario(seed);
   EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["batches"], 0);
   EXPECT_GT(report.counts["exports"], 0);
   EXPECT_EQ(report.counts["operator: replaced host"], replacement_count);
   EXPECT_EQ(report.counts["operator: recovered control log"], recovery_count);
