@@ -6,8 +6,15 @@ import pyarrow as pa
 
 from buftree._errors import InvalidInputError
 from buftree._gateways import GatewayPool
-from buftree._messages import ArrowData, get_message_schema, open_reader, read_messages
-from buftree._owned_batch import Batch, is_in_memory
+from buftree._messages import get_message_schema, open_reader, read_messages
+from buftree._owned_batch import (
+    Batch,
+    OwnedAtomicBatch,
+    OwnedBatch,
+    copy_batch,
+    get_batch_data,
+    is_in_memory,
+)
 from buftree._schema import find_range_index_name, parse_table_info
 
 
@@ -30,13 +37,39 @@ def _check_has_no_range_index(table: str, schema: pa.Schema, gateways: GatewayPo
         )
 
 
-def combine_batches(batches: Mapping[str, Batch], gateways: GatewayPool) -> ArrowData:
-    """Returns the atomic batch of `batches`. It shares the buffers of those that are in memory."""
-    if not isinstance(batches, Mapping) or not batches:
-        raise InvalidInputError("an atomic batch maps at least one table name to its rows")
-    readers = [open_reader(batch() if callable(batch) else batch) for batch in batches.values()]
-    for table, reader in zip(batches, readers, strict=True):
-        _check_has_no_range_index(table, reader.schema, gateways)
+def _copy_batches(batches: Mapping[str, Batch]) -> OwnedAtomicBatch:
+    """Reads each batch to its end before it opens the next. Tables may share a reader."""
+    copies: OwnedAtomicBatch = {}
+    reader_copies: dict[pa.RecordBatchReader, OwnedBatch] = {}
+    for table in sorted(batches, key=lambda name: _get_read_priority(batches[name])):
+        data = get_batch_data(batches[table])
+        if not isinstance(data, pa.RecordBatchReader):
+            copies[table] = copy_batch(data)
+            continue
+        if data not in reader_copies:
+            reader_copies[data] = copy_batch(data)
+        copies[table] = reader_copies[data]
+    return {table: copies[table] for table in batches}
+
+
+def _get_read_priority(batch: Batch) -> int:
+    """A reader may refill a table's buffers, and a function's query may end an open reader."""
+    if is_in_memory(batch):
+        return 0
+    return 1 if isinstance(batch, pa.RecordBatchReader) else 2
+
+
+def read_atomic_batch(batches: Mapping[str, Batch], gateways: GatewayPool) -> OwnedAtomicBatch:
+    """Runs all of the caller's code. If there is none, the result shares the caller's buffers."""
+    is_borrowed = all(map(is_in_memory, batches.values()))
+    owned_batches = dict(batches) if is_borrowed else _copy_batches(batches)
+    for table, batch in owned_batches.items():
+        _check_has_no_range_index(table, get_batch_data(batch).schema, gateways)
+    return owned_batches
+
+
+def open_atomic_reader(batches: OwnedAtomicBatch) -> pa.RecordBatchReader:
+    readers = [open_reader(get_batch_data(batch)) for batch in batches.values()]
     row_schemas = list(map(_get_row_schema, readers))
     list_types = [pa.list_(pa.struct(row_schema)) for row_schema in row_schemas]
     schema = pa.schema(zip(batches, list_types, strict=True))
@@ -51,6 +84,4 @@ def combine_batches(batches: Mapping[str, Batch], gateways: GatewayPool) -> Arro
                 )
                 yield pa.RecordBatch.from_arrays(columns, schema=schema)
 
-    if all(map(is_in_memory, batches.values())):
-        return pa.Table.from_batches(generate_messages(), schema)
     return pa.RecordBatchReader.from_batches(schema, generate_messages())

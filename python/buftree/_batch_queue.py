@@ -10,7 +10,7 @@ from typing import Self
 
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._exit import call_gate
-from buftree._owned_batch import OwnedBatch
+from buftree._owned_batch import QueuedBatch
 from buftree._selection import list_names
 from buftree._threads import InterruptSafeCondition, create_future
 
@@ -44,7 +44,7 @@ class BatchQueue:
         self.update_columns = None if update_columns is None else list_names(update_columns)
         # Guards the attributes below.
         self._changed = InterruptSafeCondition()
-        self._batches: collections.deque[OwnedBatch] = collections.deque()
+        self._batches: collections.deque[QueuedBatch] = collections.deque()
         self._futures: collections.deque[Future[Acknowledgement]] = collections.deque()
         self._acknowledged_count = 0
         self._is_closed = False
@@ -59,7 +59,7 @@ class BatchQueue:
     def has_space(self) -> bool:
         return len(self._batches) < self.max_in_flight and not self.has_failed
 
-    def add_batch(self, batch: OwnedBatch) -> Future[Acknowledgement]:
+    def add_batch(self, batch: QueuedBatch) -> Future[Acknowledgement]:
         """Does not block. The future's callbacks run under the queue's lock."""
         future: Future[Acknowledgement] = create_future()
         with self._changed:
@@ -76,7 +76,7 @@ class BatchQueue:
         if self._is_closed:
             raise BuftreeError("the pipeline is closed")
 
-    def get_first_batches(self, max_count: int) -> list[OwnedBatch]:
+    def get_first_batches(self, max_count: int) -> list[QueuedBatch]:
         with self._changed:
             return list(itertools.islice(self._batches, max_count))
 

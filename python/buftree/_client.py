@@ -509,7 +509,7 @@ def _report_saved_batch(sequence: int) -> Iterator[None]:
 
 def _check_result_has_not_ended(outcome: Outcome) -> None:
     sequence, error = outcome.acknowledgement.sequence, outcome.result
-    if isinstance(error, InvalidInputError) and not isinstance(error, AccessDeniedError):
+    if isinstance(error, ResultExpiredError):
         message = f"the result of batch {sequence} is neither stored nor available: {error}"
         raise create_result_error(sequence, ResultExpiredError(message)) from error
 

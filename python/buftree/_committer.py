@@ -11,7 +11,7 @@ from buftree._batch_queue import Acknowledgement, BatchQueue
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
 from buftree._exit import call_gate
 from buftree._gateways import GatewayPool, JsonObject, RetryPolicy
-from buftree._owned_batch import OwnedBatch
+from buftree._owned_batch import QueuedBatch
 from buftree._upload import upload_batch
 
 
@@ -173,7 +173,7 @@ class BatchCommitter:
             attempt.uploads.append(self._start_upload(command, batches[index]))
             attempt.uploads[-1].add_done_callback(lambda _: queue.notify_waiters())
 
-    def _start_upload(self, command: JsonObject, batch: OwnedBatch) -> Future[JsonObject]:
+    def _start_upload(self, command: JsonObject, batch: QueuedBatch) -> Future[JsonObject]:
         gateway = self.gateways.select_gateway(is_upload=True)
         cancellation = self._attempt.cancellation
 

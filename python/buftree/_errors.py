@@ -18,7 +18,8 @@ class BuftreeError(Exception):
     # Set if a commit has failed: the number of the call's batches that were saved before it.
     acknowledged_count: int | None = None
     # The failed batch and all later ones that the call has taken. They can be submitted again.
-    unacknowledged_batches: tuple["Batch", ...] = ()
+    # For `submit_atomic` it is one dict, by table name.
+    unacknowledged_batches: tuple["Batch | dict[str, Batch]", ...] = ()
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Omits `unacknowledged_batches`, which may be open files."""

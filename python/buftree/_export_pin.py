@@ -90,8 +90,10 @@ class ExportPin:
             try:
                 gateway = self.gateways.select_gateway()
                 for message in gateway.read_stream(next_ticket, aligns_buffers=True):
-                    if message.app_metadata:
+                    # A filter can leave no rows in a message that advances the ticket.
+                    if message.app_metadata and message.app_metadata.to_pybytes() != next_ticket:
                         next_ticket = message.app_metadata.to_pybytes()
+                        retry_policy.record_progress()
                     if message.data is not None and message.data.num_rows > 0:
                         retry_policy.record_progress()
                         yield message.data, next_ticket.decode()

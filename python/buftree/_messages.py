@@ -2,6 +2,7 @@
 
 import contextlib
 import decimal
+import weakref
 from collections.abc import Iterator
 from typing import TypeAlias
 
@@ -18,6 +19,8 @@ _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.
 _PLAIN_REPLACEMENTS = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
 # By bit width. From this magnitude on, several integers round to one float.
 _EXACT_INTEGER_LIMITS = {16: 2.0**11, 32: 2.0**24, 64: 2.0**53}
+# Reading one of these again would silently yield none of its rows, or only the last ones.
+_consumed_readers: weakref.WeakSet[pa.RecordBatchReader] = weakref.WeakSet()
 
 
 def open_reader(data: ArrowData) -> pa.RecordBatchReader:
@@ -33,8 +36,35 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
 
 def copy_messages(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
     """Yields the rows in new buffers, without views, and without dictionaries except for `op`."""
+    if reader in _consumed_readers:
+        raise InvalidInputError(
+            "this RecordBatchReader was already read for another batch; pass a new reader, a "
+            "function that opens one, or the unacknowledged_batches of the earlier error"
+        )
+    _consumed_readers.add(reader)
     for message in read_messages(reader, get_message_schema(reader)):
-        yield pa.concat_batches([message])
+        yield _copy_dictionaries(pa.concat_batches([message]))
+
+
+def _copy_dictionaries(message: pa.RecordBatch) -> pa.RecordBatch:
+    """Arrow's concatenation copies the indices of a dictionary array, but shares its values."""
+    for index, field in enumerate(message.schema):
+        if pa.types.is_dictionary(field.type):
+            column = message.column(index)
+            dictionary = pa.concat_arrays([column.dictionary])
+            column = pa.DictionaryArray.from_arrays(
+                column.indices, dictionary, ordered=field.type.ordered, safe=False
+            )
+            message = message.set_column(index, field, column)
+    return message
+
+
+def is_view_type(data_type: pa.DataType) -> bool:
+    """Also true for a dictionary or an extension type of string or binary views."""
+    data_type = _get_storage_type(data_type)
+    if pa.types.is_dictionary(data_type):
+        return is_view_type(data_type.value_type)
+    return data_type in _VIEW_REPLACEMENTS
 
 
 def _get_storage_type(data_type: pa.DataType) -> pa.DataType:
@@ -108,8 +138,8 @@ def _check_floats_are_exact(column: pa.Array, field: pa.Field) -> None:
         )
 
 
-def _convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
-    """A reader of Python may yield other types than its schema has, and a safe cast may round."""
+def convert_to_declared_type(column: pa.Array, field: pa.Field) -> pa.Array:
+    """Raises InvalidInputError if a value would change. Even a safe cast of Arrow may round."""
     if column.type == field.type or pa.types.is_null(column.type):
         return column
     if pa.types.is_integer(field.type) or pa.types.is_decimal(field.type):
@@ -160,6 +190,7 @@ def read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[p
             )
         for offset in range(0, record_batch.num_rows, _DECODED_SLICE_ROW_COUNT):
             rows = record_batch.slice(offset, _DECODED_SLICE_ROW_COUNT)
-            declared_columns = map(_convert_to_declared_type, rows.columns, reader.schema)
+            # A reader of Python may yield other types than its schema has.
+            declared_columns = map(convert_to_declared_type, rows.columns, reader.schema)
             columns = list(map(_convert_column, declared_columns, schema))
             yield from _split_by_bytes(pa.RecordBatch.from_arrays(columns, schema=schema))

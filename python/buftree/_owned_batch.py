@@ -45,15 +45,22 @@ class SpooledBatch:
 
 # Any thread can read it, any number of times, without running the caller's code.
 OwnedBatch: TypeAlias = pa.Table | pa.RecordBatch | SpooledBatch
+# By table name.
+OwnedAtomicBatch: TypeAlias = dict[str, OwnedBatch]
+QueuedBatch: TypeAlias = OwnedBatch | OwnedAtomicBatch
 
 
 def is_in_memory(batch: object) -> bool:
     return isinstance(batch, pa.Table | pa.RecordBatch)
 
 
+def get_batch_data(batch: Batch) -> ArrowData:
+    return batch() if callable(batch) else batch
+
+
 def copy_batch(batch: Batch) -> OwnedBatch:
     """Reads `batch` to its end. The caller may then reuse its buffers, cursor or file."""
-    data = batch() if callable(batch) else batch
+    data = get_batch_data(batch)
     reader = open_reader(data)
     schema = get_message_schema(reader).with_metadata(reader.schema.metadata or {})
     remaining_messages = copy_messages(reader)

@@ -1,20 +1,24 @@
 """The public interface of a session."""
 
+import functools
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
+from typing import TypeVar
 
-from buftree._atomic import combine_batches
+from buftree._atomic import read_atomic_batch
 from buftree._batch_queue import Acknowledgement, BatchQueue
 from buftree._committer import BatchCommitter
 from buftree._errors import BuftreeError, InvalidInputError, RefusedError, UnknownOutcomeError
 from buftree._fork import fork_detector
 from buftree._gateways import JsonObject
-from buftree._owned_batch import Batch, copy_batch, is_in_memory
+from buftree._owned_batch import Batch, QueuedBatch, copy_batch, is_in_memory
 from buftree._schema import format_table_reference
 from buftree._source_loop import SourceLoop
 
 DEFAULT_MAX_IN_FLIGHT = 8
+
+_B = TypeVar("_B")
 
 
 class Session:
@@ -58,9 +62,13 @@ class Session:
     ) -> Acknowledgement:
         """Saves the updates of several tables, by name, under one sequence number, or none."""
         fork_detector.check_is_not_forked()
-        batch = combine_batches(batches, self._committer.gateways)
+        if not isinstance(batches, Mapping) or not batches:
+            raise InvalidInputError("an atomic batch maps at least one table name to its rows")
+        # The caller's code cannot change the tables once the descriptor has named them.
+        batch = dict(batches)
+        read_batch = functools.partial(read_atomic_batch, gateways=self._committer.gateways)
         queue = BatchQueue(max_in_flight=1, result_deadline=None, update_columns=update_columns)
-        return self._run_call({"tables": list(batches)}, [batch], queue, None)[0]
+        return self._run_call({"tables": list(batch)}, [batch], read_batch, queue, None)[0]
 
     def submit_many(
         self,
@@ -88,12 +96,23 @@ class Session:
         fork_detector.check_is_not_forked()
         queue = BatchQueue(max_in_flight, result_deadline, update_columns)
         table_reference = format_table_reference(table, self._table_id)
-        return self._run_call(table_reference, batches, queue, on_acknowledgement)
+        # If none of the caller's code runs until the end, nothing can refill the buffers.
+        borrows_buffers = (
+            on_acknowledgement is None
+            and isinstance(batches, list | tuple)
+            and all(map(is_in_memory, batches))
+        )
+
+        def read_batch(batch: Batch) -> QueuedBatch:
+            return batch if borrows_buffers else copy_batch(batch)
+
+        return self._run_call(table_reference, batches, read_batch, queue, on_acknowledgement)
 
     def _run_call(
         self,
         table_reference: JsonObject,
-        batches: Iterable[Batch | None],
+        batches: Iterable[_B | None],
+        read_batch: Callable[[_B], QueuedBatch],
         queue: BatchQueue,
         on_acknowledgement: Callable[[Acknowledgement], object] | None,
     ) -> list[Acknowledgement]:
@@ -104,26 +123,22 @@ class Session:
                 "use Client.submit or another session"
             )
         try:
-            return self._commit_batches(table_reference, batches, queue, on_acknowledgement)
+            return self._commit_batches(
+                table_reference, batches, read_batch, queue, on_acknowledgement
+            )
         finally:
             self._call_lock.release()
 
     def _commit_batches(
         self,
         table_reference: JsonObject,
-        batches: Iterable[Batch | None],
+        batches: Iterable[_B | None],
+        read_batch: Callable[[_B], QueuedBatch],
         queue: BatchQueue,
         on_acknowledgement: Callable[[Acknowledgement], object] | None,
     ) -> list[Acknowledgement]:
-        # If none of the caller's code runs until the end, nothing can refill the buffers.
-        borrows_buffers = (
-            on_acknowledgement is None
-            and isinstance(batches, list | tuple)
-            and all(map(is_in_memory, batches))
-        )
-
-        def submit_batch(batch: Batch) -> Future[Acknowledgement]:
-            return queue.add_batch(batch if borrows_buffers else copy_batch(batch))
+        def submit_batch(batch: _B) -> Future[Acknowledgement]:
+            return queue.add_batch(read_batch(batch))
 
         # The caller repeats the batches whose acknowledgements an earlier call did not deliver.
         self._committer.rewind_counter(self._next_counter)

@@ -8,8 +8,8 @@ from concurrent.futures import Future
 from typing import Generic, TypeVar
 
 from buftree._batch_queue import BatchQueue
-from buftree._owned_batch import Batch
 
+_B = TypeVar("_B")
 _T = TypeVar("_T")
 
 
@@ -23,8 +23,8 @@ class SourceLoop(Generic[_T]):
 
     def __init__(
         self,
-        batches: Iterable[Batch | None],
-        submit_batch: Callable[[Batch], Future[_T]],
+        batches: Iterable[_B | None],
+        submit_batch: Callable[[_B], Future[_T]],
         queue: BatchQueue,
         max_pending_count: int,
     ) -> None:
@@ -43,8 +43,8 @@ class SourceLoop(Generic[_T]):
 
 
 def _generate_values(
-    batches: Iterable[Batch | None],
-    submit_batch: Callable[[Batch], Future[_T]],
+    batches: Iterable[_B | None],
+    submit_batch: Callable[[_B], Future[_T]],
     queue: BatchQueue,
     max_pending_count: int,
 ) -> Generator[_T, None, None]:

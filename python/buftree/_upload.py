@@ -7,10 +7,11 @@ from concurrent.futures import CancelledError
 import pyarrow as pa
 from pyarrow import flight
 
+from buftree._atomic import open_atomic_reader
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._gateways import Gateway, JsonObject, decode_json, encode_json
 from buftree._messages import get_message_schema, open_reader, read_messages
-from buftree._owned_batch import OwnedBatch
+from buftree._owned_batch import QueuedBatch, get_batch_data
 from buftree._schema import find_range_index_name, parse_table_info
 
 
@@ -38,7 +39,7 @@ def _list_op_names(message: pa.RecordBatch) -> set[bytes]:
 
 
 def upload_batch(
-    gateway: Gateway, command: JsonObject, batch: OwnedBatch, cancellation: threading.Event
+    gateway: Gateway, command: JsonObject, batch: QueuedBatch, cancellation: threading.Event
 ) -> JsonObject:
     """Sends one batch and returns its acknowledgement.
 
@@ -50,7 +51,10 @@ def upload_batch(
             raise CancelledError
 
     check_is_not_cancelled()
-    reader = batch() if callable(batch) else open_reader(batch)
+    if isinstance(batch, dict):
+        reader = open_atomic_reader(batch)
+    else:
+        reader = open_reader(get_batch_data(batch))
     schema = get_message_schema(reader)
     omitted_column, invalid_op_names = _find_omitted_column(gateway, command, reader.schema)
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
