@@ -39,7 +39,9 @@ Task<> QueryChecker::CheckPeriodically() {
 
 QueryChecker::SequencesByLayout QueryChecker::FindAwaitedBatches() const {
   const auto is_awaited = [&](const wire::Subscription& subscription) {
-    return !subscription.is_complete() && link_.HasIssued(subscription.stream_id());
+    const wire::MovedStream* moved = state_.FindMovedStream(subscription.stream_id());
+    return !subscription.is_complete() &&
+           link_.HasIssued(moved != nullptr ? moved->lease_id() : subscription.stream_id());
   };
   SequencesByLayout sequences;
   for (const auto& [sequence, batch] : state_.batches) {
