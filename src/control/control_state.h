@@ -18,6 +18,7 @@
 #include "control/commands.pb.h"
 #include "control/directory.h"
 #include "control/layout.h"
+#include "control/lost_results.h"
 #include "control/quotas.h"
 #include "control/range_pool.h"
 #include "control/state.pb.h"
@@ -201,6 +202,10 @@ struct ControlState {
     // It has completed or removed a subscription, or closed the results.
     std::set<uint64_t> result_sequences;
   } changes;
+  // Set if the commands of the current entry may have lost results. ApplyEntry has their queries
+  // repeated, so it is unset between entries.
+  std::optional<LostResults> lost_results;
+  LostResults& GetLostResults() { return lost_results ? *lost_results : lost_results.emplace(); }
 
   // Called after every change to a batch. Erases the batch once nothing needs it.
   void UpdateBatchIndexes(uint64_t sequence);

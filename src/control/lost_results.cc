@@ -20,9 +20,9 @@ void LostResults::AddNode(const Directory& directory, NodeId node,
   }
 }
 
-void LostResults::AddRanges(const RangeSet& ranges) {
-  ranges_[UINT64_MAX].Add(ranges);
-  first_round_ = 0;
+void LostResults::AddRanges(const RangeSet& ranges, uint64_t first_round, uint64_t last_round) {
+  ranges_[last_round].Add(ranges);
+  first_round_ = std::min(first_round_, first_round);
 }
 
 std::optional<uint64_t> LostResults::FindFirstRound(const wire::Subscription& subscription) const {

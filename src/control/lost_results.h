@@ -10,14 +10,15 @@
 
 namespace buftree {
 
-// The results that some nodes had not delivered when they left the up state: a superset, described
-// by key intervals and rounds. See journal/result-delivery.md.
+// The results that some nodes will not deliver: a superset, described by key intervals and rounds.
+// See journal/result-delivery.md.
 class LostResults {
  public:
   // REQUIRES: `node` is no longer a query node in `directory`.
   void AddNode(const Directory& directory, NodeId node, const wire::DeliveredRounds& delivered);
-  // Includes `ranges` for every subscription, as entries before version 6 did.
-  void AddRanges(const RangeSet& ranges);
+  // Includes the queries of `ranges` in the rounds [first_round, last_round].
+  void AddRanges(const RangeSet& ranges, uint64_t first_round = 0,
+                 uint64_t last_round = UINT64_MAX);
 
   // Returns the argument of GetRanges for `subscription`, or nothing if it has lost no results.
   std::optional<uint64_t> FindFirstRound(const wire::Subscription& subscription) const;

@@ -204,7 +204,7 @@ void ReplaceDirectory(ControlState& state, wire::NodeRecord& record,
 }
 
 void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state,
-                     wire::DeliveredRounds delivered, RangesToRequery& lost_answers) {
+                     wire::DeliveredRounds delivered) {
   wire::NodeRecord& record = state.nodes.at(node);
   const bool was_up = record.state() == wire::NODE_STATE_UP;
   record.set_state(new_state);
@@ -213,16 +213,17 @@ void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state
   EditShards(state, ranges, [](wire::Shard&) {});
   // A node that returns loses no answers, so the open batches need no scan.
   if (!was_up && new_state != wire::NODE_STATE_DOWN && state.entry_version >= 3) return;
-  if (!lost_answers) lost_answers.emplace();
+  // Even a node without answers may be the last holder of a batch, whose queries the others skip.
+  LostResults& lost_results = state.GetLostResults();
   if (!was_up) return;
   if (IsHandingOverQueries(state, node)) {
     delivered.set_round(
         std::max(delivered.round(), state.cluster.query_handover().delivered_round()));
   }
   if (state.entry_version >= 6) {
-    lost_answers->AddNode(*state.directory, node, delivered);
+    lost_results.AddNode(*state.directory, node, delivered);
   } else {
-    lost_answers->AddRanges(ranges);
+    lost_results.AddRanges(ranges);
   }
 }
 
@@ -274,8 +275,7 @@ uint64_t AllocateIncarnation(ControlState& state) {
 
 }  // namespace
 
-Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
-                    RangesToRequery& lost_answers) {
+Status RegisterNode(ControlState& state, const wire::RegisterNode& command) {
   const NodeId node = command.process().id();
   const wire::NodeRecord* previous = state.FindNode(node);
   if ((previous != nullptr ? previous->incarnation() : 0) != command.previous_incarnation()) {
@@ -313,7 +313,7 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   record.set_registered_stamp(state.cluster.planned_stamp());
   record.set_was_reset(status.IsReset());
   record.set_holder_change_index(state.cluster.index());
-  ChangeNodeState(state, node, wire::NODE_STATE_JOINING, command.delivered(), lost_answers);
+  ChangeNodeState(state, node, wire::NODE_STATE_JOINING, command.delivered());
   EndQueryHandover(state, node);
   if (!status.is_current) ReplaceDirectory(state, record, status);
   // A restarted node reads the blocks again, since a read error may pass.
@@ -322,13 +322,12 @@ Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
   return Status::OK();
 }
 
-void SetNodeState(ControlState& state, const wire::SetNodeState& command,
-                  RangesToRequery& lost_answers) {
+void SetNodeState(ControlState& state, const wire::SetNodeState& command) {
   const wire::NodeRecord* record = state.FindNode(command.node());
   // A node leaves the down state only by registering, which discards its queries.
   if (record != nullptr && record->incarnation() == command.incarnation() &&
       record->state() != wire::NODE_STATE_DOWN && record->state() != command.state()) {
-    ChangeNodeState(state, command.node(), command.state(), command.delivered(), lost_answers);
+    ChangeNodeState(state, command.node(), command.state(), command.delivered());
   }
 }
 
@@ -343,11 +342,11 @@ Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command) {
   if (command.mode() == wire::NODE_MODE_REMOVED) ARROW_RETURN_NOT_OK(CheckRemoval(state, node));
   state.nodes.at(node).set_mode(command.mode());
   // A drained node may have been erased, and one that is up gets complete replicas without a
-  // backfill. Its next registration shows which directory it has. It has no answers to lose.
+  // backfill. Its next registration shows which directory it has.
   if (state.entry_version >= 5 && state.IsActiveAndNotDown(node) && !IsInHolderSet(*record) &&
       !state.directory->HasReplicas(node)) {
-    RangesToRequery lost_answers;
-    ChangeNodeState(state, node, wire::NODE_STATE_DOWN, /*delivered=*/{}, lost_answers);
+    ChangeNodeState(state, node, wire::NODE_STATE_DOWN, /*delivered=*/{});
+    if (state.entry_version < 7) state.lost_results.reset();
   }
   return Status::OK();
 }

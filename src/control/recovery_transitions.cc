@@ -20,14 +20,15 @@ constexpr uint64_t kMaxNumbersPerEntry = 100'000;
 constexpr uint64_t kMaxIncarnation = uint64_t{1} << (64 - kRequestCounterBits);
 
 void MarkProcessesDown(ControlState& state) {
-  RangesToRequery lost_answers;
   for (const auto& [node, record] : state.nodes) {
     wire::SetNodeState command;
     command.set_node(node);
     command.set_incarnation(record.incarnation());
     command.set_state(wire::NODE_STATE_DOWN);
-    SetNodeState(state, command, lost_answers);
+    SetNodeState(state, command);
   }
+  // No subscription is left.
+  state.lost_results.reset();
   for (const auto& [id, record] : state.gateways) {
     wire::ExpireGateway command;
     command.set_gateway(id);

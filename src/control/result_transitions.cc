@@ -256,7 +256,24 @@ void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command) {
   }
 }
 
+void DeferUnreachableRanges(ControlState& state, const wire::BatchRecord& batch,
+                            wire::Subscription& subscription) {
+  RangePool& pool = state.range_pool;
+  const RangeSet& pass_ranges = pool.GetSet(subscription.pass_set());
+  const RangeSet deferred_ranges = pass_ranges.Intersect(state.directory->GetUnreachableRanges());
+  if (deferred_ranges.IsEmpty()) return;
+  RangeSet pending_ranges = deferred_ranges.Intersect(GetQueriedRanges(state, batch));
+  pending_ranges.Add(pool.GetSet(subscription.pending_set()));
+  subscription.set_pass_set(pool.AddSet(pass_ranges.Subtract(deferred_ranges)));
+  subscription.set_pending_set(pool.AddSet(std::move(pending_ranges)));
+}
+
 void ReportLostQueries(ControlState& state, const wire::ReportLostQueries& command) {
+  if (!command.ranges().empty()) {
+    state.GetLostResults().AddRanges(FromWire(command.ranges()), command.first_round(),
+                                     command.last_round());
+    return;
+  }
   RepeatQueries(state, state.directory->FindReplicaRanges(command.node()),
                 command.has_stream_id() ? std::optional(command.stream_id()) : std::nullopt);
 }

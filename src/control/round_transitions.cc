@@ -128,6 +128,7 @@ class RoundPlanner {
       wire::BatchRecord& batch = state_.batches.at(*next++);
       if (!is_included(batch) || !routing_.HasRoutableSubscription(batch)) continue;
       for (wire::Subscription& subscription : *batch.mutable_subscriptions()) {
+        if (state_.entry_version >= 7) DeferUnreachableRanges(state_, batch, subscription);
         if (routing_.IsRoutable(batch, subscription)) PlanPass(batch, subscription);
       }
       state_.UpdateBatchIndexes(batch.sequence());

@@ -1,6 +1,7 @@
 // Changes to the directory.
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "block/entry.h"
@@ -53,6 +54,31 @@ bool IsInEmptyTable(const ControlState& state, const KeyRange& range) {
   });
 }
 
+uint64_t GetLastQueryRound(const ControlState& state, const wire::Shard& shard,
+                           const wire::Replica& replica) {
+  const bool is_query_node = shard.has_query_node() && shard.query_node() == replica.node();
+  return is_query_node ? state.cluster.planned_round() : replica.last_query_round();
+}
+
+// Applies `edit`, and returns the last round that sent queries to a copy that it has removed, or 0.
+uint64_t EditReplicas(const ControlState& state, wire::Shard& shard,
+                      const std::function<void(wire::Shard&)>& edit) {
+  std::vector<std::pair<NodeId, uint64_t>> query_rounds;
+  for (const wire::Replica& replica : shard.replicas()) {
+    if (!CanAnswer(state, replica)) continue;
+    query_rounds.emplace_back(replica.node(), GetLastQueryRound(state, shard, replica));
+  }
+  edit(shard);
+  // No open result reads keys that are no longer stored.
+  if (shard.replicas().empty()) return 0;
+  uint64_t last_round = 0;
+  for (const auto& [node, round] : query_rounds) {
+    const wire::Replica* replica = FindReplica(shard, node);
+    if (replica == nullptr || !IsComplete(*replica)) last_round = std::max(last_round, round);
+  }
+  return last_round;
+}
+
 }  // namespace
 
 bool AcceptsNewReplicas(const ControlState& state, NodeId node) {
@@ -70,16 +96,20 @@ bool IsValidReplicaSet(const ControlState& state, std::span<const NodeId> nodes)
 }
 
 void EditShards(ControlState& state, const RangeSet& ranges,
-                const std::function<void(wire::Shard&)>& edit) {
+                const std::function<void(wire::Shard&)>& edit, uint64_t delivered_round) {
   if (ranges.IsEmpty()) return;
   if (state.directory.use_count() > 1) {
     state.directory = std::make_shared<Directory>(*state.directory);
   }
   for (const KeyRange& range : ranges) {
+    uint64_t lost_round = 0;
     state.directory->EditShards(range, [&](wire::Shard& shard) {
-      edit(shard);
+      lost_round = std::max(lost_round, EditReplicas(state, shard, edit));
       ChooseQueryNode(state, shard);
     });
+    if (state.entry_version >= 7 && lost_round > delivered_round) {
+      state.GetLostResults().AddRanges(RangeSet(range), delivered_round + 1, lost_round);
+    }
   }
   state.cluster.set_has_directory_change(true);
 }
@@ -226,6 +256,10 @@ bool CanRemoveReplica(const ControlState& state, const wire::Shard& shard, NodeI
   if (replica == nullptr || !replica->is_retiring()) return false;
   // When a node leaves the up state, its queries are repeated elsewhere.
   if (state.IsUp(node) && delivered_round < replica->last_query_round()) return false;
+  // It keeps the queries while the nodes of all its replacements hand theirs over.
+  if (state.entry_version >= 7 && HasReplicaRole(shard, {node}, ReplicaRole::kQueryNode)) {
+    return false;
+  }
   const bool needs_intact_copies = state.entry_version >= 3 && !replica->is_damaged();
   return std::ranges::all_of(shard.replicas(), [&](const wire::Replica& other) {
     return other.is_retiring() ||
@@ -245,7 +279,9 @@ void RemoveRetiredReplicas(ControlState& state, const wire::RemoveRetiredReplica
       ranges.Add(state.directory->GetRange(index));
     }
   }
-  EditShards(state, ranges, [node](wire::Shard& shard) { EraseReplica(shard, node); });
+  EditShards(
+      state, ranges, [node](wire::Shard& shard) { EraseReplica(shard, node); },
+      command.delivered_round());
 }
 
 }  // namespace buftree

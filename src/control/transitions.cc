@@ -141,8 +141,7 @@ wire::Outcome ExecuteRequestOnce(ControlState& state, const wire::ClientRequest&
   return outcome;
 }
 
-wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
-                           RangesToRequery& lost_answers) {
+wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command) {
   using Command = wire::Command;
   if (!state.ContainsPosition(command.seen_position())) {
     if (PrecedesRecovery(state, command.seen_position())) return MakeOutcome(MakeObsoleteError());
@@ -157,9 +156,9 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
       StartTerm(state, command.start_term());
       break;
     case Command::kRegisterNode:
-      return MakeOutcome(RegisterNode(state, command.register_node(), lost_answers));
+      return MakeOutcome(RegisterNode(state, command.register_node()));
     case Command::kSetNodeState:
-      SetNodeState(state, command.set_node_state(), lost_answers);
+      SetNodeState(state, command.set_node_state());
       break;
     case Command::kRegisterGateway:
       return MakeOutcome(RegisterGateway(state, command.register_gateway()));
@@ -218,10 +217,15 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command,
   return {};
 }
 
-void RequeryRanges(ControlState& state, RangesToRequery& lost_answers) {
-  if (!lost_answers) return;
-  RepeatQueries(state, *lost_answers);
-  lost_answers.reset();
+// Returns whether the lost results of earlier commands can share one scan of the open batches with
+// those of `command`.
+bool CanDeferRepetition(const ControlState& state, const wire::Command& command) {
+  if (state.entry_version >= 7) return !command.has_plan_round() && !command.has_record_progress();
+  return state.entry_version > 1 && (command.has_register_node() || command.has_set_node_state());
+}
+
+void RequeryRanges(ControlState& state) {
+  if (const auto lost = std::exchange(state.lost_results, {})) RepeatQueries(state, *lost);
 }
 
 }  // namespace
@@ -242,14 +246,11 @@ Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_v
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(parsed.commands_size());
   CountWork(Work::kAppliedCommands, parsed.commands_size());
-  RangesToRequery lost_answers;
   for (const wire::Command& command : parsed.commands()) {
-    // From version 2 on, consecutive changes of nodes share one scan of the open batches.
-    const bool changes_node = command.has_register_node() || command.has_set_node_state();
-    if (!changes_node || state.entry_version == 1) RequeryRanges(state, lost_answers);
-    outcomes.push_back(ApplyCommand(state, command, lost_answers));
+    if (!CanDeferRepetition(state, command)) RequeryRanges(state);
+    outcomes.push_back(ApplyCommand(state, command));
   }
-  RequeryRanges(state, lost_answers);
+  RequeryRanges(state);
   EnforceInvariants(state, previous_horizon);
   return outcomes;
 }

@@ -29,13 +29,8 @@ Result<std::vector<wire::Outcome>> ApplyEntry(ControlState& state, std::string_v
 
 // membership_transitions.cc
 
-// Set if a call to RepeatQueries is due because nodes have changed their state.
-using RangesToRequery = std::optional<LostResults>;
-
-Status RegisterNode(ControlState& state, const wire::RegisterNode& command,
-                    RangesToRequery& lost_answers);
-void SetNodeState(ControlState& state, const wire::SetNodeState& command,
-                  RangesToRequery& lost_answers);
+Status RegisterNode(ControlState& state, const wire::RegisterNode& command);
+void SetNodeState(ControlState& state, const wire::SetNodeState& command);
 Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command);
 void ReplaceHolder(ControlState& state, NodeId node);
 Status RegisterGateway(ControlState& state, const wire::RegisterGateway& command);
@@ -44,9 +39,11 @@ void ReleaseRequests(ControlState& state, const wire::ReleaseRequests& command);
 
 // shard_transitions.cc
 
-// Edits the directory version of the next round, and chooses the edited shards' query nodes.
+// Edits the directory version of the next round, and chooses the edited shards' query nodes. If
+// `edit` takes a complete copy from a node that is up, the queries that it was sent after
+// `delivered_round` are repeated.
 void EditShards(ControlState& state, const RangeSet& ranges,
-                const std::function<void(wire::Shard&)>& edit);
+                const std::function<void(wire::Shard&)>& edit, uint64_t delivered_round = 0);
 void StartBackfill(const ControlState& state, wire::Replica& replica);
 void MarkComplete(wire::Replica& replica);
 // Stops counting on the node's copy of `shard`: it is backfilled again, or removed if retiring.
@@ -143,6 +140,9 @@ void RepeatQueries(ControlState& state, const RangeSet& ranges,
                    std::optional<uint64_t> stream_id = std::nullopt);
 // The same for only the subscriptions and keys that `lost` includes.
 void RepeatQueries(ControlState& state, const LostResults& lost);
+// Moves the unreachable keys of the pass in progress, which no node would take, to the pending set.
+void DeferUnreachableRanges(ControlState& state, const wire::BatchRecord& batch,
+                            wire::Subscription& subscription);
 void ReportLostQueries(ControlState& state, const wire::ReportLostQueries& command);
 void ExcludeRanges(ControlState& state, const wire::ExcludeRanges& command);
 void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& progress);

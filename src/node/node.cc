@@ -22,6 +22,7 @@
 #include "node/dropped_tables.h"
 #include "node/fence_writer.h"
 #include "node/local_replica.h"
+#include "node/query_auditor.h"
 #include "node/query_repeater.h"
 #include "node/range_measurer.h"
 #include "node/range_server.h"
@@ -113,7 +114,8 @@ class NodeProcess final : public Node {
         spool_(std::move(spool)),
         repeater_(rpc_.runtime(), links_->client, *local_),
         throttle_(rpc_.runtime(), *local_, spool_, repeater_),
-        applier_(rpc_, *local_, throttle_),
+        auditor_(rpc_.runtime(), *local_, repeater_),
+        applier_(rpc_, *local_, throttle_, auditor_),
         range_server_(rpc_, *local_, [this] { return applier_.CheckProgress(); }),
         range_measurer_(rpc_, *local_),
         backfiller_(rpc_, links_->client, *local_, applier_),
@@ -333,6 +335,7 @@ class NodeProcess final : public Node {
     *report.mutable_read_speed() = read_meter_.speed();
     *report.mutable_write_speed() = write_meter_.speed();
     outbox_.AddProgress(report);
+    auditor_.VerifyProgress(report);
     report.set_result_stall(FindResultStall(!report.blocked_queries().empty()));
   }
 
@@ -426,6 +429,7 @@ class NodeProcess final : public Node {
   ResultSpool spool_;
   QueryRepeater repeater_;
   StreamThrottle throttle_;
+  QueryAuditor auditor_;
   RoundApplier applier_;
   RangeServer range_server_;
   RangeMeasurer range_measurer_;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <ranges>
 #include <string>
 #include <utility>
 
@@ -167,6 +168,7 @@ Task<> RoundApplier::AdoptDirectory(const Round& round) {
   if (IsCancelled()) co_return;
   started_round_ = round.plan.number();
   directory_ = round.directory;
+  auditor_.RecordDrop(dropped_ranges);
   // A replay from any earlier checkpoint reads none of these keys, and drops them again.
   for (const KeyRange& range : dropped_ranges) local_.tree().DropObsoleteRange(range);
 }
@@ -193,6 +195,14 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
   for (const KeyRange& range : ranges) local_.tree().QuarantineRange(range);
 }
 
+bool RoundApplier::IsAwaited(const Round& round, const wire::RoundItem& item) const {
+  const wire::Subscription* subscription =
+      state_.FindSubscription(item.sequence(), item.stream_id());
+  // The registration has had the queries of earlier rounds repeated.
+  return round.plan.number() > local_.registered_round() && subscription != nullptr &&
+         !subscription->is_complete();
+}
+
 bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
   if (!HoldsQueries(item)) {
     const wire::BatchRecord* batch = state_.FindBatch(item.sequence());
@@ -200,16 +210,24 @@ bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) con
     const wire::SegmentRecord& segment = batch->segments(static_cast<int>(item.segment_index()));
     return state_.FindTable(GetSegmentTableId(*batch, segment)) != nullptr;
   }
-  // Each case in which queries are skipped has them repeated, or ends their subscription.
-  const wire::Subscription* subscription =
-      state_.FindSubscription(item.sequence(), item.stream_id());
-  return round.plan.number() > local_.registered_round() && subscription != nullptr &&
-         !subscription->is_complete() && state_.CanReadQueries(*state_.FindBatch(item.sequence()));
+  return IsAwaited(round, item) && state_.CanReadQueries(*state_.FindBatch(item.sequence()));
+}
+
+void RoundApplier::RecordSkippedItems(Progress& progress) {
+  const Round& round = progress.round;
+  for (const auto& [item, count] :
+       std::views::zip(round.plan.items(), progress.missing_part_counts)) {
+    if (count != 0 && HoldsQueries(item) && IsAwaited(round, item)) {
+      auditor_.RecordSkip(round.plan.number(), progress.ranges.GetRanges(item));
+    }
+  }
 }
 
 Task<> RoundApplier::ApplyRound(const Round& round) {
   Progress progress{.round = round, .ranges = SliceRanges(round, {local_.id()})};
+  progress.missing_part_counts.assign(round.plan.items_size(), 1);
   progress_ = &progress;
+  auditor_.RecordRound(round);
   CreateFetchers(progress);
   co_await RunWorkers(progress);
   progress.has_all_updates = true;
@@ -218,6 +236,7 @@ Task<> RoundApplier::ApplyRound(const Round& round) {
   }
   progress.early_bytes = 0;
   co_await RunWorkers(progress);
+  RecordSkippedItems(progress);
   progress_ = nullptr;
 }
 
@@ -308,7 +327,11 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
       // An urgent item is reported as answered even if this node has none of its queries.
       const bool is_urgent = GetItem(round, part.item_index).is_urgent();
       if (is_urgent && !part.is_last) progress.divided_item_indexes.insert(part.item_index);
-      if (part.packed->size() == 0 && !is_urgent) continue;
+      if (!part.is_last) ++progress.missing_part_counts[part.item_index];
+      if (part.packed->size() == 0 && !is_urgent) {
+        --progress.missing_part_counts[part.item_index];
+        continue;
+      }
       ++applied_part_count_;
       applied_bytes_ += part.packed->size();
       CountWork(Work::kAppliedParts);
@@ -406,8 +429,11 @@ const RangeSet& RoundApplier::GetAnswerableRanges(Progress& progress,
   }
   const auto [ranges, is_new] = progress.answerable_ranges.try_emplace(item.range_set());
   // A copy that was discarded after this round was planned may already be gone from the tree.
-  if (is_new)
-    ranges->second = progress.ranges.GetRanges(item).Intersect(local_.GetCompleteRanges());
+  if (is_new) {
+    const RangeSet& assigned_ranges = progress.ranges.GetRanges(item);
+    ranges->second = assigned_ranges.Intersect(local_.GetCompleteRanges());
+    auditor_.RecordSkip(progress.round.plan.number(), assigned_ranges.Subtract(ranges->second));
+  }
   return ranges->second;
 }
 
@@ -450,6 +476,7 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
                                 .timeout = has_deadline ? std::optional(timeout) : std::nullopt};
     if (clipper.IsFinished() && local_.tree().AddUrgentQueries(request, queries)) {
       if (!queries.empty()) throttle_.RecordQueries(item.stream_id(), queries);
+      --progress.missing_part_counts[part.item_index];
       co_return;
     }
   }
@@ -466,6 +493,7 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
     local_.tree().AddQueries(round.plan.number(), item.stream_id(), queries,
                              sweep_deadline - timeout);
   }
+  --progress.missing_part_counts[part.item_index];
 }
 
 }  // namespace buftree

@@ -13,6 +13,7 @@
 #include "base/task.h"
 #include "net/rpc.h"
 #include "node/local_replica.h"
+#include "node/query_auditor.h"
 #include "node/stream_throttle.h"
 #include "round/fetch_latency.h"
 #include "round/slice_fetcher.h"
@@ -24,8 +25,8 @@ namespace buftree {
 // adds them to the tree, updates before queries. Each source is asked for both in one call.
 class RoundApplier {
  public:
-  RoundApplier(Rpc& rpc, LocalReplica& local, StreamThrottle& throttle)
-      : rpc_(rpc), local_(local), throttle_(throttle), state_(local.state()) {}
+  RoundApplier(Rpc& rpc, LocalReplica& local, StreamThrottle& throttle, QueryAuditor& auditor)
+      : rpc_(rpc), local_(local), throttle_(throttle), auditor_(auditor), state_(local.state()) {}
 
   // Never returns.
   Task<> Run();
@@ -59,6 +60,9 @@ class RoundApplier {
     size_t early_bytes = 0;
     // The urgent items that have arrived in several parts, which only the sweep answers.
     std::set<uint32_t> divided_item_indexes;
+    // By item index: the parts of its queries that are not in the tree, counting all that have not
+    // been fetched as one.
+    std::vector<uint32_t> missing_part_counts;
     // By range set: the keys that this node can answer for, as of `answerable_index` of the log.
     std::map<uint64_t, RangeSet> answerable_ranges;
     uint64_t answerable_index = 0;
@@ -78,7 +82,10 @@ class RoundApplier {
   // `has_failed`: an earlier call of `fetcher` has failed.
   Task<Result<std::vector<SlicePart>>> FetchParts(const Progress& progress, SliceFetcher& fetcher,
                                                   size_t item_count, bool has_failed);
+  // Returns whether a subscription counts on this node for the queries of `item`.
+  bool IsAwaited(const Round& round, const wire::RoundItem& item) const;
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;
+  void RecordSkippedItems(Progress& progress);
   Task<> WaitForTree(bool (BufferTree::*has_capacity)() const, const char* bottleneck);
   const RangeSet& GetAnswerableRanges(Progress& progress, const wire::RoundItem& item) const;
   void AddUpdates(const Progress& progress, const SlicePart& part);
@@ -89,6 +96,7 @@ class RoundApplier {
   Rpc& rpc_;
   LocalReplica& local_;
   StreamThrottle& throttle_;
+  QueryAuditor& auditor_;
   const ControlState& state_;
   uint64_t reset_count_ = 0;
   uint64_t started_round_ = 0;

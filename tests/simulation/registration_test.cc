@@ -15,7 +15,7 @@ class DelayedRegistrationTest : public testing::Test {
   DelayedRegistrationTest() {
     state_.cluster.set_replication_factor(2);
     for (const NodeId node : {0, 1}) {
-      EXPECT_EQ(RegisterNode(state_, MakeRegistration(node), lost_answers_), Status::OK());
+      EXPECT_EQ(RegisterNode(state_, MakeRegistration(node)), Status::OK());
       SetState(node, wire::NODE_STATE_UP);
     }
     EXPECT_EQ(CreateTable(state_, {}), Status::OK());
@@ -44,17 +44,16 @@ class DelayedRegistrationTest : public testing::Test {
     command.set_node(node);
     command.set_incarnation(GetIncarnation(node));
     command.set_state(new_state);
-    SetNodeState(state_, command, lost_answers_);
+    SetNodeState(state_, command);
   }
 
   void ExpectRegistrationWithoutReset() {
-    ASSERT_EQ(RegisterNode(state_, registration_, lost_answers_), Status::OK());
+    ASSERT_EQ(RegisterNode(state_, registration_), Status::OK());
     EXPECT_FALSE(state_.IsDown(0));
     EXPECT_FALSE(state_.nodes.at(0).was_reset());
   }
 
   ControlState state_;
-  RangesToRequery lost_answers_;
   wire::RegisterNode registration_;
 };
 
