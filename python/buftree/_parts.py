@@ -105,16 +105,27 @@ def _move_if_absent(source: Path, target: Path) -> None:
 
 
 def _get_parquet_field(field: pa.Field) -> pa.Field:
-    """Parquet has no timestamps in seconds."""
-    if pa.types.is_timestamp(field.type) and field.type.unit == "s":
+    """Parquet has no timestamps in seconds, and DuckDB 1.5.1 misreads most long decimals.
+
+    It needs a width of 24 or 32 bytes, and pyarrow derives the width from the precision.
+    """
+    if _is_timestamp_in_seconds(field):
         return field.with_type(pa.timestamp("ms", field.type.tz))
+    if pa.types.is_decimal(field.type) and field.type.precision > 38:
+        precision = field.type.precision
+        min_precision = 56 if precision <= 57 else 75
+        return field.with_type(pa.decimal256(max(precision, min_precision), field.type.scale))
     return field
+
+
+def _is_timestamp_in_seconds(field: pa.Field) -> bool:
+    return bool(pa.types.is_timestamp(field.type) and field.type.unit == "s")
 
 
 def _check_seconds_fit_milliseconds(rows: pa.Table, table: TableInfo) -> None:
     """Versions up to 0.2.0 stored any number of seconds."""
     for field in rows.schema:
-        if _get_parquet_field(field) == field:
+        if not _is_timestamp_in_seconds(field):
             continue
         seconds = rows[field.name].cast(pa.int64())
         overflows = pc.or_(pc.greater(seconds, _MAX_SECONDS), pc.less(seconds, -_MAX_SECONDS))

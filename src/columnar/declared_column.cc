@@ -16,6 +16,7 @@
 #include <parquet/schema.h>
 
 #include "base/bytes.h"
+#include "columnar/library_chunk_writer.h"
 #include "columnar/plain_layout.h"
 
 namespace buftree {
@@ -64,16 +65,23 @@ Result<NodePtr> ConvertField(const std::shared_ptr<arrow::Field>& field,
                          ", which Parquet cannot store");
 }
 
-// Consumes one of `types` for each leaf of `node`.
+// Consumes one of `types`, if there are any, for each leaf of `node`. Also widens long decimals.
 NodePtr ReplaceLeafTypes(const NodePtr& node, std::span<const LogicalTypePointer>& types) {
-  if (types.empty()) return node;
   if (node->is_primitive()) {
-    const LogicalTypePointer& type = types.front();
-    types = types.subspan(1);
-    if (type == nullptr) return node;
     const auto& leaf = static_cast<const PrimitiveNode&>(*node);
+    LogicalTypePointer type = leaf.logical_type();
+    if (!types.empty()) {
+      if (types.front() != nullptr) type = types.front();
+      types = types.subspan(1);
+    }
+    int type_length = leaf.type_length();
+    if (type->is_decimal() && leaf.physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY) {
+      type_length = arrow::DecimalType::DecimalSize(
+          GetStoredPrecision(static_cast<const parquet::DecimalLogicalType&>(*type).precision()));
+    }
+    if (type == leaf.logical_type() && type_length == leaf.type_length()) return node;
     return PrimitiveNode::Make(leaf.name(), leaf.repetition(), type, leaf.physical_type(),
-                               leaf.type_length(), leaf.field_id());
+                               type_length, leaf.field_id());
   }
   const auto& group = static_cast<const GroupNode&>(*node);
   parquet::schema::NodeVector children;
