@@ -22,3 +22,13 @@
 - **Cost:** one scan of `/proc` for each such try; not measured.
 - **Tests:** `test_stopped_copy_of_an_older_version_does_not_reach_its_original`, and
   `test_waiting_client_of_a_stopped_copy_does_not_reach_an_original_that_starts_later`.
+
+## The original's processes are invisible
+
+- **Found by** reading the limit above: a client in a container cannot see the processes of its host.
+- **Fix:** a directory without a path needs evidence that it runs itself: a visible gateway, or a node's `LOCK` that is held. Nodes have
+  locked that file since 0.1.0, and a lock shows across PID namespaces. Otherwise both clients refuse it.
+- **Not chosen:** comparing the nodes' directories in `status` with the client's path. A container may mount the original under any path.
+- **Cost:** a stopped directory that 0.2.0 or earlier started last gives exit code 2 instead of 3, until its next `cluster start`.
+- **Limit:** a `cluster.json` alone, without node directories, is only a list of addresses: nothing in it tells a copy from the original.
+- **Test:** `test_stopped_copy_of_an_older_version_does_not_reach_an_invisible_original`.

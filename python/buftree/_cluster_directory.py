@@ -1,10 +1,11 @@
 """Finds the gateways of a local cluster."""
 
 import contextlib
+import fcntl
 import json
 import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from buftree._errors import InvalidInputError
@@ -14,25 +15,48 @@ _CONFIG_NAME = "cluster.json"
 _SERVER_COMMAND = re.compile(r"[^\0]*\0(coordinator|node|gateway)\0--dir=(/[^\0]*)/\1\d+\0")
 
 
-def _find_running_copy(cluster_directory: Path, addresses: list[str]) -> Path | None:
-    """Returns another directory with the gateway `addresses` from which processes are running.
-
-    Returns None if a gateway of `cluster_directory` is running.
-    """
-    copy = None
+def _list_servers(addresses: list[str]) -> Iterator[tuple[str, Path]]:
+    """Yields the role and cluster directory of each visible process of a cluster at `addresses`."""
     for pid in filter(str.isdecimal, os.listdir("/proc")):
         with contextlib.suppress(OSError, ValueError, KeyError):
             match = _SERVER_COMMAND.match(os.fsdecode(Path("/proc", pid, "cmdline").read_bytes()))
             if not match:
                 continue
             role, owner = match[1], Path(match[2])
-            if json.loads((owner / _CONFIG_NAME).read_text())["gateways"] != addresses:
-                continue
-            if not owner.samefile(cluster_directory):
-                copy = owner
-            elif role == "gateway":
-                return None
-    return copy
+            if json.loads((owner / _CONFIG_NAME).read_text())["gateways"] == addresses:
+                yield role, owner
+
+
+def _is_running_node(node_directory: Path) -> bool:
+    """Its lock shows that also to a client that cannot see the process, as in a container."""
+    try:
+        with (node_directory / "LOCK").open("rb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+def _check_is_own_cluster(cluster_directory: Path, addresses: list[str]) -> None:
+    """Raises InvalidInputError if `addresses` could reach a copy or original of the directory."""
+    copy = None
+    for role, owner in _list_servers(addresses):
+        if not owner.samefile(cluster_directory):
+            copy = owner
+        elif role == "gateway":
+            return
+    if copy:
+        raise InvalidInputError(
+            f"cluster {str(cluster_directory)!r} is not running, and its gateway addresses would "
+            f"reach its copy or original in {str(copy)!r}"
+        )
+    node_directories = list(cluster_directory.glob("node[0-9]*"))
+    if node_directories and not any(map(_is_running_node, node_directories)):
+        raise InvalidInputError(
+            f"cluster {str(cluster_directory)!r} has no running node that this user can detect, "
+            "and its gateway addresses could reach a copy or original; run `buftree cluster start` "
+            "on it"
+        )
 
 
 def read_gateway_addresses(cluster_directory: Path) -> list[str]:
@@ -44,11 +68,8 @@ def read_gateway_addresses(cluster_directory: Path) -> list[str]:
     config = json.loads(path.read_text())
     addresses: list[str] = config["gateways"]
     # Versions before 0.3.0 recorded no path.
-    if "directory" not in config and (copy := _find_running_copy(cluster_directory, addresses)):
-        raise InvalidInputError(
-            f"cluster {str(cluster_directory)!r} is not running, and its gateway addresses would "
-            f"reach its copy or original in {str(copy)!r}"
-        )
+    if "directory" not in config:
+        _check_is_own_cluster(cluster_directory, addresses)
     original = Path(config.get("directory", cluster_directory))
     try:
         original_addresses = json.loads((original / _CONFIG_NAME).read_text())["gateways"]

@@ -1,6 +1,10 @@
 #include "cluster/local_cluster.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <format>
 #include <random>
 #include <ranges>
@@ -113,6 +117,21 @@ Status StoreClusterConfig(const LocalClusterOptions& options, ClusterConfig& con
   }
   ARROW_RETURN_NOT_OK(AssignPorts(config));
   return WriteClusterConfig(directory, config);
+}
+
+// Returns whether `directory` has nodes, and nothing shows that it is running. Their locks show
+// that also to a client that cannot see their processes, as in a container.
+Result<bool> IsStopped(const std::filesystem::path& directory) {
+  if (!PathExists(directory / "node0")) return false;
+  for (int index = 0; PathExists(directory / std::format("node{}", index)); ++index) {
+    const auto lock = OpenDescriptor(directory / std::format("node{}/LOCK", index), O_RDONLY);
+    if (lock.ok() && flock(lock->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      return false;
+    }
+  }
+  ARROW_ASSIGN_OR_RAISE(const ProcessHandles running, FindRunningProcesses(directory));
+  return std::ranges::none_of(running,
+                              [](const auto& entry) { return entry.first.starts_with("gateway"); });
 }
 
 Status CreateCredentials(const std::filesystem::path& directory) {
@@ -230,6 +249,12 @@ Result<std::vector<std::string>> ResolveGatewayAddresses(const std::string& clus
     if (copy) {
       return Status::Invalid("--cluster '", cluster, "' is not running, and its gateway addresses ",
                              "would reach its copy or original in '", copy->string(), "'");
+    }
+    ARROW_ASSIGN_OR_RAISE(const bool is_stopped, IsStopped(cluster));
+    if (is_stopped) {
+      return Status::Invalid("--cluster '", cluster,
+                             "' has no running node that this user can detect, and its gateway "
+                             "addresses could reach a copy or original; run `cluster start` on it");
     }
   }
   if (config) return GetFlightAddresses(*config);

@@ -92,6 +92,34 @@ def test_stopped_copy_of_an_older_version_does_not_reach_its_original(
     assert_copy_is_refused()
 
 
+def test_stopped_copy_of_an_older_version_does_not_reach_an_invisible_original(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    original, copy = private_cluster, LocalCluster(tmp_path / "copy")
+    original.start(2)
+    original.stop()
+    shutil.copytree(original.directory, copy.directory)
+    _remove_recorded_path(copy)
+    original.start(2)
+    # The original as it is mounted in a container, where no command line has that path.
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    shutil.copy(copy.directory / "cluster.json", mount)
+    (mount / "node0").symlink_to(original.directory / "node0")
+    # A client recognizes the processes of a cluster by this file.
+    hidden_config = (original.directory / "cluster.json").rename(tmp_path / "cluster.json")
+    try:
+        assert "no running node" in copy.run("list-tables", expected_exit_code=2).stderr
+        with pytest.raises(buftree.InvalidInputError, match="no running node"):
+            buftree.connect(copy.directory)
+        run_buftree("list-tables", cluster=mount)
+        with buftree.connect(mount) as client:
+            assert client.list_tables() == []
+    finally:
+        hidden_config.rename(original.directory / "cluster.json")
+        copy.remove_data_directories()
+
+
 def test_waiting_client_of_a_stopped_copy_does_not_reach_an_original_that_starts_later(
     private_cluster: LocalCluster, tmp_path: Path
 ) -> None:
