@@ -271,6 +271,8 @@ Status CheckIsSingleParquetFile(arrow::io::RandomAccessFile& file,
 struct Int96Requirements {
   bool needs_nanoseconds = false;
   bool exceeds_nanosecond_range = false;
+  // Arrow reads the day as unsigned.
+  bool has_negative_day = false;
 };
 
 void ScanInt96Column(parquet::Int96Reader& reader, Int96Requirements& requirements) {
@@ -284,6 +286,7 @@ void ScanInt96Column(parquet::Int96Reader& reader, Int96Requirements& requiremen
                      values.data(), &value_count);
     for (int64_t index = 0; index < value_count; ++index) {
       const parquet::DecodedInt96 value = parquet::DecodeInt96Timestamp(values[index]);
+      requirements.has_negative_day |= static_cast<int32_t>(values[index].value[2]) < 0;
       requirements.needs_nanoseconds |= value.nanoseconds % 1000 != 0;
       requirements.exceeds_nanosecond_range |=
           std::abs(static_cast<int64_t>(value.days_since_epoch)) > kMaxNanosecondDays;
@@ -301,6 +304,12 @@ Result<arrow::TimeUnit::type> ChooseInt96Unit(parquet::ParquetFileReader& file) 
       const auto reader = file.RowGroup(group)->Column(column);
       ScanInt96Column(static_cast<parquet::Int96Reader&>(*reader), requirements);
     }
+  }
+  if (requirements.has_negative_day) {
+    return Status::Invalid(
+        "an INT96 timestamp has a negative Julian day, as Spark stores those before 4713 BC and "
+        "after the year 287564; write the file with "
+        "spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS");
   }
   if (!requirements.exceeds_nanosecond_range) return arrow::TimeUnit::NANO;
   if (!requirements.needs_nanoseconds) return arrow::TimeUnit::MICRO;
