@@ -148,15 +148,17 @@ Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableR
   const uint64_t oldest_sequence = state.history.front().sequence();
   const uint64_t last_sequence = state.cluster.last_sequence();
   const uint64_t sequence = requested_sequence.value_or(last_sequence);
-  if (requested_sequence && sequence < table.first_sequence()) {
-    return Status::Invalid(
-        "table '", table.name(), "' can be exported from sequence ", table.first_sequence(),
-        " on; it may have been created, or dropped and created again, after sequence ", sequence);
-  }
   const auto pins = std::views::values(state.exports);
   const auto snapshot = std::ranges::find_if(pins, [&](const wire::ExportRecord& other) {
     return IsNamedSnapshot(other) && other.table_id() == table.id() && other.sequence() == sequence;
   });
+  // A snapshot shows that the sequence number describes this table, and not an earlier one.
+  const bool has_snapshot = state.entry_version >= 7 && snapshot != pins.end();
+  if (requested_sequence && !has_snapshot && sequence < table.first_sequence()) {
+    return Status::Invalid(
+        "table '", table.name(), "' can be exported from sequence ", table.first_sequence(),
+        " on; it may have been created, or dropped and created again, after sequence ", sequence);
+  }
   wire::ExportRecord pin;
   if (snapshot != pins.end()) {
     pin.set_end_stamp((*snapshot).end_stamp());

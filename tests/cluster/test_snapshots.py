@@ -125,6 +125,19 @@ def test_chain_of_exports_restores_the_table_with_its_added_columns(
     assert _read_rows(client, copy) == _read_rows(client, changed_table)
 
 
+def test_snapshot_of_a_table_that_follows_a_drop_is_exported(
+    cluster: LocalCluster, client: buftree.Client, changed_table: str, tmp_path: Path
+) -> None:
+    rows = _create_rows([1])
+    client.drop_table(changed_table)
+    client.create_table(changed_table, rows.schema, ["id"])
+    sequence = client.create_snapshot(changed_table, "empty")
+    client.submit(changed_table, rows)
+    cluster.run("export", changed_table, "--at", sequence, "--output", tmp_path)
+    assert json.loads((tmp_path / "_manifest.json").read_text())["row_count"] == 0
+    client.drop_table(changed_table)
+
+
 def test_snapshot_lasts_until_it_is_dropped(
     cluster: LocalCluster, client: buftree.Client, changed_table: str
 ) -> None:
