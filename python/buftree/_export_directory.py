@@ -25,7 +25,6 @@ from buftree._threads import BoundedPool
 DEFAULT_PART_BYTES = 512 << 20
 DEFAULT_RESUME_TIMEOUT_SECONDS = 3600
 
-_MANIFEST_VERSION = 1
 # One slash suffices, because Path collapses two.
 _URL_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:/")
 
@@ -143,7 +142,7 @@ def _open_plan(directory: Path) -> Iterator[JsonObject | None]:
 
 def _start_manifest(plan: JsonObject) -> JsonObject:
     manifest = {
-        "version": _MANIFEST_VERSION,
+        "version": files.MANIFEST_VERSION,
         "table": plan["table"],
         "table_id": plan["table_id"],
         "export_id": plan["id"],
@@ -152,7 +151,10 @@ def _start_manifest(plan: JsonObject) -> JsonObject:
         "selection": plan["selection"],
     }
     if "since" in plan["selection"]:
-        manifest["since_sequence"] = json.loads(plan["pin"]["tickets"][0])["since_sequence"]
+        ticket = json.loads(plan["pin"]["tickets"][0])
+        manifest["version"] = files.CHANGES_MANIFEST_VERSION
+        manifest["since_sequence"] = ticket["since_sequence"]
+        manifest["since_snapshot"] = ticket.get("since_snapshot", "")
     return manifest
 
 
@@ -299,17 +301,25 @@ class _ExportWriter:
         return manifest
 
 
+def _sort_filter_values(selection: JsonObject) -> JsonObject:
+    """The order of the values of `in` selects nothing, and differs between the clients."""
+    filters = [
+        condition | {"value": sorted(set(map(repr, condition["value"])))}
+        if isinstance(condition["value"], list)
+        else condition
+        for condition in selection.get("filters", [])
+    ]
+    return selection | {"filters": filters}
+
+
 def _check_is_requested_export(
     export: JsonObject, table: str, sequence: int | None, selection: JsonObject
 ) -> None:
     actual_selection = export.get("selection", {})
-    if (
-        export["table"] != table
-        or sequence not in (None, export["sequence"])
-        or actual_selection != selection
-    ):
+    has_selection = _sort_filter_values(actual_selection) == _sort_filter_values(selection)
+    if export["table"] != table or sequence not in (None, export["sequence"]) or not has_selection:
         raise InvalidInputError(
             f"output_directory holds an export of table {export['table']!r} "
             f"as of sequence {export['sequence']}"
-            + ("" if actual_selection == selection else f" with the selection {actual_selection}")
+            + ("" if has_selection else f" with the selection {actual_selection}")
         )

@@ -15,6 +15,9 @@ from buftree._gateways import JsonObject
 from buftree._parts import create_directory, create_file, sync_path
 
 MANIFEST_NAME = "_manifest.json"
+MANIFEST_VERSION = 1
+# A client that does not know "since" would restore the changes as a whole table.
+CHANGES_MANIFEST_VERSION = 2
 PLAN_NAME = "_plan.json"
 PLAN_VERSION = 2
 
@@ -95,6 +98,8 @@ def parse_plan(text: bytes) -> JsonObject:
 
 def read_manifest(directory: Path) -> JsonObject:
     manifest: JsonObject = json.loads((directory / MANIFEST_NAME).read_text())
+    if manifest["version"] not in (MANIFEST_VERSION, CHANGES_MANIFEST_VERSION):
+        raise InvalidInputError(f"{MANIFEST_NAME} has the version {manifest['version']}")
     return manifest
 
 

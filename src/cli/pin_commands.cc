@@ -112,11 +112,6 @@ void AddPinCommands(CLI::App& app) {
   release.add_option("--export", options->export_id, "This export, by its id in list-pins")
       ->excludes(release.add_option("--table", options->table, "Only those of this table"))
       ->excludes(release.add_option("--session", options->session, "Only this session's results"));
-  // An unset shell variable must not widen the selection.
-  for (const char* name : {"--export", "--table", "--session"}) {
-    release.get_option(name)->check(
-        [](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
-  }
 }
 
 }  // namespace buftree

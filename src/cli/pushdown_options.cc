@@ -16,13 +16,30 @@ namespace {
 
 using Json = nlohmann::json;
 
+// Returns whether an unquoted value may be a further condition, a list or a null. As a string it
+// would match no record, or with != and `not in` every record.
+bool LooksLikeSyntax(std::string_view value) {
+  constexpr std::array<std::string_view, 8> kKeywords = {"and", "or", "xor",  "not",
+                                                         "in",  "is", "like", "between"};
+  constexpr std::array<std::string_view, 5> kPrefixes = {"!", "~", "`", "\u2018", "\u201C"};
+  const std::vector<std::string> words =
+      absl::StrSplit(absl::AsciiStrToLower(value), absl::ByAsciiWhitespace(), absl::SkipEmpty());
+  const auto is_keyword = [&](const std::string& word) {
+    return word == "&" || std::ranges::contains(kKeywords, word) || word.starts_with('\'') ||
+           word.starts_with('"');
+  };
+  return value.find_first_of("=<>,;|()[]{}") != std::string_view::npos || value.contains("&&") ||
+         std::ranges::any_of(kPrefixes, [&](auto prefix) { return value.starts_with(prefix); }) ||
+         (words.size() == 1 ? words.front() == "null" : std::ranges::any_of(words, is_keyword));
+}
+
 // Removes one value, up to a comma if `is_element`. In quotes, a doubled quote stands for one.
 std::optional<std::string> TakeValue(std::string_view& text, bool is_element) {
   text = absl::StripAsciiWhitespace(text);
   if (!text.starts_with('\'') && !text.starts_with('"')) {
     const std::string_view value = text.substr(0, is_element ? text.find(',') : text.size());
     text.remove_prefix(value.size());
-    if (value.empty()) return std::nullopt;
+    if (value.empty() || LooksLikeSyntax(value)) return std::nullopt;
     return std::string(absl::StripAsciiWhitespace(value));
   }
   const char quote = text.front();
@@ -87,6 +104,8 @@ struct ListOption {
   const char* field;
   std::optional<Json> (*parse)(std::string_view);
   const char* examples;
+  // Ends the error message.
+  const char* advice = "";
 };
 
 CLI::Option* AddListOption(CLI::App& command, Json& request, ListOption option,
@@ -96,8 +115,8 @@ CLI::Option* AddListOption(CLI::App& command, Json& request, ListOption option,
     for (const std::string& value : values) {
       const auto element = arrow::util::ValidateUTF8(value) ? option.parse(value) : std::nullopt;
       if (!element) {
-        throw CLI::ValidationError(option.name,
-                                   "'" + value + "' is not of a form such as " + option.examples);
+        throw CLI::ValidationError(option.name, "'" + value + "' is not of a form such as " +
+                                                    option.examples + option.advice);
       }
       request[option.field].push_back(*element);
     }
@@ -114,7 +133,10 @@ CLI::Option* AddListOption(CLI::App& command, Json& request, ListOption option,
 CLI::Option* AddFilterOption(CLI::App& command, Json& request) {
   return AddListOption(command, request,
                        {"--filter", "filters", ParseFilter,
-                        "'amount>500', 'country in BR,NG' or 'note is null'"},
+                        "'amount>500', 'country in BR,NG' or 'note is null'",
+                        "; repeat --filter for each condition that must hold, and put a value in "
+                        "quotes only if its operators, brackets, commas or words such as 'and' and "
+                        "'null' are part of the string"},
                        "Write only the records that satisfy a condition")
       ->type_name("CONDITION");
 }

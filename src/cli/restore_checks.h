@@ -28,17 +28,32 @@ struct RestoredExport {
   std::string table_id;
   uint64_t sequence = 0;
   std::optional<uint64_t> since_sequence;
+  std::string snapshot_id;
+  std::string since_snapshot_id;
+  // The path of a part.
+  std::string first_part;
 };
 
-// Adds the columns of the exports since a snapshot that `table` lacks, if its own are their first.
-// Returns whether there were any.
+// The first files of the command, which an earlier run with its session has saved.
+struct SavedFiles {
+  size_t file_count = 0;
+  // Of those that are parts of exports.
+  uint64_t exported_row_count = 0;
+};
+
+// Returns the schema to create the table of `restored` with. It ends before a wide fixed_binary
+// column: a null there fits beside a record of the maximum size only if the column is added later.
+Result<nlohmann::json> GetInitialSchema(const RestoredExport& restored);
+
+// Extends `table` to `columns`, which begin with its own, and then to those of the exports since a
+// snapshot that begin with these. Returns whether it has added any.
 Result<bool> AddMissingColumns(const Client& client, const TableDescription& table,
-                               const std::vector<RestoredExport>& exports);
+                               nlohmann::json columns, const std::vector<RestoredExport>& exports);
 
 // Returns Invalid unless restoring `exports` leaves `table` with exactly their records in their key
-// ranges. An earlier run of the command has saved its first `saved_file_count` files.
+// ranges.
 Status CheckRestores(const Client& client, const TableDescription& table,
                      const std::vector<RestoredExport>& exports, const InputOptions& options,
-                     size_t saved_file_count);
+                     SavedFiles saved);
 
 }  // namespace buftree

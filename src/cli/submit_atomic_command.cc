@@ -1,9 +1,13 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <format>
 #include <iostream>
+#include <map>
 #include <memory>
+#include <ranges>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -36,26 +40,66 @@ struct AtomicBatch {
   std::vector<TableSource> sources;
 };
 
-Result<BatchSource> OpenSource(const TableDescription& table, const std::string& path,
-                               InputOptions options) {
+// One argument TABLE=FILE.
+struct TableFile {
+  TableDescription table;
+  TableSchema schema;
+  std::string path;
+};
+
+Result<TableFile> ParseArgument(const Client& client, const std::string& argument) {
+  const size_t equals_index = argument.find('=');
+  if (equals_index == std::string::npos) {
+    return Status::Invalid("'", argument, "' is not of the form TABLE=FILE");
+  }
+  ARROW_ASSIGN_OR_RAISE(TableDescription table,
+                        client.DescribeTable(argument.substr(0, equals_index)));
+  ARROW_ASSIGN_OR_RAISE(TableSchema schema, TableSchema::Parse(table.schema.dump()));
+  return TableFile{std::move(table), std::move(schema), argument.substr(equals_index + 1)};
+}
+
+// An option applies to every file. One that is meant for a table without the column `name` must not
+// take that column from another table.
+Status CheckOptionFitsAllTables(std::string_view option, const std::string& name,
+                                const std::vector<TableFile>& arguments) {
+  const auto has_column = [&](const TableFile& argument) {
+    return HasBatchColumn(argument.schema, name);
+  };
+  const auto owner = std::ranges::find_if(arguments, has_column);
+  if (owner == arguments.end() || std::ranges::all_of(arguments, has_column)) return Status::OK();
+  return Status::Invalid(option, " '", name, "' would also take that column from table '",
+                         owner->table.name,
+                         "'; remove the option, and either name one file for all tables or give "
+                         "each table a file with only its columns");
+}
+
+// `tables` are all that read the file.
+Result<InputFile> OpenFile(const std::string& path, const std::vector<TableSchema>& tables,
+                           InputOptions options) {
   ARROW_RETURN_NOT_OK(CheckAreOutsideTableFormats({path}));
-  ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema.dump()));
   options.peer_files = MakePeerFiles({path});
   Result<InputFile> file = InputFile::Open(path, std::move(options));
   ARROW_RETURN_NOT_OK(AddFileName(file.status(), path));
-  std::vector<std::string> names = schema.GetArrowSchema()->field_names();
-  names.emplace_back(kOpColumn);
-  for (const std::string& name : file->RemovePartitionColumnsExcept(names)) {
+  ARROW_ASSIGN_OR_RAISE(const auto unused_names, RemoveUnusedPartitionColumns(*file, tables));
+  for (const std::string& name : unused_names) {
     std::cerr << std::format(
-        "warning: {}: table '{}' has no column '{}' for the directory of that name\n", path,
-        table.name, name);
+        "warning: {}: its table has no column '{}' for the directory of that name\n", path, name);
   }
-  return [file = *std::move(file), schema]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
-    const auto reader = OpenOperationReader(file, schema);
-    ARROW_RETURN_NOT_OK(AddFileName(reader.status(), file.path()));
-    const auto read_rows = [reader = *reader, path = file.path()] {
+  return file;
+}
+
+BatchSource MakeSource(const TableFile& argument, const InputFile& file,
+                       const OperationOptions& options) {
+  const auto add_context = [name = argument.table.name, path = file.path()](const Status& status) {
+    return status.WithMessage("table '", name, "': ", AddFileName(status, path).message());
+  };
+  return [file, schema = argument.schema, options,
+          add_context]() -> Result<std::shared_ptr<arrow::RecordBatchReader>> {
+    const auto reader = OpenOperationReader(file, schema, options);
+    if (!reader.ok()) return add_context(reader.status());
+    const auto read_rows = [reader = *reader, add_context] {
       auto rows = reader->Next();
-      return rows.ok() ? rows : AddFileName(rows.status(), path);
+      return rows.ok() ? rows : add_context(rows.status());
     };
     return arrow::RecordBatchReader::MakeFromIterator(arrow::MakeFunctionIterator(read_rows),
                                                       (*reader)->schema());
@@ -64,20 +108,37 @@ Result<BatchSource> OpenSource(const TableDescription& table, const std::string&
 
 Result<AtomicBatch> OpenBatch(const Client& client, const SubmitAtomicOptions& options,
                               bool is_repeated) {
-  AtomicBatch batch;
+  std::vector<TableFile> arguments;
+  for (const std::string& text : options.arguments) {
+    ARROW_ASSIGN_OR_RAISE(TableFile argument, ParseArgument(client, text));
+    arguments.push_back(std::move(argument));
+  }
   InputOptions input = options.input;
   input.is_repeated = is_repeated;
-  for (const std::string& argument : options.arguments) {
-    const size_t equals_index = argument.find('=');
-    if (equals_index == std::string::npos) {
-      return Status::Invalid("'", argument, "' is not of the form TABLE=FILE");
+  for (const std::string& name : input.ignored_columns) {
+    ARROW_RETURN_NOT_OK(CheckOptionFitsAllTables("--ignore-column", name, arguments));
+  }
+  for (const std::string& name : std::views::keys(input.renamed_columns)) {
+    ARROW_RETURN_NOT_OK(CheckOptionFitsAllTables("--rename", name, arguments));
+  }
+  AtomicBatch batch;
+  // Each is opened once, because a pipe can be read only once.
+  std::map<std::string, InputFile> files;
+  for (const TableFile& argument : arguments) {
+    OperationOptions operation_options{.update_columns = options.update_columns};
+    for (const TableFile& other : arguments) {
+      if (&other == &argument || other.path != argument.path) continue;
+      operation_options.other_tables.push_back(other.schema);
     }
-    ARROW_ASSIGN_OR_RAISE(const TableDescription table,
-                          client.DescribeTable(argument.substr(0, equals_index)));
-    ARROW_ASSIGN_OR_RAISE(BatchSource source,
-                          OpenSource(table, argument.substr(equals_index + 1), input));
-    batch.tables.push_back(table);
-    batch.sources.push_back({table.name, std::move(source)});
+    if (!files.contains(argument.path)) {
+      std::vector<TableSchema> tables = operation_options.other_tables;
+      tables.push_back(argument.schema);
+      ARROW_ASSIGN_OR_RAISE(InputFile file, OpenFile(argument.path, tables, input));
+      files.emplace(argument.path, std::move(file));
+    }
+    batch.tables.push_back(argument.table);
+    batch.sources.push_back(
+        {argument.table.name, MakeSource(argument, files.at(argument.path), operation_options)});
   }
   return batch;
 }
@@ -133,8 +194,7 @@ void AddSubmitAtomicCommand(CLI::App& app) {
   command
       .add_option("--session", options->session_name,
                   "Repeating the command with the same ID applies nothing twice")
-      ->type_name("ID")
-      ->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+      ->type_name("ID");
   command.add_flag("--json", options->prints_json,
                    "Print JSON even if standard output is a terminal");
   AddUpdateColumnsOption(command, options->update_columns);

@@ -141,7 +141,8 @@ class Submission {
     if (!manifest.table.empty()) {
       exports_.push_back({directory, manifest.schema, manifest.selection, files_.size(),
                           manifest.parts.size(), is_partition, manifest.table_id, manifest.sequence,
-                          manifest.since_sequence});
+                          manifest.since_sequence, manifest.GetSnapshotId(),
+                          manifest.since_snapshot_id, directory / manifest.parts.front().file});
       // An export's parts have no key in common. In key order they would all go to the nodes of one
       // range at a time.
       std::ranges::stable_sort(manifest.parts, {}, &PartDescription::sha256);
@@ -171,14 +172,31 @@ class Submission {
 
   Status PrepareTable(const Client& client, Session& session) {
     Result<TableDescription> table = client.DescribeTable(options_.table);
-    if (table.status().IsInvalid() && !exports_.empty() && !exports_.front().since_sequence) {
-      ARROW_RETURN_NOT_OK(client.CreateTable(options_.table, exports_.front().schema));
+    nlohmann::json initial_schema;
+    if (!exports_.empty() && !exports_.front().since_sequence) {
+      ARROW_ASSIGN_OR_RAISE(initial_schema, GetInitialSchema(exports_.front()));
+    }
+    const bool is_created = table.status().IsInvalid() && !initial_schema.is_null();
+    if (is_created) {
+      ARROW_RETURN_NOT_OK(client.CreateTable(options_.table, initial_schema));
       table = client.DescribeTable(options_.table);
     }
     ARROW_RETURN_NOT_OK(table);
-    ARROW_RETURN_NOT_OK(
-        CheckRestores(client, *table, exports_, options_.input, session.repeated_batch_count()));
-    ARROW_ASSIGN_OR_RAISE(const bool has_new_columns, AddMissingColumns(client, *table, exports_));
+    TableDescription expected_table = *table;
+    // An earlier run may have stopped after it created the table.
+    const bool keeps_columns =
+        options_.input.ignored_columns.empty() && options_.input.renamed_columns.empty();
+    if (table->schema == initial_schema && (is_created || keeps_columns)) {
+      expected_table.schema = exports_.front().schema;
+    }
+    SavedFiles saved{.file_count = session.repeated_batch_count()};
+    for (const BatchFile& file : files_ | std::views::take(saved.file_count)) {
+      if (file.part) saved.exported_row_count += file.part->row_count;
+    }
+    ARROW_RETURN_NOT_OK(CheckRestores(client, expected_table, exports_, options_.input, saved));
+    ARROW_ASSIGN_OR_RAISE(
+        const bool has_new_columns,
+        AddMissingColumns(client, *table, expected_table.schema.at("columns"), exports_));
     if (has_new_columns) {
       ARROW_ASSIGN_OR_RAISE(table, client.DescribeTable(options_.table));
     }
@@ -225,9 +243,8 @@ class Submission {
         std::cmp_less(&batch_file - files_.data(), session_->repeated_batch_count());
     options.ignores_partitions |= batch_file.ignores_partitions;
     ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(batch_file.path, std::move(options)));
-    std::vector<std::string> names = table.GetArrowSchema()->field_names();
-    names.emplace_back(kOpColumn);
-    for (const std::string& name : file.RemovePartitionColumnsExcept(names)) {
+    ARROW_ASSIGN_OR_RAISE(const auto unused_names, RemoveUnusedPartitionColumns(file, {table}));
+    for (const std::string& name : unused_names) {
       if (!unused_partition_names_.insert(name).second) continue;
       progress_.PrintNotice(std::format(
           "warning: {}: the table has no column '{}' for the directory of that name; pass "
@@ -246,7 +263,9 @@ class Submission {
         const auto directory = std::filesystem::path(batch_file.path).parent_path();
         ARROW_RETURN_NOT_OK(VerifyPart(directory, *batch_file.part, /*reads_contents=*/true));
       }
-      ARROW_ASSIGN_OR_RAISE(auto reader, OpenOperationReader(*file, *schema_));
+      ARROW_ASSIGN_OR_RAISE(
+          auto reader,
+          OpenOperationReader(*file, *schema_, {.update_columns = options_.update_columns}));
       return std::make_shared<CountingReader>(std::move(reader), sent_row_count_);
     };
   }
@@ -346,18 +365,14 @@ void AddSubmitCommand(CLI::App& app) {
                   "Parquet, CSV, JSON Lines or Arrow IPC, one batch each; - is standard input; "
                   "an export's or a partitioned directory stands for its files")
       ->required();
-  const CLI::Validator is_not_empty(
-      [](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, "");
   command
       .add_option("--results", options->results_directory,
                   "Wait for each batch with queries, and write DIR/<sequence>.parquet")
-      ->type_name("DIR")
-      ->check(is_not_empty);
+      ->type_name("DIR");
   command
       .add_option("--session", options->session_name,
                   "Repeating the command with the same ID applies no file twice")
-      ->type_name("ID")
-      ->check(is_not_empty);
+      ->type_name("ID");
   AddUpdateColumnsOption(command, options->update_columns);
   AddDurationOption(command, "--result-deadline", options->result_deadline,
                     "How soon each batch's results are needed (default: at once if that is cheap)");

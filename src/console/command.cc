@@ -1,5 +1,6 @@
 #include "console/command.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -54,6 +55,25 @@ Status CheckDirectoriesAreNotUrls(const CLI::App& command) {
   return Status::OK();
 }
 
+// An unset shell variable must not select the default, such as a full export for --since.
+Status CheckOptionsAreNotEmpty(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_positional() || !std::ranges::contains(option->results(), "")) continue;
+    return Status::Invalid(option->get_name(), ": the value is empty");
+  }
+  return Status::OK();
+}
+
+// CLI11 would take the next argument, such as a file, for the value of "--name=".
+void CheckAssignmentsAreNotEmpty(std::span<const char* const> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (!argument.starts_with("--") || argument.find('=') != argument.size() - 1) continue;
+    throw CLI::ValidationError(std::string(argument.substr(0, argument.size() - 1)),
+                               "the value is empty");
+  }
+}
+
 }  // namespace
 
 CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
@@ -65,7 +85,7 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
   CLI::App& command = *parent.add_subcommand(name, description)->footer(footer);
   command.get_formatter()->enable_footer_formatting(false);
   command.callback([&command, action = std::move(action)] {
-    Status status = CheckDirectoriesAreNotUrls(command);
+    Status status = CheckOptionsAreNotEmpty(command) & CheckDirectoriesAreNotUrls(command);
     if (status.ok()) status = action();
     if (status.ok()) return;
     std::cerr << "error: " << status.message() << '\n';
@@ -81,6 +101,7 @@ CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name,
 
 int RunCommandLine(CLI::App& app, int argument_count, const char* const* arguments) {
   try {
+    CheckAssignmentsAreNotEmpty(std::span(arguments, argument_count));
     app.parse(argument_count, arguments);
     return 0;
   } catch (const CLI::RuntimeError& error) {

@@ -34,6 +34,7 @@ struct TicketScope {
     if (!snapshot_id.empty()) ticket["snapshot"] = snapshot_id;
     if (column_names) ticket["columns"] = *column_names;
     if (base) ticket.update({{"since", base->name}, {"since_sequence", base->pin.sequence}});
+    if (!base_snapshot_id.empty()) ticket["since_snapshot"] = base_snapshot_id;
     if (!filters.is_null()) ticket["filters"] = filters;
     return FormatJson(ticket);
   }
@@ -43,6 +44,8 @@ struct TicketScope {
   std::string snapshot_id;
   ColumnNames column_names;
   std::optional<BaseSnapshot> base;
+  // Only in the first ticket of an endpoint, for the export's manifest.
+  std::string base_snapshot_id;
   Json filters;
 };
 
@@ -101,6 +104,11 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
   if (scope.base && scope.base->pin.sequence > pin.sequence) {
     co_return Status::Invalid("snapshot '", scope.base->name, "' is of sequence ",
                               scope.base->pin.sequence, ", which follows sequence ", pin.sequence);
+  }
+  if (scope.base) {
+    BUFTREE_CO_ASSIGN(
+        scope.base_snapshot_id,
+        co_await context.CallGateway(&Gateway::GetSnapshotId, scope.base->pin.export_id));
   }
   BUFTREE_CO_ASSIGN(const TableSchema table, TableSchema::Parse(pin.table.schema));
   BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(table, scope.column_names));
@@ -206,8 +214,9 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
 
 Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
                          Budget::Reservation ticket_memory) {
-  BUFTREE_CO_RETURN_NOT_OK(ticket.CheckFields({"type", "export", "snapshot", "lower", "upper",
-                                               "columns", "since", "since_sequence", "filters"}));
+  BUFTREE_CO_RETURN_NOT_OK(
+      ticket.CheckFields({"type", "export", "snapshot", "lower", "upper", "columns", "since",
+                          "since_sequence", "since_snapshot", "filters"}));
   BUFTREE_CO_ASSIGN(const uint64_t export_id, ticket.GetId("export"));
   KeyRange range;
   BUFTREE_CO_ASSIGN(range.lower, ParseBound(ticket, "lower"));

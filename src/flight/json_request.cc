@@ -1,6 +1,9 @@
 #include "flight/json_request.h"
 
 #include <algorithm>
+#include <limits>
+
+#include <absl/strings/ascii.h>
 
 #include "base/parse_number.h"
 
@@ -29,6 +32,35 @@ bool IsTooDeep(std::string_view text) {
   return depth > kMaxDepth;
 }
 
+// Returns whether parsing `token` as a 64-bit integer or a double may change its value.
+bool MayBeRounded(std::string_view token) {
+  if (ParseNumber<uint64_t>(token) || ParseNumber<int64_t>(token)) return false;
+  const std::string_view mantissa = token.substr(0, token.find_first_of("eE"));
+  const auto count_digits = [](std::string_view text) {
+    return std::ranges::count_if(text, absl::ascii_isdigit);
+  };
+  return count_digits(mantissa) > std::numeric_limits<double>::digits10 ||
+         count_digits(token.substr(mantissa.size())) > 2;
+}
+
+// Turns such numbers into strings, which convert exactly to the type of a filter's column.
+std::string QuoteLongNumbers(std::string_view text) {
+  std::string output;
+  bool is_in_string = false;
+  for (size_t length = 0; !text.empty(); text.remove_prefix(length)) {
+    const char character = text.front();
+    const bool is_number = !is_in_string && (character == '-' || absl::ascii_isdigit(character));
+    if (character == '"') is_in_string = !is_in_string;
+    length = is_in_string && character == '\\' ? 2 : 1;
+    if (is_number) length = text.find_first_not_of("0123456789+-.eE");
+    length = std::min(length, text.size());
+    const std::string_view token = text.substr(0, length);
+    const bool is_quoted = is_number && MayBeRounded(token) && Json::accept(token);
+    output.append(is_quoted ? 1 : 0, '"').append(token).append(is_quoted ? 1 : 0, '"');
+  }
+  return output;
+}
+
 Status MakeFieldError(const char* name, std::string_view expected) {
   return Status::Invalid("the request needs a field \"", name, "\" that is ", expected);
 }
@@ -43,7 +75,7 @@ Result<JsonRequest> JsonRequest::Parse(std::string_view text) {
   const bool is_too_deep = IsTooDeep(text);
   JsonRequest request(Json::object());
   try {
-    if (!text.empty() && !is_too_deep) request.object_ = Json::parse(text);
+    if (!text.empty() && !is_too_deep) request.object_ = Json::parse(QuoteLongNumbers(text));
   } catch (const Json::exception& error) {
     return Status::Invalid("the request is not valid JSON: ", error.what());
   }

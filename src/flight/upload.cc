@@ -55,6 +55,13 @@ Task<> RepeatReply(Runtime& runtime, std::shared_ptr<GrpcCall> call, std::weak_p
   }
 }
 
+Status CheckHasOpColumn(const arrow::Schema& batch_schema) {
+  if (batch_schema.GetFieldIndex(kOpColumn) >= 0) return Status::OK();
+  return Status::Invalid(
+      "update_columns needs a column 'op' with the value 'update'; without it, every row is an "
+      "insert, which replaces the whole record");
+}
+
 class Upload {
  public:
   Upload(ServerContext& context, std::shared_ptr<GrpcCall> call, Caller caller)
@@ -252,10 +259,7 @@ class Upload {
   Status CheckUpdateColumns(const TableSchema& table, const arrow::Schema& batch_schema) const {
     if (!update_columns_) return Status::OK();
     ARROW_RETURN_NOT_OK(PatchEncoder::Create(table, *update_columns_));
-    if (batch_schema.GetFieldIndex(kOpColumn) >= 0) return Status::OK();
-    return Status::Invalid(
-        "update_columns needs a column 'op' with the value 'update'; without it, every row is an "
-        "insert, which replaces the whole record");
+    return CheckHasOpColumn(batch_schema);
   }
 
   Status ValidateStreamSchema(const arrow::Schema& stream_schema) const {
@@ -265,8 +269,11 @@ class Upload {
     }
     ARROW_ASSIGN_OR_RAISE(const auto schemas, GetAtomicSchemas(stream_schema, table_names_));
     for (size_t index = 0; index < schemas.size(); ++index) {
-      ARROW_RETURN_NOT_OK(
-          PrefixTableName(ValidateBatchSchema(*tables_[index].schema, *schemas[index]), index));
+      const TableSchema& table = *tables_[index].schema;
+      ARROW_RETURN_NOT_OK(PrefixTableName(ValidateBatchSchema(table, *schemas[index]), index));
+      if (update_columns_ && HasAnyValueColumn(table, *update_columns_)) {
+        ARROW_RETURN_NOT_OK(PrefixTableName(CheckHasOpColumn(*schemas[index]), index));
+      }
     }
     // The other tables may have no updates.
     Status status;

@@ -1,8 +1,12 @@
 #include "input/operation_reader.h"
 
+#include <algorithm>
+#include <optional>
 #include <utility>
 
+#include "input/column_names.h"
 #include "input/row_reader.h"
+#include "record/patch_encoder.h"
 
 namespace buftree {
 namespace {
@@ -21,24 +25,66 @@ arrow::FieldVector ListBatchFields(const TableSchema& table) {
   return fields;
 }
 
+// Appends those of `new_fields` whose names `fields` lacks.
+void MergeFields(const arrow::FieldVector& new_fields, arrow::FieldVector& fields) {
+  const arrow::Schema schema(fields);
+  for (const auto& field : new_fields) {
+    if (schema.GetFieldIndex(field->name()) < 0) fields.push_back(field);
+  }
+}
+
 }  // namespace
 
-Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(const InputFile& file,
-                                                                      const TableSchema& table) {
+bool HasBatchColumn(const TableSchema& table, const std::string& name) {
+  return std::ranges::any_of(ListBatchFields(table), [&](const auto& field) {
+    return FindColumnName(name, {field->name()}).has_value();
+  });
+}
+
+Result<std::vector<std::string>> RemoveUnusedPartitionColumns(
+    InputFile& file, const std::vector<TableSchema>& tables) {
+  if (file.options().ignores_partitions) return std::vector<std::string>();
+  ARROW_ASSIGN_OR_RAISE(const auto columns, ParsePartitionColumns(file.path()));
+  std::vector<std::string> kept_names;
+  std::vector<std::string> unused_names;
+  for (const PartitionColumn& column : columns) {
+    const std::optional<std::string> name = ResolveColumnName(column.name, file.options());
+    if (!name) continue;
+    // The reader refuses a name that matches several fields, and a new name that matches none.
+    const bool is_kept = *name != TrimSpace(column.name) ||
+                         std::ranges::any_of(tables, [&](const TableSchema& table) {
+                           return HasBatchColumn(table, *name);
+                         });
+    (is_kept ? kept_names : unused_names).push_back(*name);
+  }
+  file.RemovePartitionColumnsExcept(kept_names);
+  return unused_names;
+}
+
+Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(
+    const InputFile& file, const TableSchema& table, const OperationOptions& options) {
   RowLayout layout{.fields = ListBatchFields(table),
                    .listed_names = table.GetArrowSchema()->field_names(),
                    .has_operations = true,
-                   .value_indices = table.GetValueIndices()};
-  const std::vector<std::string> names = arrow::Schema(layout.fields).field_names();
+                   .value_indices = table.GetValueIndices(),
+                   .requires_op = HasAnyValueColumn(table, options.update_columns)};
+  // The header and the separators of a text file must not depend on which table reads it.
+  arrow::FieldVector table_fields = table.GetArrowSchema()->fields();
+  for (const TableSchema& other_table : options.other_tables) {
+    MergeFields(ListBatchFields(other_table), layout.other_fields);
+    MergeFields(other_table.GetArrowSchema()->fields(), table_fields);
+  }
+  arrow::FieldVector batch_fields = layout.fields;
+  MergeFields(layout.other_fields, batch_fields);
+  const std::vector<std::string> names = arrow::Schema(batch_fields).field_names();
   std::vector<std::string> value_names = names;
   for (const int index : table.GetKeyIndices()) std::erase(value_names, names[index]);
   std::erase(value_names, kOpColumn);
   InputFile table_file = file;
   table_file.SetValueColumns(std::move(value_names));
   ARROW_ASSIGN_OR_RAISE(auto reader, table_file.OpenReader(names));
-  return OpenRowReader(
-      std::move(reader), std::move(layout),
-      std::make_shared<InputSurvey>(table_file, names, table.GetArrowSchema()->fields()));
+  return OpenRowReader(std::move(reader), std::move(layout),
+                       std::make_shared<InputSurvey>(table_file, names, std::move(table_fields)));
 }
 
 }  // namespace buftree

@@ -154,6 +154,35 @@ Result<ArrayPointer> ReplaceNullsWithInsert(const arrow::StringArray& ops) {
   return builder.Finish();
 }
 
+// An update that has lost its `op` would replace the whole record.
+Status CheckOpsArePresent(const arrow::Array& ops, int64_t first_row_index) {
+  for (int64_t row = 0; ops.null_count() > 0 && row < ops.length(); ++row) {
+    if (ops.IsValid(row)) continue;
+    return Status::Invalid(
+        "row ", first_row_index + row,
+        " has no field 'op', which --update-columns needs in every object: "
+        "'update' assigns those columns, and 'insert' replaces the whole record");
+  }
+  return Status::OK();
+}
+
+// Without the skipped `column`, a range deletion would remove more than its row selects.
+Status CheckHasNoBounds(const FileColumn& column, const arrow::RecordBatch& rows,
+                        int64_t first_row_index) {
+  const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
+  for (int64_t row = 0; ops != nullptr && row < rows.num_rows(); ++row) {
+    const std::optional<OpKind> kind = ParseOpName(ops->GetView(row));
+    if (!kind || !IsRangeDeletion(*kind) || column.values->IsNull(row)) continue;
+    return Status::Invalid("row ", first_row_index + row, ": the bound '", column.name, "' of op '",
+                           ops->GetView(row),
+                           "' is not in this table's key; give each table a file of its own");
+  }
+  for (const FileColumn& other_kind : column.other_kinds) {
+    ARROW_RETURN_NOT_OK(CheckHasNoBounds(other_kind, rows, first_row_index));
+  }
+  return Status::OK();
+}
+
 // REQUIRES: `rows` is not empty, and its `op` column, if any, holds strings.
 bool HasInserts(const arrow::RecordBatch& rows) {
   const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
@@ -199,6 +228,7 @@ class RowReader final : public arrow::RecordBatchReader {
       : survey_(std::move(survey)),
         layout_(std::move(layout)),
         field_names_(arrow::Schema(layout_.fields).field_names()),
+        other_names_(arrow::Schema(layout_.other_fields).field_names()),
         has_fixed_columns_(reader->HasFixedColumns()),
         mapper_(
             std::move(reader),
@@ -222,8 +252,12 @@ class RowReader final : public arrow::RecordBatchReader {
   // One for each field.
   using Rewriters = std::vector<NumberRewriter>;
 
+  // A column that only another table has, and its field there.
+  using SkippedColumn = std::pair<const FileColumn*, const arrow::Field*>;
+
   // Returns the block's column for each field, or null.
-  Result<std::vector<const FileColumn*>> MatchColumns(const FileBlock& block) const {
+  Result<std::vector<const FileColumn*>> MatchColumns(
+      const FileBlock& block, std::vector<SkippedColumn>& skipped_columns) const {
     std::vector<const FileColumn*> columns(field_names_.size());
     for (const FileColumn& column : block.columns) {
       const std::optional<std::string> name = survey_->ResolveColumnName(column.name);
@@ -233,6 +267,10 @@ class RowReader final : public arrow::RecordBatchReader {
         if (column.is_optional || IsUnnamedPandasIndex(*name) ||
             (IsUnnamedColumn(*name) && IsBlank(column)))
           continue;
+        if (const auto other_index = FindResolvedColumn(column.name, *name, other_names_)) {
+          skipped_columns.emplace_back(&column, layout_.other_fields[*other_index].get());
+          continue;
+        }
         return Status::Invalid("column '", *name, "' is not in the table, whose columns are ",
                                FormatColumnNames(layout_.listed_names),
                                "; pass --rename OLD=NEW or --ignore-column NAME");
@@ -278,14 +316,21 @@ class RowReader final : public arrow::RecordBatchReader {
   // Returns null for an empty block. The first call runs alone.
   Result<RecordBatchPointer> ConvertBlock(const FileBlock& block, int64_t first_row_index,
                                           Rewriters& rewriters) {
-    ARROW_ASSIGN_OR_RAISE(const auto columns, MatchColumns(block));
+    std::vector<SkippedColumn> skipped_columns;
+    ARROW_ASSIGN_OR_RAISE(const auto columns, MatchColumns(block, skipped_columns));
     if (schema_ == nullptr) ARROW_RETURN_NOT_OK(ChooseOutputFields(columns));
     if (block.row_count == 0) return nullptr;
     // The writer of a file that quotes even its numbers cannot spell null but as "".
-    const bool may_spell_null_with_quotes =
-        block.quotes_every_field && std::ranges::any_of(output_indices_, [&](size_t index) {
-          return columns[index] != nullptr && !HoldsBytes(*layout_.fields[index]);
+    const bool has_only_bytes =
+        std::ranges::all_of(output_indices_,
+                            [&](size_t index) {
+                              return columns[index] == nullptr ||
+                                     HoldsBytes(*layout_.fields[index]);
+                            }) &&
+        std::ranges::all_of(skipped_columns, [](const SkippedColumn& skipped) {
+          return HoldsBytes(*skipped.second);
         });
+    const bool may_spell_null_with_quotes = block.quotes_every_field && !has_only_bytes;
     arrow::ArrayVector arrays;
     for (const size_t index : output_indices_) {
       const auto& field = layout_.fields[index];
@@ -311,6 +356,7 @@ class RowReader final : public arrow::RecordBatchReader {
         ARROW_ASSIGN_OR_RAISE(values, converter.Convert(column, first_row_index));
       }
       if (is_op_column && !has_fixed_columns_) {
+        if (layout_.requires_op) ARROW_RETURN_NOT_OK(CheckOpsArePresent(*values, first_row_index));
         ARROW_ASSIGN_OR_RAISE(values,
                               ReplaceNullsWithInsert(static_cast<arrow::StringArray&>(*values)));
       }
@@ -332,12 +378,16 @@ class RowReader final : public arrow::RecordBatchReader {
     }
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
     ARROW_RETURN_NOT_OK(CheckOmittedIndex(block, columns, *rows));
+    for (const SkippedColumn& skipped : skipped_columns) {
+      ARROW_RETURN_NOT_OK(CheckHasNoBounds(*skipped.first, *rows, first_row_index));
+    }
     return rows;
   }
 
   const std::shared_ptr<InputSurvey> survey_;
   const RowLayout layout_;
   const std::vector<std::string> field_names_;
+  const std::vector<std::string> other_names_;
   const bool has_fixed_columns_;
   // Into layout_.fields, for the fields of schema_.
   std::vector<size_t> output_indices_;

@@ -26,6 +26,10 @@ struct RowLayout {
   std::vector<int> value_indices;
   // Into `fields`. For each, the output has a further string column with the file's own text.
   std::vector<int> verbatim_indices;
+  // Whether a JSON object without `op` is invalid, instead of an insert.
+  bool requires_op = false;
+  // Of other tables that read the same file. A column that matches only these is skipped.
+  arrow::FieldVector other_fields;
 };
 
 // Converts the blocks of `reader`, whose rows count from `first_row_index`, to non-empty record

@@ -34,24 +34,26 @@ ExportSummary SummarizeManifest(const Manifest& manifest) {
   return {manifest.sequence, manifest.CountRows(), manifest.parts.size()};
 }
 
-std::optional<uint64_t> FindSinceSequence(const ExportPlan& plan) {
-  if (!plan.selection.contains("since") || plan.pin.tickets.empty()) return std::nullopt;
+Manifest StartManifest(const ExportPlan& plan) {
+  Manifest manifest{.table = plan.table,
+                    .sequence = plan.pin.sequence,
+                    .schema = plan.schema,
+                    .selection = plan.selection,
+                    .table_id = plan.table_id,
+                    .export_id = plan.id,
+                    .lineage = plan.lineage};
+  if (!plan.selection.contains("since") || plan.pin.tickets.empty()) return manifest;
   const auto ticket =
       nlohmann::json::parse(plan.pin.tickets.front(), nullptr, /*allow_exceptions=*/false);
-  const auto field = ticket.find("since_sequence");
-  if (field == ticket.end() || !field->is_number_unsigned()) return std::nullopt;
-  return field->get<uint64_t>();
-}
-
-Manifest StartManifest(const ExportPlan& plan) {
-  return {.table = plan.table,
-          .sequence = plan.pin.sequence,
-          .schema = plan.schema,
-          .selection = plan.selection,
-          .table_id = plan.table_id,
-          .export_id = plan.id,
-          .lineage = plan.lineage,
-          .since_sequence = FindSinceSequence(plan)};
+  const auto sequence = ticket.find("since_sequence");
+  if (sequence != ticket.end() && sequence->is_number_unsigned()) {
+    manifest.since_sequence = sequence->get<uint64_t>();
+  }
+  const auto snapshot_id = ticket.find("since_snapshot");
+  if (snapshot_id != ticket.end() && snapshot_id->is_string()) {
+    manifest.since_snapshot_id = snapshot_id->get<std::string>();
+  }
+  return manifest;
 }
 
 // Returns whether `manifest` completes `plan`. The manifests of version 1 plans may have no id.
@@ -309,17 +311,30 @@ Status StartExport(const Client& client, const std::string& table, const ExportO
   return Status::OK();
 }
 
+// The order of the values of `in` selects nothing, and differs between the clients.
+ExportSelection SortFilterValues(ExportSelection selection) {
+  if (!selection.contains("filters")) return selection;
+  for (nlohmann::json& filter : selection["filters"]) {
+    const auto values = filter.find("value");
+    if (values != filter.end() && values->is_array()) {
+      *values = std::set<nlohmann::json>(values->begin(), values->end());
+    }
+  }
+  return selection;
+}
+
 Status CheckIsRequestedExport(const Manifest& actual, const std::string& table,
                               const ExportOptions& options) {
+  const bool has_selection =
+      SortFilterValues(actual.selection) == SortFilterValues(options.selection);
   if (actual.table == table && options.sequence.value_or(actual.sequence) == actual.sequence &&
-      actual.selection == options.selection) {
+      has_selection) {
     return Status::OK();
   }
-  return Status::Invalid("'", options.directory.string(), "' holds an export of table '",
-                         actual.table, "' as of sequence ", actual.sequence,
-                         actual.selection == options.selection
-                             ? ""
-                             : " with the selection " + nlohmann::json(actual.selection).dump());
+  return Status::Invalid(
+      "'", options.directory.string(), "' holds an export of table '", actual.table,
+      "' as of sequence ", actual.sequence,
+      has_selection ? "" : " with the selection " + nlohmann::json(actual.selection).dump());
 }
 
 // Succeeds if the manifest that another writer has written is durable and is that of `plan`, or

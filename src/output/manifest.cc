@@ -9,6 +9,8 @@ namespace buftree {
 namespace {
 
 constexpr int kManifestVersion = 1;
+// A client that does not know "since" would restore the changes as a whole table.
+constexpr int kChangesManifestVersion = 2;
 
 struct StoredManifest {
   int version = kManifestVersion;
@@ -18,6 +20,7 @@ struct StoredManifest {
   std::string lineage;
   uint64_t sequence = 0;
   uint64_t since_sequence = 0;
+  std::string since_snapshot;
   uint64_t row_count = 0;
   nlohmann::ordered_json schema;
   nlohmann::ordered_json selection = nlohmann::ordered_json::object();
@@ -25,8 +28,8 @@ struct StoredManifest {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredManifest, version, table, table_id, export_id,
-                                                lineage, sequence, since_sequence, row_count,
-                                                schema, selection, parts)
+                                                lineage, sequence, since_sequence, since_snapshot,
+                                                row_count, schema, selection, parts)
 
 }  // namespace
 
@@ -45,7 +48,7 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
                            DescribeReplacedOutput(directory));
   }
   ARROW_ASSIGN_OR_RAISE(auto stored, ParseJsonFile<StoredManifest>(*text, path));
-  if (stored.version != kManifestVersion) {
+  if (stored.version != kManifestVersion && stored.version != kChangesManifestVersion) {
     return Status::Invalid("'", path.string(), "' has the unsupported version ", stored.version);
   }
   if (!stored.selection.is_object()) {
@@ -56,6 +59,7 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
                     nlohmann::json(stored.selection), std::move(stored.table_id),
                     std::move(stored.export_id),      std::move(stored.lineage)};
   if (manifest.selection.contains("since")) manifest.since_sequence = stored.since_sequence;
+  manifest.since_snapshot_id = std::move(stored.since_snapshot);
   if (manifest.parts.empty() || manifest.CountRows() != stored.row_count) {
     return Status::Invalid("the parts in '", path.string(), "' do not add up to its row_count");
   }
@@ -69,18 +73,23 @@ Result<Manifest> ReadManifest(const std::filesystem::path& directory) {
 }
 
 Status WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {
-  nlohmann::ordered_json document =
-      StoredManifest{.table = manifest.table,
-                     .table_id = manifest.table_id,
-                     .export_id = manifest.export_id,
-                     .lineage = manifest.lineage,
-                     .sequence = manifest.sequence,
-                     .since_sequence = manifest.since_sequence.value_or(0),
-                     .row_count = manifest.CountRows(),
-                     .schema = manifest.schema,
-                     .selection = nlohmann::json(manifest.selection),
-                     .parts = manifest.parts};
-  if (!manifest.since_sequence) document.erase("since_sequence");
+  nlohmann::ordered_json document = StoredManifest{
+      .version = manifest.since_sequence ? kChangesManifestVersion : kManifestVersion,
+      .table = manifest.table,
+      .table_id = manifest.table_id,
+      .export_id = manifest.export_id,
+      .lineage = manifest.lineage,
+      .sequence = manifest.sequence,
+      .since_sequence = manifest.since_sequence.value_or(0),
+      .since_snapshot = manifest.since_snapshot_id,
+      .row_count = manifest.CountRows(),
+      .schema = manifest.schema,
+      .selection = nlohmann::json(manifest.selection),
+      .parts = manifest.parts};
+  if (!manifest.since_sequence) {
+    document.erase("since_sequence");
+    document.erase("since_snapshot");
+  }
   ARROW_ASSIGN_OR_RAISE(const auto file, AtomicFile::Create(directory / kManifestName));
   ARROW_RETURN_NOT_OK(file->output()->Write(document.dump(2) + '\n'));
   Status status = file->Commit();

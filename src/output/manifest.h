@@ -47,7 +47,11 @@ struct Manifest {
   std::string lineage;
   // Of the snapshot, if the parts have the changes since one.
   std::optional<uint64_t> since_sequence;
+  // The GetSnapshotId of an export of that snapshot. Empty from versions up to 0.7.0.
+  std::string since_snapshot_id;
 
+  // Identifies the batches up to `sequence`, also among copies of a cluster. May be empty.
+  std::string GetSnapshotId() const { return lineage.substr(0, lineage.find('/')); }
   uint64_t CountRows() const;
 };
 

@@ -225,6 +225,7 @@ class RowReader {
       const ColumnView view(column);
       const std::string& name = GetName(table_.GetValueIndices()[index]);
       const bool is_updated = patch_encoder_->IsUpdated(index);
+      const size_t max_bytes = is_updated ? patch_encoder_->GetMaxValueBytes(index) : 0;
       for (size_t row = first_row; row < rows_.kinds.size(); ++row) {
         if (rows_.kinds[row] != OpKind::kUpdate || view.IsNull(row)) continue;
         if (!is_updated) {
@@ -233,11 +234,11 @@ class RowReader {
               "is not allowed with op 'update', since update_columns lacks the column");
         }
         const size_t size = view.GetWidth() > 0 ? view.GetWidth() : view.GetVariable(row).size();
-        if (size > patch_encoder_->max_value_bytes()) {
+        if (size > max_bytes) {
           return MakeError(column, row, name,
                            std::format("has {} bytes; the limit with op 'update' is {} in this "
                                        "table, so insert the whole record instead",
-                                       size, patch_encoder_->max_value_bytes()));
+                                       size, max_bytes));
         }
       }
     }
@@ -330,7 +331,8 @@ class RowReader {
     AddSizes(rows_.values, sizes);
     for (size_t row = 0; row < sizes.size(); ++row) {
       if (sizes[row] <= kMaxRecordBytes) continue;
-      sizes[row] -= PatchEncoder::CountAssignableBytes(rows_.values, row);
+      sizes[row] -=
+          PatchEncoder::CountAssignableBytes(rows_.values, table_.GetAddedColumnCount(), row);
     }
     return CheckLimit(sizes, kMaxRecordBytes, "record", rows_.values,
                       [&](size_t index) { return GetName(table_.GetValueIndices()[index]); });

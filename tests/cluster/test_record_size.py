@@ -79,11 +79,6 @@ def test_largest_record_is_restored_and_a_larger_one_is_invalid(
 _WIDE_FIELD = pa.field("wide", pa.binary(_SHARED_UPDATE_BYTES // 2 + 1))
 
 
-@pytest.mark.xfail(
-    reason="an added fixed_binary column above the limit of an update counts toward 1 MiB",
-    raises=AssertionError,
-    strict=True,
-)
 def test_record_with_an_added_wide_column_is_restored(
     cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
 ) -> None:

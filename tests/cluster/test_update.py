@@ -120,6 +120,20 @@ def test_atomic_batch_updates_the_tables_that_have_such_rows(client, table):
         client.submit_atomic(batches, update_columns=["label"])
 
 
+def test_saved_update_stays_valid_after_a_column_is_added(client, table):
+    client.create_table(table, pa.schema({"id": pa.int64(), "note": pa.string()}), ["id"])
+    update = pa.table({"op": ["update"], "id": [1], "note": ["n" * (64 << 10)]})
+    acknowledgement = client.open_session(table).submit(table, update, update_columns="note")
+    client.add_column(table, pa.field("label", pa.string()))
+    assert (
+        client.open_session(table).submit(table, update, update_columns="note") == acknowledgement
+    )
+    with pytest.raises(
+        buftree.InvalidInputError, match=f"the limit with op 'update' is {32 << 10}"
+    ):
+        client.submit(table, update.rename_columns(["op", "id", "label"]), update_columns="label")
+
+
 def test_update_may_lengthen_a_record_of_the_maximum_size(client, table):
     types = {"id": pa.int64(), "first": pa.binary(), "second": pa.binary()}
     checked = CheckedTable(client, table, Model(types, ["id"]))
