@@ -33,6 +33,8 @@ It also compared the ranges of exports only for equality; they are now intersect
 
 ## What remains
 
+[ambiguous-text.md](ambiguous-text.md) later narrowed the last four.
+
 - A pipe that ends between two lines equals a complete one.
 - `Ann,shop`, an empty line and then a wider header equal the title `Currency,EUR`.
 - Stray quotes around two or three lines, in a file that has other quoted values, are valid RFC 4180.

@@ -83,7 +83,8 @@ class RowParser {
         keeps_empty_rows_(options.keeps_empty_rows &&
                           (header_.names.size() > 1 || !options.stated_types.empty())),
         stated_types_(options.stated_types),
-        quotes_every_field_(header_.quoted_name_count == header_.names.size()) {}
+        quotes_every_field_(header_.quoted_name_count == header_.names.size()),
+        is_part_(options.has_part_name && quotes_every_field_) {}
 
   // Returns at least one block.
   Result<std::vector<FileBlock>> ParseRows(std::string_view text, int64_t first_row_index) {
@@ -104,6 +105,20 @@ class RowParser {
     if (!error) return blocks;
     return Status::Invalid("row ", row_count_, " ", error->problem, ": ",
                            QuoteRow(text.substr(error->row_offset)));
+  }
+
+  // Checks what ShiftDetector cannot, which needs a row that is not shifted.
+  Status CheckFirstRows(std::string_view text) const {
+    if (!is_last_column_nullable_ ||
+        !MayShiftEveryRow(text, header_.delimiter, header_.names.size(), IsPadded())) {
+      return Status::OK();
+    }
+    return Status::Invalid(
+        "the rows have more than the header's ", GetFieldCount(), " fields, as in ",
+        QuoteLineStart(text),
+        "; this is ambiguous, because a value may contain the delimiter while the last column is "
+        "empty. Quote such values; only if there are none, make the header end with as many "
+        "delimiters as the rows");
   }
 
   char delimiter() const { return header_.delimiter; }
@@ -155,6 +170,8 @@ class RowParser {
   }
 
   int GetFieldCount() const { return static_cast<int>(header_.names.size()); }
+
+  bool IsPadded() const { return header_.padded_name_count + 1 == header_.names.size(); }
 
   std::string QuoteRow(std::string_view text) const {
     return has_escapes_ ? QuoteLineStart(UnescapeNulBytes(text)) : QuoteLineStart(text);
@@ -243,18 +260,23 @@ class RowParser {
 
   Result<FileColumn> BuildColumn(const arrow::csv::BlockParser& parser, int column,
                                  const std::vector<bool>& is_row) {
-    const bool is_padded = column > 0 && header_.padded_name_count + 1 == header_.names.size();
-    const auto stated_type = stated_types_.empty() ? nullptr : stated_types_[column];
+    const bool is_padded = column > 0 && IsPadded();
+    auto stated_type = stated_types_.empty() ? nullptr : stated_types_[column];
     const bool holds_numbers = stated_type != nullptr && (arrow::is_numeric(stated_type->id()) ||
                                                           arrow::is_decimal(stated_type->id()));
     arrow::StringBuilder builder;
     ARROW_RETURN_NOT_OK(builder.Reserve(parser.num_rows()));
     size_t row = 0;
     Status padding_error;
+    bool seeks_string = is_part_ && stated_types_.empty();
     const auto append_field = [&](const uint8_t* data, uint32_t size, bool is_quoted) {
       if (!is_row[row++]) return Status::OK();
       std::string_view text = ViewField(data, size);
       quotes_every_field_ &= is_quoted;
+      if (seeks_string && is_quoted && !text.empty() && !text.contains(',')) {
+        stated_type = arrow::utf8();
+        seeks_string = false;
+      }
       if (is_padded && !is_quoted && text.starts_with(' ')) {
         text.remove_prefix(1);
         if (text.starts_with('"') && padding_error.ok()) {
@@ -273,7 +295,8 @@ class RowParser {
     return FileColumn{.name = header_.names[column],
                       .values = std::move(values),
                       .source = holds_numbers ? ColumnSource::kJsonNumber : ColumnSource::kText,
-                      .stated_type = stated_type};
+                      .stated_type = stated_type,
+                      .may_have_lists = header_.delimiter == ',' && stated_types_.empty()};
   }
 
   Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser,
@@ -295,6 +318,8 @@ class RowParser {
   std::shared_ptr<ShiftDetector> shift_detector_ = std::make_shared<ShiftDetector>();
   int64_t row_count_ = 0;
   bool quotes_every_field_;
+  // Whether `sort` has written the file. It quotes strings, and other values only if it must.
+  bool is_part_;
   // Whether the text that is being parsed is the result of EscapeNulBytes.
   bool has_escapes_ = false;
 };
@@ -370,8 +395,9 @@ Result<std::unique_ptr<BlockReader>> OpenCsvReader(std::shared_ptr<arrow::io::In
     return Status::Invalid("the header has ", header.names.size(),
                            " columns, but the manifest has ", options.stated_types.size());
   }
-  return std::make_unique<CsvReader>(std::move(buffer), RowParser(std::move(header), options),
-                                     options.is_piped);
+  RowParser parser(std::move(header), options);
+  ARROW_RETURN_NOT_OK(parser.CheckFirstRows(buffer.text()));
+  return std::make_unique<CsvReader>(std::move(buffer), std::move(parser), options.is_piped);
 }
 
 }  // namespace buftree

@@ -4,9 +4,11 @@
 #include <functional>
 #include <ranges>
 #include <utility>
+#include <vector>
 
 #include "input/column_names.h"
 #include "input/text_scanning.h"
+#include "input/text_spelling.h"
 #include "record/conversion.h"
 
 namespace buftree {
@@ -103,6 +105,68 @@ bool SplitsIntoExactRows(std::string_view lines, std::string_view value, char de
   return true;
 }
 
+// Removes the first line of `text`, and returns its fields with their quotes. A quote that the line
+// does not close is an ordinary character.
+std::vector<std::string_view> TakeLineFields(std::string_view& text, char delimiter) {
+  TakeWhile(text, IsLineEnd);
+  std::string_view line = TakeWhile(text, std::not_fn(IsLineEnd));
+  TakeWhile(text, IsLineEnd);
+  std::vector<std::string_view> fields;
+  while (true) {
+    const size_t closing = line.starts_with('"') ? FindClosingQuote(line, 0) : kNotFound;
+    const size_t end = line.find(delimiter, closing == kNotFound ? 0 : closing);
+    fields.push_back(line.substr(0, end));
+    if (end == kNotFound) return fields;
+    line.remove_prefix(end + 1);
+  }
+}
+
+enum class FieldKind : uint8_t { kUnknown, kNumberOrTime, kIdentifier, kText };
+
+FieldKind ClassifyField(std::string_view field) {
+  field = TrimSpace(field);
+  if (field.contains('"') || IsNullSpelling(field)) return FieldKind::kUnknown;
+  if (IsNumberOrTime(field)) return FieldKind::kNumberOrTime;
+  const bool is_identifier = !field.contains(' ') && std::ranges::any_of(field, IsDigit);
+  return is_identifier ? FieldKind::kIdentifier : FieldKind::kText;
+}
+
+// Whether each of `lines`, read as a row, has the field count of the first, and more columns in
+// which both have a number, a time or an identifier than columns in which their forms differ.
+bool HasRowsOfEqualForm(std::string_view lines, char delimiter, size_t required_field_count) {
+  const std::vector<std::string_view> first_fields = TakeLineFields(lines, delimiter);
+  if (first_fields.size() < required_field_count) return false;
+  while (!lines.empty()) {
+    const std::vector<std::string_view> fields = TakeLineFields(lines, delimiter);
+    if (fields.size() != first_fields.size()) return false;
+    int match_surplus = 0;
+    for (const auto [first_field, field] : std::views::zip(first_fields, fields)) {
+      const FieldKind expected_kind = ClassifyField(first_field);
+      const FieldKind kind = ClassifyField(field);
+      if (field.starts_with(' ') != first_field.starts_with(' ')) {
+        --match_surplus;
+      } else if (kind != FieldKind::kUnknown && expected_kind != FieldKind::kUnknown) {
+        match_surplus -= kind != expected_kind ? 1 : 0;
+        match_surplus += kind == expected_kind && kind != FieldKind::kText ? 1 : 0;
+      }
+    }
+    if (match_surplus <= 0) return false;
+  }
+  return true;
+}
+
+// Whether the fields can be the halves of a value such as "Smith, Jones", "6,50" or "1,200.50".
+bool AreHalvesOfValue(std::string_view left, std::string_view right, char delimiter,
+                      bool is_padded) {
+  if (left.empty() || left.ends_with('"')) return false;
+  if (TakePrefix(right, " ")) return !is_padded && !right.empty() && !right.starts_with(' ');
+  if (delimiter != ',') return false;
+  std::string number(left);
+  number.append(",").append(right);
+  const size_t digit_count = TakeWhile(right, IsDigit).size();
+  return (digit_count == 2 || digit_count == 3) && IsNumberOrTime(number);
+}
+
 }  // namespace
 
 arrow::csv::ParseOptions MakeParseOptions(char delimiter) {
@@ -125,6 +189,9 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
   // The quoted values that cannot be rows. Any of them shows that the writer quotes.
   size_t certain_value_count = 0;
   std::optional<QuotingError> ambiguity;
+  // Stronger evidence of stray quotes, which only another value of several lines outweighs.
+  std::optional<QuotingError> rows_of_equal_form;
+  bool has_certain_line_break = false;
   for (size_t opening = text.find('"'); opening != kNotFound; opening = text.find('"', offset)) {
     if (const size_t start = FindLineStart(text, offset, opening); start > offset) {
       row_offset = start;
@@ -149,13 +216,36 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
     if (ResemblesUnquotedRows(lines, delimiter, field_count, required_field_count)) {
       return QuotingError{row_offset, kStrayQuotesProblem};
     }
+    if (has_certain_line_break || !HasRowsOfEqualForm(lines, delimiter, required_field_count)) {
+      has_certain_line_break = true;
+    } else if (!rows_of_equal_form) {
+      rows_of_equal_form = QuotingError{row_offset, kStrayQuotesProblem};
+    }
     if (SplitsIntoExactRows(lines, text.substr(opening, closing - opening), delimiter,
                             field_count)) {
       --certain_value_count;
       if (!ambiguity) ambiguity = QuotingError{row_offset, kStrayQuotesProblem};
     }
   }
-  return certain_value_count == 0 ? ambiguity : std::nullopt;
+  if (certain_value_count == 0 && ambiguity) return ambiguity;
+  return has_certain_line_break ? std::nullopt : rows_of_equal_form;
+}
+
+bool MayShiftEveryRow(std::string_view text, char delimiter, size_t field_count, bool is_padded) {
+  constexpr size_t kSampleRowCount = 1000;
+  text = text.substr(0, text.find_last_of("\r\n") + 1);
+  size_t row_count = 0;
+  while (!text.empty() && row_count < kSampleRowCount) {
+    const std::vector<std::string_view> fields = TakeLineFields(text, delimiter);
+    if (std::ranges::all_of(fields, &std::string_view::empty, TrimSpace)) continue;
+    const auto split = std::ranges::adjacent_find(fields, [&](auto left, auto right) {
+      return AreHalvesOfValue(left, right, delimiter, is_padded);
+    });
+    if (fields.size() <= field_count || !fields.back().empty() || split == fields.end())
+      return false;
+    ++row_count;
+  }
+  return row_count > 0;
 }
 
 }  // namespace buftree

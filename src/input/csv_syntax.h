@@ -31,4 +31,9 @@ struct QuotingError {
 std::optional<QuotingError> FindQuotingError(std::string_view text, char delimiter,
                                              size_t field_count, size_t required_field_count);
 
+// Returns whether each of the first rows of `text` has more than `field_count` fields, ends with a
+// delimiter, and has two fields that may be one value with an unquoted delimiter. `is_padded` tells
+// whether the header has a space after each delimiter.
+bool MayShiftEveryRow(std::string_view text, char delimiter, size_t field_count, bool is_padded);
+
 }  // namespace buftree

@@ -21,6 +21,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kDigits = "0123456789";
+
 // A file or subdirectory, with what orders it among the others of its directory.
 struct Entry {
   fs::directory_entry file;
@@ -83,10 +85,36 @@ std::string MaskDigits(std::string_view text) {
   return masked;
 }
 
+// The digits in which the names of one pattern differ last.
+struct Counter {
+  size_t offset = 0;
+  // Whether they may be a fraction instead, as in 1.10.
+  bool is_ambiguous = false;
+};
+
+// Whether `text` ends with a date such as 2024-01-31 or 20240131, which has no fraction.
+bool EndsWithDate(std::string_view text) {
+  constexpr size_t kDateSize = 10;
+  constexpr size_t kCompactDateSize = 8;
+  const std::string_view digits = text.substr(text.find_last_not_of(kDigits) + 1);
+  if (digits.size() == kCompactDateSize) return ResemblesCompactDate(digits);
+  std::string date(text.substr(text.size() - std::min(text.size(), kDateSize)));
+  std::ranges::replace(date, '_', '-');
+  std::string scratch;
+  return RewriteDateTime(date, DateOrder::kUnspecified, scratch).spelling !=
+         Spelling::kUnrecognized;
+}
+
+// Whether `text` ends with seconds, as 1706695200 and 12:00:05 do.
+bool EndsWithSeconds(std::string_view text) {
+  constexpr size_t kEpochDigitCount = 10;
+  const size_t digit_offset = text.find_last_not_of(kDigits) + 1;
+  return text.size() - digit_offset >= kEpochDigitCount || MaskDigits(text).ends_with("0:0:0");
+}
+
 // Returns the offset at which each of `names` has a decimal counter, followed by a common suffix.
 // REQUIRES: `names` have the same result of MaskDigits.
-std::optional<size_t> FindCounterOffset(std::vector<std::string_view> names) {
-  constexpr std::string_view kDigits = "0123456789";
+std::optional<Counter> FindCounter(std::vector<std::string_view> names) {
   while (names.front().find_first_of(kDigits) != std::string_view::npos) {
     std::vector<std::string_view> counters;
     for (std::string_view& name : names) {
@@ -96,20 +124,28 @@ std::optional<size_t> FindCounterOffset(std::vector<std::string_view> names) {
     }
     if (std::ranges::count(counters, counters.front()) == std::ssize(counters)) continue;
     const size_t offset = names.front().size();
-    const std::string prefix = MaskDigits(names.front());
-    const bool is_fraction = prefix.ends_with("0.") || prefix.ends_with("0,");
-    if (is_fraction || std::ranges::all_of(counters, ResemblesCompactDate) ||
+    if (std::ranges::all_of(counters, ResemblesCompactDate) ||
         std::ranges::count(names, offset, &std::string_view::size) != std::ssize(names)) {
       break;
     }
-    return offset;
+    const std::string prefix = MaskDigits(names.front());
+    if (!prefix.ends_with("0.") && !prefix.ends_with("0,")) return Counter{offset};
+    const std::string_view stem = names.front().substr(0, offset - 1);
+    if (EndsWithDate(stem)) return Counter{offset};
+    // Fractions of several lengths have no trailing zeros.
+    const bool has_trailing_zero = std::ranges::any_of(counters, [](std::string_view digits) {
+      return digits.size() > 1 && digits.back() == '0';
+    });
+    if (EndsWithSeconds(stem) && !has_trailing_zero) break;
+    return Counter{offset, /*is_ambiguous=*/true};
   }
   return std::nullopt;
 }
 
-// Puts data_9 before data_10. All other `entries` keep their indices.
+// Puts data_9 before data_10. All other `entries` keep their indices. Returns Invalid if the
+// order depends on whether the digits are a counter or a fraction.
 // REQUIRES: `entries` without a number or date are in text order.
-void SortByCounters(std::vector<Entry>& entries) {
+Status SortByCounters(std::vector<Entry>& entries) {
   std::map<std::pair<std::string, std::string>, std::vector<size_t>> indices_by_pattern;
   for (size_t index = 0; index < entries.size(); ++index) {
     const Entry& entry = entries[index];
@@ -119,14 +155,24 @@ void SortByCounters(std::vector<Entry>& entries) {
   for (const std::vector<size_t>& indices : indices_by_pattern | std::views::values) {
     auto group =
         indices | std::views::transform([&](size_t index) -> Entry& { return entries[index]; });
-    const std::optional<size_t> offset =
-        FindCounterOffset(group | std::views::transform(&Entry::text) |
-                          std::ranges::to<std::vector<std::string_view>>());
-    if (!offset) continue;
-    std::ranges::stable_sort(group, {}, [&](const Entry& entry) {
-      return std::pair(std::string_view(entry.text).substr(0, *offset), entry.text.size());
-    });
+    const std::optional<Counter> counter =
+        FindCounter(group | std::views::transform(&Entry::text) |
+                    std::ranges::to<std::vector<std::string_view>>());
+    if (!counter) continue;
+    const auto get_order = [&](const Entry& entry) {
+      return std::pair(std::string_view(entry.text).substr(0, counter->offset), entry.text.size());
+    };
+    const auto unsorted = std::ranges::is_sorted_until(group, {}, get_order);
+    if (counter->is_ambiguous && unsorted != group.end()) {
+      return Status::Invalid(
+          "the order of '", unsorted[-1].file.path().string(), "' and '",
+          unsorted[0].file.path().string(),
+          "' is ambiguous, because the digits in which they differ may be a counter or a fraction; "
+          "pass the files as arguments in their order, or give those digits one length");
+    }
+    std::ranges::stable_sort(group, {}, get_order);
   }
+  return Status::OK();
 }
 
 Status SortEntries(std::vector<Entry>& entries) {
@@ -146,8 +192,7 @@ Status SortEntries(std::vector<Entry>& entries) {
   std::ranges::sort(entries, {}, [](const Entry& entry) {
     return std::tie(entry.column_name, entry.is_null, entry.number, entry.text, entry.file);
   });
-  SortByCounters(entries);
-  return Status::OK();
+  return SortByCounters(entries);
 }
 
 Status AddFiles(const fs::path& directory, DateOrder date_order,

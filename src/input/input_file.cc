@@ -55,7 +55,7 @@ Result<AnonymousFile> CopyToTemporaryFile(const std::string& path) {
     ARROW_RETURN_NOT_OK(copy.output->Write(buffer.data(), static_cast<int64_t>(size)));
   }
   if (S_ISREG(original.st_mode)) {
-    ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(fileno(input.get()), original));
+    ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(fileno(input.get()), original, path));
   }
   return copy;
 }
@@ -176,6 +176,7 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
                           .is_nullable = is_nullable,
                           .keeps_empty_rows = options_.keeps_empty_rows,
                           .is_piped = is_piped_,
+                          .has_part_name = HasPartName(path_),
                           .stated_types = stated_types_},
                          options_);
   };

@@ -1,5 +1,7 @@
 #include "input/part_types.h"
 
+#include <fnmatch.h>
+
 #include <string>
 
 #include <nlohmann/json.hpp>
@@ -8,6 +10,10 @@
 #include "record/schema.h"
 
 namespace buftree {
+
+bool HasPartName(const std::filesystem::path& path) {
+  return fnmatch("part-??????\?-??????.csv*", path.filename().c_str(), 0) == 0;
+}
 
 Result<arrow::DataTypeVector> ReadPartTypes(const std::filesystem::path& path,
                                             uint64_t byte_count) try {

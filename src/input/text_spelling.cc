@@ -9,6 +9,7 @@
 
 #include <arrow/util/string.h>
 
+#include "base/parse_number.h"
 #include "input/text_scanning.h"
 
 namespace buftree {
@@ -277,6 +278,15 @@ RewrittenText RewriteDateTime(std::string_view text, DateOrder order, std::strin
   }
   if (date->is_ambiguous) return {Spelling::kAmbiguous, text};
   return {Spelling::kRecognized, scratch};
+}
+
+bool IsNumberOrTime(std::string_view text) {
+  std::string scratch;
+  NumberRewriter rewriter(DecimalSeparator::kUnspecified);
+  return ParseNumber<double>(text).has_value() ||
+         rewriter.RewriteNumber(text, scratch).spelling != Spelling::kUnrecognized ||
+         RewriteDateTime(text, DateOrder::kUnspecified, scratch).spelling !=
+             Spelling::kUnrecognized;
 }
 
 }  // namespace buftree

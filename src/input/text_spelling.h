@@ -89,6 +89,9 @@ bool IsRoundedBySpreadsheet(std::string_view text);
 // ISO 8601. Whether the day exists is not checked.
 RewrittenText RewriteDateTime(std::string_view text, DateOrder order, std::string& scratch);
 
+// Whether `text` is a number, a date or a timestamp in any spelling, even an ambiguous one.
+bool IsNumberOrTime(std::string_view text);
+
 // What to tell the user about an ambiguous value.
 inline constexpr std::string_view kAmbiguousNumberProblem =
     "is ambiguous; pass --decimal-separator point or --decimal-separator comma";

@@ -10,17 +10,30 @@
 namespace buftree {
 namespace {
 
-// Omits the status change time, which a rename or a new link also updates.
 auto GetVersion(const struct stat& file) {
   return std::tuple(file.st_dev, file.st_ino, file.st_size, file.st_mtim.tv_sec,
                     file.st_mtim.tv_nsec);
 }
 
+// A writer can restore the modification time, but not the status change time. A rename and a change
+// of links also update that, and leave the contents alone.
+bool HasUnexplainedStatusChange(const struct stat& current, const struct stat& original,
+                                const std::string& path) {
+  if (std::tie(current.st_ctim.tv_sec, current.st_ctim.tv_nsec) ==
+          std::tie(original.st_ctim.tv_sec, original.st_ctim.tv_nsec) ||
+      current.st_nlink != original.st_nlink) {
+    return false;
+  }
+  struct stat named{};
+  return path == "-" || (stat(path.c_str(), &named) == 0 && named.st_ino == original.st_ino);
+}
+
 // Checks the version after each read. A write updates the modification time before the contents.
 class VersionCheckingFile final : public arrow::io::RandomAccessFile {
  public:
-  VersionCheckingFile(std::shared_ptr<arrow::io::ReadableFile> file, const struct stat& original)
-      : file_(std::move(file)), original_(original) {}
+  VersionCheckingFile(std::shared_ptr<arrow::io::ReadableFile> file, const struct stat& original,
+                      std::string path)
+      : file_(std::move(file)), path_(std::move(path)), original_(original) {}
 
   Result<int64_t> ReadAt(int64_t position, int64_t size, void* output) override {
     return CheckRead(file_->ReadAt(position, size, output));
@@ -43,20 +56,24 @@ class VersionCheckingFile final : public arrow::io::RandomAccessFile {
  private:
   template <typename Value>
   Result<Value> CheckRead(Result<Value> result) const {
-    ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(file_->file_descriptor(), original_));
+    ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(file_->file_descriptor(), original_, path_));
     return result;
   }
 
   const std::shared_ptr<arrow::io::ReadableFile> file_;
+  const std::string path_;
   const struct stat original_;
 };
 
 }  // namespace
 
-Status CheckFileIsUnchanged(int descriptor, const struct stat& original) {
+Status CheckFileIsUnchanged(int descriptor, const struct stat& original, const std::string& path) {
   struct stat current{};
   if (fstat(descriptor, &current) != 0) return MakeSystemError("examine", "the input file");
-  if (GetVersion(current) == GetVersion(original)) return Status::OK();
+  if (GetVersion(current) == GetVersion(original) &&
+      !HasUnexplainedStatusChange(current, original, path)) {
+    return Status::OK();
+  }
   return Status::Invalid(
       "the file was modified or replaced while it was being read; repeat the command when its "
       "writer has finished");
@@ -66,8 +83,8 @@ Result<std::shared_ptr<arrow::io::RandomAccessFile>> UnchangedFile::OpenContents
   const std::scoped_lock lock(mutex_);
   if (auto handle = open_handle_.lock()) return handle;
   ARROW_ASSIGN_OR_RAISE(auto file, arrow::io::ReadableFile::Open(path_));
-  ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(file->file_descriptor(), original_));
-  const auto handle = std::make_shared<VersionCheckingFile>(std::move(file), original_);
+  ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(file->file_descriptor(), original_, path_));
+  const auto handle = std::make_shared<VersionCheckingFile>(std::move(file), original_, path_);
   open_handle_ = handle;
   return handle;
 }

@@ -14,8 +14,9 @@
 namespace buftree {
 
 // Returns Invalid if the regular file `descriptor` has another inode, size or modification time
-// than `original`.
-Status CheckFileIsUnchanged(int descriptor, const struct stat& original);
+// than `original`, or another status change time although it is still at `path` with as many links.
+// `path` is "-" for standard input.
+Status CheckFileIsUnchanged(int descriptor, const struct stat& original, const std::string& path);
 
 // One version of a regular file. It holds no file descriptor between reads, so that thousands of
 // files need few. Thread-safe.

@@ -108,6 +108,22 @@ def test_spelling_that_the_output_makes_ambiguous_needs_normalize(tmp_path: Path
     assert part_path.read_text() == '"id","amount"\n1,1234.0\n2,0.5\n'
 
 
+def test_strings_of_a_part_without_its_manifest_stay_strings(tmp_path: Path) -> None:
+    rows = pa.table(
+        {"id": [1, 2, 3], "code": ["10", "NA", "1.50"], "day": ["31.01.2024", None, ""]}
+    )
+    path = _write_csv_part(tmp_path, rows)
+    (path.parent / "_manifest.json").unlink()
+    assert pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet")) == rows
+
+
+def test_decimal_commas_of_a_part_are_not_lists(tmp_path: Path) -> None:
+    (tmp_path / "rows.csv").write_text("id;amount\n1;1,5\n")
+    path = _sort_file(tmp_path / "rows.csv", tmp_path / "csv", "csv")
+    rows = pq.read_table(_sort_file(path, tmp_path / "sorted", "parquet"))
+    assert rows["amount"].to_pylist() == [1.5]
+
+
 def test_truncated_part_is_refused(tmp_path: Path) -> None:
     path = _write_csv_part(tmp_path, pa.table({"id": [1, 2]}))
     path.write_text(path.read_text().removesuffix("2\n"))

@@ -373,6 +373,17 @@ def test_piped_csv_that_ends_within_a_line_is_refused(tmp_path, encode, row_coun
     assert pq.read_table(output_directory)["v"].to_pylist() == [12345] * row_count
 
 
+@pytest.mark.xfail(
+    reason="a pipe does not tell its reader how the writer exited",
+    raises=AssertionError,
+    strict=True,
+)
+def test_piped_csv_of_a_producer_that_fails_between_lines_is_refused(tmp_path):
+    command = ["sh", "-c", "echo k; echo 1; exit 1"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as producer:
+        assert _sort_standard_input(tmp_path / "sorted", stdin=producer.stdout).returncode == 2
+
+
 @pytest.mark.parametrize(
     "footer",
     [

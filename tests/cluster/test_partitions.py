@@ -169,6 +169,9 @@ def test_no_part_of_a_table_with_a_transaction_log_is_read(
         ["time=20240131/a", "time=202401311200/a", "time=20240201/a"],
         ["log=1/base", "log=1/data_9.v2.csv", "log=1/data_10.v2.csv", "log=1/final"],
         ["log=1/2024-01-31_9", "log=1/2024-01-31_10", "log=1/2024-02-01_1"],
+        ["log=1/2024-01-31.9", "log=1/2024-01-31.10", "log=1/2024-02-01.1"],
+        ["log=1/app_20240131.2.csv", "log=1/app_20240131.11.csv"],
+        ["log=1/v1.1", "log=1/v1.10", "log=1/v2.0"],
     ],
 )
 def test_files_are_applied_in_the_order_of_their_values(
@@ -181,6 +184,18 @@ def test_files_are_applied_in_the_order_of_their_values(
     lines = cluster.run("submit", table, tmp_path).stdout.splitlines()
     assert [json.loads(line)["file"] for line in lines] == [str(tmp_path / name) for name in names]
     assert read_export(client, table)["version"].to_pylist() == [len(names) - 1]
+
+
+@pytest.mark.parametrize("stem", ["v1", "2024-01-31-12", "1706695200"])
+def test_digits_that_may_be_a_counter_or_a_fraction_give_no_order(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path, stem: str
+) -> None:
+    client.create_table(table, pa.schema({"id": pa.int64()}), ["id"])
+    for counter in 9, 10:
+        _write_text(tmp_path / "log=1" / f"{stem}.{counter}", "id\n1\n")
+    message = cluster.run("submit", table, tmp_path, expected_exit_code=2).stderr
+    assert "a counter or a fraction" in message
+    assert len(read_export(client, table)) == 0
 
 
 def test_files_of_ducklake_are_refused(tmp_path: Path) -> None:

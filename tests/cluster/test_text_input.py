@@ -468,6 +468,23 @@ def test_a_trailing_delimiter_that_may_hide_shifted_values_is_refused(command, c
     assert "is ambiguous" in command.get_error(content)
 
 
+@pytest.mark.xfail(
+    reason="each file equals a valid one that means something else",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize(
+    "content",
+    [
+        pytest.param('id,note\nAnn,"Cafe\nBob,Pizza 12"\n', id="stray_quotes"),
+        pytest.param("id,name,country,note\n1,Smith,Jones,DE,\n", id="unquoted_comma"),
+        pytest.param("id,version\n1,1.9\n2,1.11\n", id="labels"),
+    ],
+)
+def test_malformed_csv_without_evidence_is_refused(sorter, content):
+    sorter.get_error(content)
+
+
 def test_only_a_table_key_cannot_be_empty_before_a_trailing_delimiter(sorter, submitter):
     content = 'note,amount,id\r\na,5,1\r\nb,6,"2",,\r\n'
     assert submitter.read(content) == {"id": [1, 2], "note": ["a", "b"], "amount": [5, 6]}

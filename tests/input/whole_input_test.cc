@@ -75,16 +75,59 @@ TEST_F(WholeInputTest, RefusesStrayQuotesInEveryLayoutOfLines) {
   }
 }
 
-TEST_F(WholeInputTest, RefusesStrayQuotesOnNearbyLinesUnlessTheFileHasQuotedValues) {
+TEST_F(WholeInputTest, RefusesStrayQuotesOnNearbyLinesUnlessTheFileHasMultilineValues) {
   for (const std::string rows :
        {"1,\"Cafe,3\n2,Pizza 12\",4\n", "1,\"Cafe,3\n2,a,4\n3,Pizza 12\",5\n"}) {
     EXPECT_THAT(ReadTable("id,name,cents\n0,a,1\n" + rows),
                 IsInvalidWith("row 1 has a quoted value whose lines"));
-    EXPECT_EQ(CountRows("id,name,cents\n" + rows + "7,\"a,b\",1\n"), 2);
+    EXPECT_THAT(ReadTable("id,name,cents\n" + rows + "7,\"a,b\",1\n"),
+                IsInvalidWith("row 0 has a quoted value whose lines"));
+    EXPECT_EQ(CountRows("id,name,cents\n" + rows + "7,\"a\nb\",1\n"), 2);
   }
   EXPECT_THAT(ReadTable("id,name\n1,\"a\n2,b\n3,c\"\n4,d\n"), IsInvalidWith("row 0 has a quoted"));
   EXPECT_EQ(CountRows("id,name,cents\n1,\"5, Main St\nBerlin, DE\",4\n"), 1);
   EXPECT_EQ(CountRows("id,name\n1,\"a\nb,c\"\n"), 1);
+}
+
+TEST_F(WholeInputTest, RefusesStrayQuotesAroundLinesOfEqualForm) {
+  for (const char* text :
+       {"id,name\n1,\"Cafe\n2,Pizza 12\"\n", "id;name\r\n1;\"\r\n2;\"\r\n",
+        "name,id\n\"Cafe,1\n\nPizza 12\",2\n", "id,name,cents\n1,\"Box 7,3\n2,12\",4\n",
+        "id,name,cents\n1,\"Cafe,\n2,a,5\n3,Pizza 12\",NA\n", "id,name\n1,\"a,\n2,b\",\n",
+        "cents,name,id\n\"1,000\",\"Cafe,1\n5,Pizza 12\",2\n", "id,name\nA1,\"Cafe\nA2,12\"\n"}) {
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("has a quoted value whose lines")) << text;
+  }
+  for (const char* text : {"id,name\n1,\"Ann\n5, Main St\"\n", "id,name\n1,\"Ann\n5\"\n",
+                           "\"id\",\"name\"\n\"1\",\"Ann\n5,a\"\n", "id,name\n1,\"1,2\n3,4\"\n",
+                           "id,name,cents\n1,\"5, Main St\n7, High St\",4\n"}) {
+    EXPECT_EQ(CountRows(text), 1) << text;
+  }
+}
+
+TEST_F(WholeInputTest, RefusesALabelledValueThatFitsTheRowsBelowTheHeader) {
+  for (const char* text :
+       {"Ann,shop\n\nname,note,id\nBob,cafe,1\n", "Ann,5\n,\nname,id,cents\nBob,1,2\n",
+        "Ann,shop\n\nname,note,id\n7,,1\nBob,cafe,2\n", "Ann,shop\n\nid,name,cents\n"}) {
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("rows above the header")) << text;
+  }
+  EXPECT_EQ(CountRows("Currency,EUR\n\nname,cents,id\nAnn,,1\nBob,5,2\n"), 2);
+  std::string titles;
+  for (int index = 0; index < 20; ++index) titles += "Currency,EUR\n";
+  EXPECT_EQ(CountRows(titles + "\nid,name,cents\n1,a,2\n"), 1);
+}
+
+TEST_F(WholeInputTest, RefusesAFileWhoseEveryRowMayBeShifted) {
+  for (const char* text :
+       {"id,name,cents\n1,Smith, 5,\n2,Acme, 7,\n", "id,cents,name\n1,6,50,\n",
+        "id,cents,name\r\n1,-1,200,\r\n\r\n2,3,400.00,", "id;name;cents;\n1;a; 5;;\n"}) {
+    EXPECT_THAT(ReadTable(text), IsInvalidWith("a value may contain the delimiter")) << text;
+  }
+  for (const char* text :
+       {"id,cents,name,\n1,6,50,\n2,7,25,\n", "id,cents,name\n1,6,50,\n2,7,a,\n",
+        "id, name, cents\n1, a, 5,\n2, b, 6,\n", "id;cents;name\n1;6;50;\n2;7;25;\n",
+        "id,name,cents\n1,\"a, b\",50,\n2,\"c, d\",60,\n"}) {
+    EXPECT_EQ(CountRows(text), 2) << text;
+  }
 }
 
 TEST_F(WholeInputTest, ReadsOrdinaryQuotes) {
@@ -202,6 +245,37 @@ TEST_F(WholeInputTest, FailsIfTheFileIsModifiedDuringARead) {
     const auto reader = OpenOperationReader(file, table_).ValueOrDie();
     std::ofstream(file.path(), mode) << "2,b\n";
     EXPECT_THAT(reader->ToTable(), IsInvalidWith("modified or replaced"));
+  }
+}
+
+// File times advance in ticks of some milliseconds.
+void WaitForNextFileTime(const TemporaryDirectory& directory, const std::string& path) {
+  while (std::filesystem::last_write_time(directory.WriteFile("clock", "a")) <=
+         std::filesystem::last_write_time(path)) {
+  }
+}
+
+TEST_F(WholeInputTest, FailsIfARewriteKeepsTheSizeAndTheModificationTime) {
+  const InputFile file = OpenFile(MakeLargeCsv());
+  const auto reader = OpenOperationReader(file, table_).ValueOrDie();
+  WaitForNextFileTime(directory_, file.path());
+  const auto modification_time = std::filesystem::last_write_time(file.path());
+  std::fstream(file.path()).seekp(-2, std::ios::end) << "b";
+  std::filesystem::last_write_time(file.path(), modification_time);
+  EXPECT_THAT(reader->ToTable(), IsInvalidWith("modified or replaced"));
+}
+
+TEST_F(WholeInputTest, ReadsAFileThatIsMovedOrLinkedDuringTheRead) {
+  for (const bool is_moved : {true, false}) {
+    const InputFile file = OpenFile(MakeLargeCsv());
+    const auto contents = file.OpenReader({"id"}).ValueOrDie();
+    WaitForNextFileTime(directory_, file.path());
+    if (is_moved) {
+      std::filesystem::rename(file.path(), file.path() + ".moved");
+    } else {
+      std::filesystem::create_hard_link(file.path(), file.path() + ".link");
+    }
+    EXPECT_THAT(ReadTable(file), IsOk());
   }
 }
 

@@ -1,0 +1,8 @@
+# A rewrite that kept the size and modification time went unnoticed
+
+- **Found by** earlier tests of file input, which left it as a limit.
+- **Symptom.** A file that is rewritten in place during the read, as by `cp -p`, could give rows of both versions.
+- **Cause.** The status change time, which no writer can restore, was ignored because a rename or a link also changes it.
+- **Fix.** It counts unless the file has left its path or its link count has changed. Still unseen are a rewrite together with such a change, a write in the clock tick of the previous one, and stores through an existing shared mapping. Waiting out the tick was rejected: it delays every fresh file, for a writer that stops within milliseconds.
+- **Cost.** `chmod` or `chown` during the read causes a refusal. No further system call while the file is unchanged.
+- **Test.** `WholeInputTest.FailsIfARewriteKeepsTheSizeAndTheModificationTime` and `ReadsAFileThatIsMovedOrLinkedDuringTheRead`.
