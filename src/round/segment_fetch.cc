@@ -70,7 +70,11 @@ class SegmentFetch {
         holders.append_range(std::span(unread_holders_).subspan(missing_count));
         calls.push_back(FetchAnyFragment(std::move(holders)));
       }
+      const size_t previous_count = fragments_.size();
       co_await AwaitAll(rpc_.runtime(), std::move(calls));
+      if (fragments_.size() == previous_count && error_.ok()) {
+        co_return Status::IOError("CopySegment returned only fragments that were already read");
+      }
     }
     co_return Status::OK();
   }
@@ -85,8 +89,8 @@ class SegmentFetch {
       co_return;
     }
     const uint32_t index = response->body.fragment_index();
-    if (index < segment_.fragment_count() &&
-        fragments_.emplace(index, response->payloads.front()).second) {
+    if (index < segment_.fragment_count()) {
+      fragments_.emplace(index, response->payloads.front());
       std::erase(unread_holders_, segment_.holders(static_cast<int>(index)));
     } else {
       error_ = Status::IOError("CopySegment returned the unexpected fragment ", index);

@@ -80,6 +80,19 @@ TEST_F(ParityTest, ThreeCopiesTolerateTheLossOfAnyTwoHosts) {
   }
 }
 
+// Both calls to the empty holders turn to the same spare holder.
+TEST_F(ParityTest, TwoHostsThatAreErasedTogetherRebuildTheirFragments) {
+  StartClusterOnHosts(5, 5, /*replication_factor=*/3);
+  SubmitInsertsAndLookups();
+  const wire::SegmentRecord segment = GetLastSegment();
+  for (const int index : {1, 2}) DestroyNode(segment.holders(index));
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  StartAllProcesses();
+  WaitForRepair();
+  for (const int index : {0, 3}) DestroyNode(segment.holders(index));
+  FetchResults();
+}
+
 TEST_F(ParityTest, ErasedNodesRebuildTheirFragmentsInTurn) {
   StartClusterOnHosts(4, 4);
   SubmitInsertsAndLookups();
