@@ -17,6 +17,7 @@
 #include <asio/post.hpp>
 
 #include "base/parse_number.h"
+#include "net/name_resolver.h"
 #include "net/tls_stream.h"
 
 namespace buftree {
@@ -80,19 +81,18 @@ SocketTask SetUpAcceptedSocket(Socket socket, SocketTimeouts timeouts, TlsContex
   co_return co_await ExchangeHandshakes(MakeAcceptedStream(std::move(socket), tls), Handshake{});
 }
 
-SocketTask ResolveAndConnect(Socket socket, std::string address, Handshake handshake,
-                             SocketTimeouts timeouts, TlsContext tls) {
+SocketTask ResolveAndConnect(Socket socket, NameResolver& resolver, std::string address,
+                             Handshake handshake, SocketTimeouts timeouts, TlsContext tls) {
   const Result<HostPort> target = HostPort::Parse(address);
   if (!target.ok()) co_return target.status();
-  // Asio resolves on one thread, so a numeric address must not queue behind a slow name.
   asio::error_code parse_error;
   std::vector endpoints{
       tcp::endpoint(asio::ip::make_address(target->host, parse_error), target->port)};
   if (parse_error) {
-    tcp::resolver resolver(socket.get_executor());
-    const std::string port = std::to_string(target->port);
-    const auto entries = co_await resolver.async_resolve(target->host, port);
-    endpoints.assign(entries.begin(), entries.end());
+    const Result<NameResolver::Addresses> addresses = co_await resolver.ResolveName(target->host);
+    if (!addresses.ok()) co_return addresses.status();
+    endpoints.clear();
+    for (const asio::ip::address& host : *addresses) endpoints.emplace_back(host, target->port);
   }
   co_await asio::async_connect(socket, endpoints);
   ConfigureSocket(socket, timeouts);
@@ -164,7 +164,8 @@ void ConnectSocket(asio::io_context& context, const std::string& address,
                    const Handshake& handshake, const SocketTimeouts& timeouts,
                    const TlsContext& tls, SocketCallback on_done) {
   SpawnWithTimeout(context.get_executor(),
-                   ResolveAndConnect(Socket(context), address, handshake, timeouts, tls),
+                   ResolveAndConnect(Socket(context), asio::use_service<NameResolver>(context),
+                                     address, handshake, timeouts, tls),
                    timeouts.connect, std::move(on_done));
 }
 
