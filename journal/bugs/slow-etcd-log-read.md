@@ -6,6 +6,6 @@
 - **Cause.** `GetMemberState` may read the whole write-ahead log, but had the timeout of 3 s of a call that reads nothing.
 - **Fix.** Calls that read the log have 30 s. A call without a read precedes `GetMemberState`, so an unreachable supervisor still costs 3 s.
   The same start then took 53 s.
-- **Left.** A log that takes more than 30 s to read each time, although the first read fills the page cache.
+- **Left.** A log that took more than 30 s to read each time; see [its fix](etcd-log-read-exceeds-timeout.md).
 - **Cost.** One more call per supervisor. One that becomes unreachable during a read delays a start by up to 30 s.
 - **Test.** `SupervisorThatReadsItsLogSlowlyIsAwaited`.

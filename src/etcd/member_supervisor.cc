@@ -148,6 +148,8 @@ class EtcdSupervisor final : public MemberSupervisor, supervisor::v2::Supervisor
     const std::string address = OffsetPort(options_.listen_address, kSupervisorPortOffset);
     grpc::ServerBuilder builder;
     builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    // By default the keepalive pings of a client that waits for a slow read close the connection.
+    builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 5000);
     builder.AddListeningPort(address, MakeServerCredentials(options_.credentials));
     builder.RegisterService(this);
     server_ = builder.BuildAndStart();

@@ -18,8 +18,6 @@ constexpr char kProbeKey[] = "/buftree-supervisor/probe";
 // Longer than an election.
 constexpr CallOptions kProbeCall{.timeout = std::chrono::milliseconds(1500)};
 constexpr CallOptions kSingleCall{.is_hedged = false};
-// It may read the whole write-ahead log, which has 128 MB or more, from a slow disk.
-constexpr CallOptions kLogCall{.timeout = std::chrono::seconds(30), .is_hedged = false};
 
 std::vector<std::string> GetOtherEndpoints(const MemberOptions& options) {
   std::vector<std::string> endpoints = GetEtcdEndpoints(options.coordinator_addresses);
@@ -148,11 +146,25 @@ Status CheckOwnRaftId(HedgedClient& own_member, const MemberOptions& options) {
 
 SupervisorClient::SupervisorClient(const std::vector<HostPort>& coordinator_addresses,
                                    const std::stop_token& stop_token,
-                                   const std::optional<HostCredentials>& credentials) {
+                                   const std::optional<HostCredentials>& credentials,
+                                   Duration initial_log_timeout)
+    : log_timeouts_(coordinator_addresses.size()) {
+  for (std::atomic<Duration>& timeout : log_timeouts_) timeout = initial_log_timeout;
   for (const HostPort& address : coordinator_addresses) {
     supervisors_.push_back(std::make_unique<HedgedClient>(
         std::vector{OffsetPort(address, kSupervisorPortOffset)}, stop_token, credentials));
   }
+}
+
+template <typename Response>
+Result<Response> SupervisorClient::CallWithLogTimeout(uint32_t id, const std::string& method,
+                                                      const google::protobuf::Message& request) {
+  const Duration timeout = log_timeouts_[id];
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  Result<Response> response =
+      supervisors_[id]->Call<Response>(method, request, {.timeout = timeout, .is_hedged = false});
+  if (std::chrono::steady_clock::now() >= deadline) log_timeouts_[id] = 2 * timeout;
+  return response;
 }
 
 Result<std::vector<MemberState>> SupervisorClient::CollectStates(bool includes_position) {
@@ -169,9 +181,8 @@ Status SupervisorClient::CompareLogs(std::span<MemberState> states, uint32_t own
     if (id == own_id) return ReadEntryFingerprint(etcd_path, index);
     supervisor::v2::GetEntryFingerprintRequest request;
     request.set_index(index);
-    ARROW_ASSIGN_OR_RAISE(const auto entry,
-                          supervisors_[id]->Call<supervisor::v2::EntryFingerprint>(
-                              kGetEntryFingerprintMethod, request, kLogCall));
+    ARROW_ASSIGN_OR_RAISE(const auto entry, CallWithLogTimeout<supervisor::v2::EntryFingerprint>(
+                                                id, kGetEntryFingerprintMethod, request));
     return EntryFingerprint{entry.index(), entry.hash()};
   };
   for (uint32_t id = 0; id < states.size(); ++id) {
@@ -230,8 +241,8 @@ Status SupervisorClient::CopyRetainedLog(uint32_t id, RaftPosition end,
     supervisor::v2::ReadRetainedLogRequest request;
     request.set_first_index(first_index);
     ARROW_ASSIGN_OR_RAISE(const auto response,
-                          supervisors_[id]->Call<supervisor::v2::ReadRetainedLogResponse>(
-                              kReadRetainedLogMethod, request, kLogCall));
+                          CallWithLogTimeout<supervisor::v2::ReadRetainedLogResponse>(
+                              id, kReadRetainedLogMethod, request));
     std::vector<RaftEntry> entries;
     for (const auto& entry : response.entries()) {
       entries.push_back({{entry.term(), entry.index()}, entry.data()});
@@ -247,15 +258,12 @@ Status SupervisorClient::CopyRetainedLog(uint32_t id, RaftPosition end,
 
 Result<MemberState> SupervisorClient::GetState(uint32_t id, bool includes_position) {
   supervisor::v2::GetMemberStateRequest request;
-  const auto send_request = [&](const CallOptions& options) {
-    return supervisors_[id]->Call<supervisor::v2::GetMemberStateResponse>(kGetMemberStateMethod,
-                                                                          request, options);
-  };
+  using Response = supervisor::v2::GetMemberStateResponse;
   // The first call reads no log, so an unreachable supervisor costs only the short timeout.
-  auto response = send_request(kSingleCall);
+  auto response = supervisors_[id]->Call<Response>(kGetMemberStateMethod, request, kSingleCall);
   if (response.ok() && includes_position) {
     request.set_includes_position(true);
-    response = send_request(kLogCall);
+    response = CallWithLogTimeout<Response>(id, kGetMemberStateMethod, request);
   }
   if (!response.ok()) {
     return Status::IOError("coordinator ", id, " does not answer: ", response.status().message());

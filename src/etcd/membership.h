@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -57,7 +59,8 @@ class SupervisorClient {
  public:
   explicit SupervisorClient(const std::vector<HostPort>& coordinator_addresses,
                             const std::stop_token& stop_token = {},
-                            const std::optional<HostCredentials>& credentials = {});
+                            const std::optional<HostCredentials>& credentials = {},
+                            Duration initial_log_timeout = std::chrono::seconds(30));
 
   // Returns the state of every member, in id order, or else an error.
   Result<std::vector<MemberState>> CollectStates(bool includes_position = true);
@@ -82,7 +85,15 @@ class SupervisorClient {
   Status CopyRetainedLog(uint32_t id, RaftPosition end, const std::filesystem::path& etcd_path);
 
  private:
+  // For a call that may read the whole write-ahead log, which has 128 MB or more. A slow disk
+  // cannot be told from a hung one, so the call has a timeout, which doubles whenever it passes.
+  template <typename Response>
+  Result<Response> CallWithLogTimeout(uint32_t id, const std::string& method,
+                                      const google::protobuf::Message& request);
+
   std::vector<std::unique_ptr<HedgedClient>> supervisors_;
+  // By id.
+  std::vector<std::atomic<Duration>> log_timeouts_;
 };
 
 }  // namespace buftree

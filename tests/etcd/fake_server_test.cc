@@ -171,5 +171,18 @@ TEST(FakeServerTest, SupervisorThatReadsItsLogSlowlyIsAwaited) {
   EXPECT_EQ(RetryUntilOk([&] { return client.CollectStates(); }).front().position.index, 7);
 }
 
+TEST(FakeServerTest, SupervisorWhoseEveryReadExceedsTheInitialTimeoutIsAwaited) {
+  SlowDiskSupervisor service;
+  int port = 0;
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port);
+  builder.RegisterService(&service);
+  const auto server = builder.BuildAndStart();
+  SupervisorClient client(
+      {HostPort{"127.0.0.1", static_cast<uint16_t>(port - kSupervisorPortOffset)}}, {}, {},
+      /*initial_log_timeout=*/CallOptions().timeout);
+  EXPECT_EQ(RetryUntilOk([&] { return client.CollectStates(); }).front().position.index, 7);
+}
+
 }  // namespace
 }  // namespace buftree
