@@ -6,6 +6,7 @@
 #include "cluster/server_process.h"
 #include "console/command.h"
 #include "monitor/monitor_server.h"
+#include "security/credentials.h"
 
 namespace buftree {
 namespace {
@@ -22,6 +23,10 @@ struct MonitorArguments {
 Status RunMonitor(const MonitorArguments& arguments) {
   ConfigureServerLog("monitor", "info");
   std::signal(SIGPIPE, SIG_IGN);
+  // Credentials that are not mounted yet must not give the exit code of the client's invalid ones.
+  if (const auto& directory = arguments.monitor.credentials_directory; !directory.empty()) {
+    ARROW_RETURN_NOT_OK(HostCredentials::Load(directory));
+  }
   ARROW_ASSIGN_OR_RAISE(Client client, ConnectToCluster(arguments.connection));
   const auto fetch_status = [&] {
     Result<nlohmann::json> status = client.GetStatus();

@@ -51,7 +51,6 @@ void AddServerOptions(CLI::App& command, ServerArguments& arguments) {
       command
           .add_option("--credentials", arguments.credentials_directory,
                       "Use TLS and tokens, with this host directory of `buftree credentials`")
-          ->check(CLI::Validator(CLI::ExistingDirectory).description(""))
           ->type_name("DIR");
   command
       .add_flag("--insecure", arguments.network.allows_remote_peers,

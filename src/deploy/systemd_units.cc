@@ -81,6 +81,13 @@ std::string FormatService(const Deployment& deployment, const DeployedProcess& p
         FormatCommand("+install", {"-d", "--mode=0700", "--owner=" + deployment.user, directory}),
         QuoteValue("-" + directory));
   }
+  for (const std::string_view argument : process.arguments) {
+    const std::string_view option = argument.substr(0, argument.find('='));
+    if (!option.ends_with("-credentials")) continue;
+    const fs::path directory = argument.substr(option.size() + 1);
+    if (directory.is_absolute())
+      unit += std::format("RequiresMountsFor={}\n", QuoteValue(directory));
+  }
   return std::format("{}{}ExecStart={}\nSyslogIdentifier=buftree-{}\nMemoryMax={}M\n{}", unit,
                      service, FormatCommand(deployment.executable, process.arguments),
                      process.GetName(), ComputeMemoryLimit(process) / kMiB, kServiceSettings);

@@ -19,6 +19,16 @@ Result<std::string> ReadCredentialFile(const std::filesystem::path& path, std::s
   return Status::Invalid(text.status().message(), "; ", hint, " of `buftree credentials`");
 }
 
+// A file that is missing or unreadable may not be mounted or written yet. That is not Invalid,
+// whose exit code stops the restarts of a service, unless the directory is of another kind.
+Result<std::string> ReadHostFile(const std::filesystem::path& directory, std::string_view name) {
+  Result<std::string> text = ReadCredentialFile(directory / name, kHostHint);
+  if (text.ok() || PathExists(directory / kTokenFileName) || PathExists(directory / "hosts")) {
+    return text;
+  }
+  return Status::IOError(text.status().message());
+}
+
 // A key that root owns may be readable by its group, which is how service managers provide keys.
 Status CheckKeyIsPrivate(const std::filesystem::path& path) {
   struct stat attributes{};
@@ -33,12 +43,10 @@ Status CheckKeyIsPrivate(const std::filesystem::path& path) {
 
 Result<HostCredentials> HostCredentials::Load(const std::filesystem::path& directory) {
   HostCredentials credentials{.directory = std::filesystem::absolute(directory)};
-  ARROW_ASSIGN_OR_RAISE(credentials.authorities,
-                        ReadCredentialFile(directory / kAuthorityFileName, kHostHint));
+  ARROW_ASSIGN_OR_RAISE(credentials.authorities, ReadHostFile(directory, kAuthorityFileName));
   ARROW_ASSIGN_OR_RAISE(credentials.key_pair.certificate,
-                        ReadCredentialFile(directory / kCertificateFileName, kHostHint));
-  ARROW_ASSIGN_OR_RAISE(credentials.key_pair.private_key,
-                        ReadCredentialFile(directory / kKeyFileName, kHostHint));
+                        ReadHostFile(directory, kCertificateFileName));
+  ARROW_ASSIGN_OR_RAISE(credentials.key_pair.private_key, ReadHostFile(directory, kKeyFileName));
   ARROW_RETURN_NOT_OK(CheckKeyIsPrivate(directory / kKeyFileName));
   const auto remaining_time = VerifyKeyPair(credentials.key_pair, credentials.authorities);
   if (!remaining_time.ok()) {

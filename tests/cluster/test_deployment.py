@@ -319,6 +319,20 @@ def test_units_follow_the_file(tmp_path: Path) -> None:
     assert {"--id=6", "--host=a", "--disk-iops=200"} <= set(arguments)
 
 
+def test_service_outlasts_credentials_that_are_mounted_late(tmp_path: Path) -> None:
+    _write_units(tmp_path, EXAMPLE, "db001")
+    unit = (tmp_path / "units/buftree-node5.service").read_text()
+    assert 'RequiresMountsFor="/etc/buftree/db001"\n' in unit
+    assert "RestartPreventExitStatus=2\n" in unit
+
+    (tmp_path / "mount_point").mkdir()
+    for role in ("coordinator", "node", "gateway"):
+        for name in ("missing", "mount_point"):
+            options = ["--id=0", "--coordinators=127.0.0.1:1", f"--credentials={tmp_path / name}"]
+            process = run_buftree(role, *options, "--dir", tmp_path / role, expected_exit_code=1)
+            assert f"{name}/ca.pem" in process.stderr
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_systemd_accepts_the_units_and_keeps_paths_as_text(tmp_path: Path) -> None:
     directory = '/mnt/a b%n$HOME;"\\'
