@@ -179,9 +179,10 @@ Status RunInit(InitOptions options) {
     ARROW_ASSIGN_OR_RAISE(const Deployment deployment, ReadDeployment(options.file));
     ARROW_ASSIGN_OR_RAISE(options.coordinators, GetCoordinatorAccess(deployment, options.machine));
   }
-  ARROW_RETURN_NOT_OK(options.directory.empty()
-                          ? InitializeCluster(options.coordinators, options.timeout)
-                          : InitializeLocalCluster(options.directory, options.timeout));
+  ARROW_RETURN_NOT_OK(
+      options.directory.empty()
+          ? InitializeCluster(options.coordinators, /*are_nodes_stopped=*/false, options.timeout)
+          : InitializeLocalCluster(options.directory, options.timeout));
   std::cout << "Created a new, empty cluster\n";
   return Status::OK();
 }

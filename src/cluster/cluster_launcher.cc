@@ -156,8 +156,8 @@ class ClusterLauncher {
   }
 
   Status InitializeNewCluster() {
-    const Status status =
-        InitializeCluster(GetCoordinatorAccess(options_.directory, config_), /*timeout=*/{});
+    const Status status = InitializeCluster(GetCoordinatorAccess(options_.directory, config_),
+                                            /*are_nodes_stopped=*/true, /*timeout=*/{});
     // Invalid means that an earlier attempt has succeeded.
     if (!status.IsInvalid()) ARROW_RETURN_NOT_OK(status);
     ARROW_RETURN_NOT_OK(RemovePath(options_.directory / kInitMarkerFileName));

@@ -105,9 +105,11 @@ Status RecoverControlLog(const CoordinatorAccess& coordinators, const RecoverOpt
   return Status::OK();
 }
 
-Status InitializeCluster(const CoordinatorAccess& coordinators, Duration timeout) {
+Status InitializeCluster(const CoordinatorAccess& coordinators, bool are_nodes_stopped,
+                         Duration timeout) {
   const auto create = [&](Rpc& rpc) {
-    return RequestClusterCreation(rpc, coordinators.addresses, timeout, [](const Status&) {});
+    return RequestClusterCreation(rpc, coordinators.addresses, are_nodes_stopped, timeout,
+                                  [](const Status&) {});
   };
   return CallCoordinators<wire::CreateCluster::Response>(coordinators.credentials_directory, create)
       .status();

@@ -34,7 +34,9 @@ void AddRecoverOptions(CLI::App& command, RecoverOptions& options);
 Status RecoverControlLog(const CoordinatorAccess& coordinators, const RecoverOptions& options);
 
 // Has the coordinators create a cluster in their empty store. Returns Status::Invalid, and changes
-// nothing, if there is one already.
-Status InitializeCluster(const CoordinatorAccess& coordinators, Duration timeout);
+// nothing, if there is one already. Unless `are_nodes_stopped`, the coordinators first wait for
+// running nodes to offer the data of one.
+Status InitializeCluster(const CoordinatorAccess& coordinators, bool are_nodes_stopped,
+                         Duration timeout);
 
 }  // namespace buftree

@@ -185,7 +185,8 @@ Status InitializeLocalCluster(const std::filesystem::path& directory, Duration t
   ARROW_ASSIGN_OR_RAISE(ClusterConfig config, PlanCluster(resolved));
   ARROW_RETURN_NOT_OK(StoreClusterConfig(resolved, config));
   ARROW_RETURN_NOT_OK(StartClusterProcesses(config, resolved));
-  ARROW_RETURN_NOT_OK(InitializeCluster(GetCoordinatorAccess(resolved.directory, config), timeout));
+  ARROW_RETURN_NOT_OK(InitializeCluster(GetCoordinatorAccess(resolved.directory, config),
+                                        /*are_nodes_stopped=*/false, timeout));
   return LaunchCluster(config, resolved);
 }
 

@@ -82,5 +82,20 @@ TEST_F(ClusterCreationTest, InitIsInvalidWhileNodesHaveTheDataOfACluster) {
   EXPECT_EQ(GetStatus()["is_halted"], true);
 }
 
+TEST_F(ClusterCreationTest, InitThatWaitsForTheCoordinatorsIsInvalidBesideRunningNodes) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    StartCluster(MakeShape(), seed);
+    SubmitMixedBatches(2);
+    for (const auto& process : cluster_->processes()) {
+      if (process->role == Role::kCoordinator) cluster_->KillProcess(*process);
+    }
+    cluster_->store().contents() = {};
+    cluster_->simulator().Schedule(seconds(5), [this] { StartAllProcesses(); });
+    const Status status = RunInitCommand();
+    EXPECT_TRUE(status.IsInvalid()) << status;
+    EXPECT_THAT(status.message(), HasSubstr("buftree cluster recover"));
+  }
+}
+
 }  // namespace
 }  // namespace buftree

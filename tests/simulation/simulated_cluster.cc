@@ -32,7 +32,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterShape shape)
   for (uint32_t id = 0; id < shape_.node_count; ++id) AddProcess(Role::kNode, id);
   for (const auto& process : processes_) StartProcess(*process);
   Spawn([](SimulatedCluster& cluster) -> Task<> {
-    const Status status = co_await cluster.CreateCluster();
+    const Status status = co_await cluster.CreateCluster(/*are_nodes_stopped=*/true);
     if (!status.ok()) spdlog::error("cannot create the cluster: {}", status.message());
   }(*this));
 }
@@ -187,9 +187,10 @@ Task<> SimulatedCluster::StopGateway(Process& process) {
   KillProcess(process);
 }
 
-Task<Status> SimulatedCluster::CreateCluster() {
+Task<Status> SimulatedCluster::CreateCluster(bool are_nodes_stopped) {
   co_return (co_await RequestClusterCreation(harness_->rpc, coordinator_addresses_,
-                                             std::chrono::hours(1), [](const Status&) {}))
+                                             are_nodes_stopped, std::chrono::hours(1),
+                                             [](const Status&) {}))
       .status();
 }
 

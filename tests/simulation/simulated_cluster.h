@@ -123,7 +123,7 @@ class SimulatedCluster {
   // What a gateway does on SIGTERM.
   Task<> StopGateway(Process& process);
   // What `cluster init` and `cluster recover` do.
-  Task<Status> CreateCluster();
+  Task<Status> CreateCluster(bool are_nodes_stopped = false);
   Task<Result<wire::RecoverControlLog::Response>> RecoverControlLog(bool allows_missing_hosts);
 
  private:

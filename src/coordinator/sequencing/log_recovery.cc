@@ -149,6 +149,12 @@ Task<Reply<wire::OfferBackup>> LogRecovery::ServeOffer(wire::OfferBackup offer) 
 }
 
 Task<Reply<wire::CreateCluster>> LogRecovery::ServeCreate(wire::CreateCluster request) {
+  if (state_.cluster.awaits_creation() && !request.are_nodes_stopped() && SelectOffers().empty()) {
+    const uint64_t term = state_.GetPosition().term();
+    co_await Sleep(rpc_.runtime(), kOfferTimeout);
+    // A standby receives no offers.
+    if (state_.GetPosition().term() != term) co_return MakeRefusal("the coordinator has changed");
+  }
   if (const Offers offers = SelectOffers(); state_.cluster.awaits_creation() && !offers.empty()) {
     co_return Status::Invalid("node ", offers.begin()->first,
                               " has the data of a cluster whose control log etcd lacks, so nothing "
@@ -343,10 +349,12 @@ Task<Result<wire::RecoverControlLog::Response>> RequestRecovery(
 }
 
 Task<Result<wire::CreateCluster::Response>> RequestClusterCreation(
-    Rpc& rpc, std::vector<std::string> coordinator_addresses, Duration timeout,
-    std::function<void(const Status&)> on_wait) {
-  return CallActiveCoordinator(rpc, std::move(coordinator_addresses), wire::CreateCluster(),
-                               timeout, kCreateRetryDelay, std::move(on_wait));
+    Rpc& rpc, std::vector<std::string> coordinator_addresses, bool are_nodes_stopped,
+    Duration timeout, std::function<void(const Status&)> on_wait) {
+  wire::CreateCluster request;
+  request.set_are_nodes_stopped(are_nodes_stopped);
+  return CallActiveCoordinator(rpc, std::move(coordinator_addresses), std::move(request), timeout,
+                               kCreateRetryDelay, std::move(on_wait));
 }
 
 }  // namespace buftree

@@ -26,7 +26,7 @@ class LogRecovery {
 
   Task<Reply<wire::OfferBackup>> ServeOffer(wire::OfferBackup offer);
 
-  // Returns Status::Invalid if the store has a cluster, or if nodes offer the data of one.
+  // Returns Status::Invalid if the store has a cluster, or if running nodes offer the data of one.
   Task<Reply<wire::CreateCluster>> ServeCreate(wire::CreateCluster request);
 
   // Returns Status::Invalid if the log is intact, and a refusal if a later attempt may succeed.
@@ -76,7 +76,7 @@ Task<Result<wire::RecoverControlLog::Response>> RequestRecovery(
 
 // Asks the coordinators in the same way to create a cluster in their empty store.
 Task<Result<wire::CreateCluster::Response>> RequestClusterCreation(
-    Rpc& rpc, std::vector<std::string> coordinator_addresses, Duration timeout,
-    std::function<void(const Status&)> on_wait);
+    Rpc& rpc, std::vector<std::string> coordinator_addresses, bool are_nodes_stopped,
+    Duration timeout, std::function<void(const Status&)> on_wait);
 
 }  // namespace buftree
