@@ -117,7 +117,7 @@ B and etcd have the same bytes as after a plain loss of C and of A's disk. So a 
 
 Two double faults now need `--allow-missing-hosts`, which keeps every batch: a takeover while two of three hosts are lost or empty, and the replacement of two
 of four lost hosts by hosts with other names. The coordinator decides both quorums from reports, so no transition changes. An admission by two of four hosts
-under 0.6.0 or earlier remains undetectable for a copy from before it.
+under 0.6.0 or earlier remained undetectable for a copy from before it, until [the first fence after an upgrade](bugs/old-log-with-smaller-quorums.md) became strict.
 
 Seed 301755 at d291b4a found the rule too strict: one of four hosts was destroyed while it reentered, and another was empty. The first did not count against the
 majority with an empty directory, which proves nothing, so it no longer counts when silent either.
@@ -150,6 +150,8 @@ the operator, and passed. `FenceFaultModel` now decides, in every run, from the 
 None had a loss or a wrong answer. After the last fix, 97c1dbb passed 2,370 plain seeds and 975 with `--drains`.
 
 ## What no design can detect
+
+[A later review](undetectable-rollbacks.md) has checked these arguments, and says which cases are only costly to detect.
 
 Take a log L whose set is {A, B}, and two executions.
 

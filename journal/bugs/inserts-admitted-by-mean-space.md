@@ -11,8 +11,8 @@ of the last shard while six others had room. In both cases all results stopped.
 disk, it also estimates each node's part of a batch from the key samples. The batch waits while that part and the unflushed earlier ones exceed three
 quarters of the node's spare space, and is refused if it does so alone. The refusal is a flag in the command, so the replay does not depend on the estimate.
 
-**What failed.** Estimating a table's first batch too refused a spread batch, because its placement is not in the directory before its commit. That batch is not
-estimated: the placement follows its samples.
+**What failed.** Estimating a table's first batch too refused a spread batch, because its placement is not in the directory before its commit. That batch was not
+estimated, which was [a bug](placed-batch-skips-disk-check.md).
 
 **Cost.** A skewed batch whose uncompressed size exceeds that limit is refused even if striping or compression would have made it fit. On a shared file
 system, inserts are refused earlier. The repair's pacing no longer needs a division of its own; its test moved to `DiskAdmissionTest`.

@@ -165,6 +165,7 @@ struct ControlState {
   std::deque<wire::HistoryRecord> history;
   // By request id, until the request is fenced.
   std::map<uint64_t, wire::Outcome> outcomes;
+  wire::DiskShares disk_shares;
   // The rounds after the durable one.
   std::deque<std::shared_ptr<const Round>> rounds;
   // The version that the next round will use.

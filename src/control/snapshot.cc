@@ -142,6 +142,7 @@ std::string ControlState::SerializeSnapshot() const {
   CopyRecords(outcomes | std::views::values, snapshot.mutable_outcomes());
   CopyRecords(settled_layout.stripings(), snapshot.mutable_settled_stripings());
   CopyRecords(layout_changes, snapshot.mutable_layout_changes());
+  if (!disk_shares.nodes().empty()) *snapshot.mutable_disk_shares() = disk_shares;
   DirectoryWriter writer(snapshot);
   RangePool::Sets range_sets = range_pool.sets();
   for (const auto& round : rounds) {
@@ -182,6 +183,7 @@ Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
   for (const wire::ExpiredSessions& expired : snapshot.expired_sessions()) {
     state.expired_session_hashes[expired.owner()].assign_range(expired.hashes());
   }
+  state.disk_shares = snapshot.disk_shares();
   state.history.assign_range(snapshot.history());
   state.dropped_tables.assign_range(snapshot.dropped_tables());
   for (const wire::Striping& striping : snapshot.settled_stripings()) {

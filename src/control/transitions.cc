@@ -41,6 +41,8 @@ void StartTerm(ControlState& state, const wire::StartTerm& command) {
   }
   if (state.entry_version >= 4) {
     StartFence(state);
+    if (command.follows_upgrade())
+      cluster.set_awaits_first_fence_after_upgrade(cluster.awaits_fence());
   } else if (command.has_verification() && !cluster.has_pending_verification()) {
     *cluster.mutable_pending_verification() = command.verification();
   } else if (command.verification().is_store_restored()) {
@@ -195,6 +197,10 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command) {
     case Command::kRecordProgress:
       RecordProgress(state, command.record_progress());
       break;
+    case Command::kRecordDiskShares:
+      state.disk_shares = command.record_disk_shares();
+      state.disk_shares.set_committed_bytes(state.cluster.committed_bytes());
+      break;
     case Command::kPlanRound:
       PlanRound(state, command.plan_round());
       break;
@@ -207,6 +213,7 @@ wire::Outcome ApplyCommand(ControlState& state, const wire::Command& command) {
     case Command::kCompleteFence:
       state.cluster.clear_pending_verification();
       state.cluster.set_awaits_fence(false);
+      state.cluster.clear_awaits_first_fence_after_upgrade();
       break;
     case Command::kSetHolderState:
       SetHolderState(state, command.set_holder_state().node(), command.set_holder_state().state());

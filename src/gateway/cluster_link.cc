@@ -145,12 +145,6 @@ Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
     }
     BUFTREE_CO_RETURN_NOT_OK(buftree::GetStatus(*outcome));
     if (!outcome->is_deferred()) co_return outcome;
-    // The coordinator has counted the traffic, but may need the samples to admit the batch.
-    const auto& segments = proposal.command().client_request().commit_batch().segments();
-    if (!proposal.has_dense_samples() && !state().MayFillOneDisk(CountUpdateBytes(segments))) {
-      proposal.clear_key_samples();
-      proposal.clear_query_samples();
-    }
     // An earlier proposal that timed out may still be applied.
     if (is_cancelled()) co_return MakeUnknownOutcome("the client has cancelled the request");
   }

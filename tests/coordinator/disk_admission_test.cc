@@ -23,6 +23,7 @@ class DiskAdmissionTest : public PlacementFixture {
 
   void ReportDisks(uint64_t device_count) {
     for (auto& [node, record] : state_.nodes) {
+      record.mutable_process()->set_id(node);
       record.mutable_process()->set_address("machine:" + std::to_string(node));
       wire::ProcessReport report;
       report.set_role(wire::ROLE_NODE);
@@ -133,7 +134,61 @@ TEST_F(DiskAdmissionTest, TakeoverForgetsNoLimitAndNoUnflushedBatch) {
   EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 2}}), Decision::kFits);
 }
 
-// Each is too small to fill a disk when it arrives, so none is estimated by its keys.
+TEST_F(DiskAdmissionTest, TakeoverContinuesWithTheSharesOfEachNode) {
+  ReportDisks(4);
+  state_.cluster.set_insert_limit_bytes(kSpareBytes);
+  DiskAdmission admission(state_, monitor_);
+  const wire::ClientRequest request = MakeRequest(kSpareBytes / 4 * 3, /*has_inserts=*/true);
+  admission.AddBatch(
+      request.commit_batch(),
+      {{0, kSpareBytes / 4 * 3}, {1, kSpareBytes / 4}, {2, kSpareBytes / 4}, {3, kSpareBytes / 4}});
+  state_.cluster.set_committed_bytes(kSpareBytes / 4 * 3);
+  wire::ControlEntry entry;
+  entry.set_format_version(kControlFormatVersion);
+  admission.AddCommand(entry);
+  ASSERT_EQ(ApplyEntry(state_, entry.SerializeAsString()).status(), Status::OK());
+
+  const ControlState loaded_state =
+      ControlState::ParseSnapshot(state_.SerializeSnapshot()).ValueOrDie();
+  DiskAdmission successor(loaded_state, monitor_);
+  successor.StartTerm();
+  successor.ForgetFlushedShares();
+  EXPECT_EQ(successor.CheckShares({{0, 1}}), Decision::kMustWait);
+  EXPECT_EQ(successor.CheckShares({{1, kSpareBytes / 2}}), Decision::kFits);
+  EXPECT_EQ(successor.CheckShares({{1, kSpareBytes / 2 + 1}}), Decision::kMustWait);
+}
+
+TEST_F(DiskAdmissionTest, OnlyALargeShareWaitsForTheFirstReportOfItsNode) {
+  state_.cluster.set_insert_limit_bytes(kSpareBytes);
+  DiskAdmission admission(state_, monitor_);
+  admission.StartTerm();
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes / 4 * 3}}), Decision::kFits);
+  EXPECT_EQ(admission.CheckShares({{0, kSpareBytes}}), Decision::kMustWait);
+}
+
+TEST_F(DiskAdmissionTest, OversizedInsertIsRefusedBesideSteadyInserts) {
+  ReportDisks(4);
+  state_.cluster.set_insert_limit_bytes(kSpareBytes);
+  DiskAdmission admission(state_, monitor_);
+  const auto commit_small_batch = [&] {
+    admission.AddShares({{0, 100}});
+    state_.cluster.set_committed_bytes(state_.cluster.committed_bytes() + 100);
+    admission.ForgetFlushedShares();
+  };
+  const wire::ClientRequest request = MakeRequest(kSpareBytes / 8 * 7, /*has_inserts=*/true);
+  const DiskAdmission::Shares shares = {{0, kSpareBytes / 8 * 7}};
+  commit_small_batch();
+  EXPECT_EQ(admission.CheckBatch(request, shares, Time()), Decision::kMustWait);
+  commit_small_batch();
+  EXPECT_EQ(admission.CheckBatch(request, shares, Time()), Decision::kMustWait);
+
+  state_.cluster.set_durable_bytes(100);
+  ReportDisks(4);
+  commit_small_batch();
+  EXPECT_EQ(admission.CheckBatch(request, shares, Time()), Decision::kTooLarge);
+}
+
+// Each is too small to fill a disk when it arrives, and has no key samples.
 TEST_F(DiskAdmissionTest, BatchesThatArriveTogetherAddUp) {
   ReportDisks(4);
   state_.cluster.set_insert_limit_bytes(kSpareBytes);

@@ -12,6 +12,7 @@
 
 #include "control/directory.h"
 #include "control/holder_set.h"
+#include "control/transitions.h"
 
 namespace buftree {
 namespace {
@@ -66,6 +67,39 @@ TEST(TermFenceTest, TwoEmptyDirectoriesPreventAFenceWithThreeCopiesOnlyOnThreeHo
     const auto get_fenced_index = [](NodeId node) { return node < 2 ? 0 : kTermStartIndex; };
     EXPECT_EQ(CanCompleteFence(state, get_fenced_index, {0, 1}), host_count > 3);
   }
+}
+
+// Under 0.6.0, hosts 0 and 1 could have admitted a fifth host, and saved batches with it.
+TEST(TermFenceTest, LogOfAnEarlierReleaseIsNotFencedWithoutTwoOfFourHosts) {
+  ControlState state = MakeState(3, std::vector(4, wire::HOLDER_STATE_MEMBER));
+  state.cluster.set_cluster_id(1);
+  state.cluster.set_fence_index(kTermStartIndex);
+  const auto apply_command = [&](const wire::Command& command) {
+    wire::ControlEntry entry;
+    entry.set_format_version(kControlFormatVersion);
+    *entry.add_commands() = command;
+    ASSERT_EQ(ApplyEntry(state, entry.SerializeAsString()).status(), Status::OK());
+  };
+  const auto start_term = [&](bool follows_upgrade) {
+    wire::Command command;
+    command.mutable_start_term()->set_follows_upgrade(follows_upgrade);
+    apply_command(command);
+  };
+  const auto can_fence_without = [&](NodeId missing_count) {
+    return CanCompleteFence(
+        state, [&](NodeId node) { return node < missing_count ? 0 : state.cluster.index(); }, {0});
+  };
+  start_term(true);
+  EXPECT_FALSE(can_fence_without(2));
+  start_term(false);
+  EXPECT_FALSE(can_fence_without(2));
+  ASSERT_TRUE(can_fence_without(1));
+
+  wire::Command completion;
+  completion.mutable_complete_fence();
+  apply_command(completion);
+  start_term(false);
+  EXPECT_TRUE(can_fence_without(2));
 }
 
 TEST(TermFenceTest, TwoOfThreeMembersFenceATermWhileAFourthHostReenters) {

@@ -258,6 +258,40 @@ TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {
   ExpectService();
 }
 
+TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefusedAfterItHasWaitedForAPlacement) {
+  StartOnSmallDisks(12, 24 * kMiB, HotRangePolicy::kNone);
+  SimulatedClient index_client(*cluster_, history_, "index", "index");
+  cluster_->RunTask(index_client.CreateTable());
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
+  RunFor(seconds(20));
+  Batch batch = MakeLargeInserts(10'000, 18'000);
+  for (Operation& operation : MakeInserts(0, kKeyCount)) {
+    operation.further_table = "index";
+    batch.push_back(operation);
+  }
+  ASSERT_FALSE(Submit(batch));
+  ExpectService();
+}
+
+// The node that is down keeps the log from being truncated, but the others flush their shares.
+TEST_F(DiskSpaceTest, TakeoverDelaysNoInsertsThatAreSpreadOverEmptyDisks) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = 12;
+  shape.coordinator.repair_delay = kTimeout;
+  StartCluster(shape);
+  for (uint32_t id = 0; id < shape.node_count; ++id) GetNode(id).disk.SetCapacity(32 * kMiB);
+  ASSERT_TRUE(Submit(MakeLargeInserts(0, 1000)));
+  WaitForRepair();
+  cluster_->KillProcess(GetNode(0));
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(Submit(MakeLargeInserts(0, 1000)));
+
+  cluster_->KillProcess(GetActiveCoordinator());
+  const Time start_time = cluster_->simulator().GetTime();
+  SubmitUntilSaved(MakeLargeInserts(0, 1000));
+  EXPECT_LT(cluster_->simulator().GetTime() - start_time, seconds(10));
+}
+
 TEST_F(DiskSpaceTest, BatchOfThatSizeIsSavedIfItsKeysAreSpread) {
   StartOnSmallDisks(12, 24 * kMiB);
   ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));

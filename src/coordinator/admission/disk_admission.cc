@@ -20,11 +20,25 @@ const wire::ProcessReport* FindLiveReport(const ControlState& state, const Proce
   return state.IsDown(node) ? nullptr : monitor.FindReport(wire::ROLE_NODE, node);
 }
 
+// Returns whether no report of `node` is to be expected soon.
+bool IsAbsent(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
+  return state.IsDown(node) ||
+         (monitor.restarts().IsLooping(node) && FindLiveReport(state, monitor, node) == nullptr);
+}
+
 // Returns the bytes that the node admits beyond those that are in its tree. It takes itself for one
 // of all known nodes, each with a disk of its own.
 uint64_t GetHeadroomBytes(const ControlState& state, const wire::ProcessReport& report) {
   return report.insert_limit_bytes() -
          std::min(report.insert_limit_bytes(), state.GetPlannedBytes(report.durable_round()));
+}
+
+// Returns the bytes that the shares of a node with `headroom_bytes` may take.
+uint64_t GetShareLimit(const ControlState& state, uint64_t headroom_bytes) {
+  const uint64_t spare_bytes =
+      headroom_bytes / state.nodes.size() * 2 * state.cluster.replication_factor();
+  // The rest is for the log, and for the batches that were admitted without a check.
+  return spare_bytes / 4 * 3;
 }
 
 }  // namespace
@@ -38,7 +52,7 @@ uint64_t ComputeInsertLimit(const ControlState& state, const ProcessMonitor& mon
   uint64_t live_count = 0;
   uint64_t limit_bytes = UINT64_MAX;
   for (const auto& [node, record] : state.nodes) {
-    if (state.IsDown(node)) continue;
+    if (IsAbsent(state, monitor, node)) continue;
     ++live_count;
     const wire::ProcessReport* report = FindLiveReport(state, monitor, node);
     if (report == nullptr) {
@@ -64,8 +78,14 @@ uint64_t ComputeInsertLimit(const ControlState& state, const ProcessMonitor& mon
 
 void DiskAdmission::StartTerm() {
   unflushed_.clear();
-  const uint64_t byte_count = state_.cluster.committed_bytes() - state_.cluster.durable_bytes();
-  AddShares({{kAnyNode, byte_count}});
+  waits_.clear();
+  const wire::DiskShares& recorded = state_.disk_shares;
+  for (const auto [node, byte_count] : std::views::zip(recorded.nodes(), recorded.byte_counts())) {
+    unflushed_[node] = {{{recorded.committed_bytes(), byte_count}}, byte_count};
+  }
+  // Later batches were too small to fill a disk, or were committed by an earlier release.
+  const uint64_t known_bytes = std::max(recorded.committed_bytes(), state_.cluster.durable_bytes());
+  AddShares({{kAnyNode, state_.cluster.committed_bytes() - known_bytes}});
 }
 
 DiskAdmission::Shares DiskAdmission::EstimateShares(const wire::Propose& request) const {
@@ -76,9 +96,7 @@ DiskAdmission::Shares DiskAdmission::EstimateShares(const wire::Propose& request
   const uint64_t byte_count = !commit.has_inserts() && request.has_compressed_update_bytes()
                                   ? request.compressed_update_bytes()
                                   : packed_bytes;
-  if (request.key_samples().empty() || !state_.MayFillOneDisk(packed_bytes)) {
-    return {{kAnyNode, byte_count}};
-  }
+  if (request.key_samples().empty()) return {{kAnyNode, byte_count}};
   const double scale = static_cast<double>(byte_count) / static_cast<double>(packed_bytes);
   const std::shared_ptr<const Layout> layout = state_.GetLayout();
   const Directory& directory = *state_.directory;
@@ -118,31 +136,46 @@ DiskAdmission::Decision DiskAdmission::CheckBatch(const wire::ClientRequest& req
     return Decision::kFits;
   }
   if (shares.empty() || !MayFillOneDisk(commit)) return Decision::kFits;
-  const Decision decision = CheckShares(shares, commit.has_inserts());
-  if (commit.has_inserts() || decision == Decision::kFits) return decision;
+  auto wait = waits_.find(request.id());
+  const Decision decision =
+      CheckShares(shares, commit.has_inserts(),
+                  wait != waits_.end() ? wait->second.committed_bytes : UINT64_MAX);
+  if (decision != Decision::kMustWait) return decision;
   // The time in which a batch waits for its predecessors does not count.
-  if (has_session && commit.id().counter() > session->second.next_counter()) {
-    return Decision::kMustWait;
-  }
-  if (!waits_.contains(request.id())) {
+  if (has_session && commit.id().counter() > session->second.next_counter()) return decision;
+  if (wait == waits_.end()) {
     std::erase_if(waits_, [now](const auto& entry) {
       return now - entry.second.check_time > kDeleteSpaceTimeout;
     });
+    wait = waits_.try_emplace(request.id(), now, now, state_.cluster.committed_bytes()).first;
   }
-  Wait& wait = waits_.try_emplace(request.id(), now).first->second;
-  wait.check_time = now;
-  return now - wait.start_time < kDeleteSpaceTimeout ? Decision::kMustWait : Decision::kTooLarge;
+  wait->second.check_time = now;
+  return commit.has_inserts() || now - wait->second.start_time < kDeleteSpaceTimeout
+             ? Decision::kMustWait
+             : Decision::kTooLarge;
 }
 
 void DiskAdmission::AddBatch(const wire::CommitBatch& commit, const Shares& shares) {
-  if (MayFillOneDisk(commit)) AddShares(shares);
+  if (!shares.empty() && MayFillOneDisk(commit)) {
+    AddShares(shares);
+    has_added_shares_ = true;
+  }
   added_bytes_ += CountUpdateBytes(commit.segments());
+}
+
+void DiskAdmission::AddCommand(wire::ControlEntry& entry) const {
+  if (!has_added_shares_) return;
+  wire::DiskShares& command = *entry.add_commands()->mutable_record_disk_shares();
+  for (const auto& [node, unflushed] : unflushed_) {
+    command.add_nodes(node);
+    command.add_byte_counts(unflushed.byte_count);
+  }
 }
 
 void DiskAdmission::FindFileSystems() {
   std::map<std::string, std::vector<NodeId>> nodes_by_id;
   for (const auto& [node, record] : state_.nodes) {
-    if (state_.IsDown(node)) continue;
+    if (IsAbsent(state_, monitor_, node)) continue;
     const wire::ProcessReport* report = FindLiveReport(state_, monitor_, node);
     nodes_by_id[GetFileSystemId(record, report != nullptr ? report->usage() : wire::NodeUsage())]
         .push_back(node);
@@ -150,12 +183,21 @@ void DiskAdmission::FindFileSystems() {
   file_systems_.assign_range(nodes_by_id | std::views::values | std::views::as_rvalue);
 }
 
-uint64_t DiskAdmission::GetUnflushedBytes(NodeId node) const {
-  const auto unflushed = unflushed_.find(node);
-  return unflushed == unflushed_.end() ? 0 : unflushed->second.byte_count;
+uint64_t DiskAdmission::GetFlushedBytes(NodeId node) const {
+  const wire::ProcessReport* report =
+      node == kAnyNode ? nullptr : FindLiveReport(state_, monitor_, node);
+  return state_.GetPlannedBytes(report != nullptr ? report->durable_round() : 0);
 }
 
-DiskAdmission::Decision DiskAdmission::CheckShares(const Shares& shares, bool has_inserts) {
+uint64_t DiskAdmission::GetUnflushedBytes(NodeId node, uint64_t flushed_bytes) const {
+  const auto unflushed = unflushed_.find(node);
+  if (unflushed == unflushed_.end()) return 0;
+  const uint64_t end_bytes = unflushed->second.shares.back().end_bytes;
+  return std::min(unflushed->second.byte_count, end_bytes - std::min(end_bytes, flushed_bytes));
+}
+
+DiskAdmission::Decision DiskAdmission::CheckShares(const Shares& shares, bool has_inserts,
+                                                   uint64_t awaited_bytes) {
   if (file_systems_.empty()) FindFileSystems();
   const auto get_share = [&](NodeId node) { return shares.contains(node) ? shares.at(node) : 0; };
   const uint64_t unknown_bytes = get_share(kAnyNode);
@@ -168,36 +210,49 @@ DiskAdmission::Decision DiskAdmission::CheckShares(const Shares& shares, bool ha
     const uint64_t copy_count =
         std::min<uint64_t>(nodes.size(), state_.cluster.replication_factor());
     uint64_t byte_count = copy_count * unknown_bytes;
-    uint64_t unflushed_bytes = copy_count * GetUnflushedBytes(kAnyNode);
+    uint64_t unflushed_bytes = 0;
+    uint64_t min_flushed_bytes = UINT64_MAX;
     for (const NodeId node : nodes) {
+      const uint64_t flushed_bytes = GetFlushedBytes(node);
       byte_count += get_share(node);
-      unflushed_bytes += GetUnflushedBytes(node);
+      unflushed_bytes += GetUnflushedBytes(node, flushed_bytes);
+      min_flushed_bytes = std::min(min_flushed_bytes, flushed_bytes);
     }
+    unflushed_bytes += copy_count * GetUnflushedBytes(kAnyNode, min_flushed_bytes);
     for (const NodeId node : nodes | std::views::filter(receives_bytes)) {
-      decision = std::max(decision, CheckNode(node, byte_count, unflushed_bytes, has_inserts));
+      decision = std::max(decision,
+                          CheckNode(node, byte_count, unflushed_bytes, has_inserts, awaited_bytes));
     }
   }
   return decision;
 }
 
 DiskAdmission::Decision DiskAdmission::CheckNode(NodeId node, uint64_t byte_count,
-                                                 uint64_t unflushed_bytes, bool has_inserts) const {
+                                                 uint64_t unflushed_bytes, bool has_inserts,
+                                                 uint64_t awaited_bytes) const {
   const wire::ProcessReport* report = FindLiveReport(state_, monitor_, node);
-  // It reports soon, or is declared down.
-  if (report == nullptr) return Decision::kMustWait;
+  if (report == nullptr) {
+    // The cluster's limit is from its last report, or from a fuller node's. A batch that needs more
+    // waits until it reports, or is declared down.
+    const uint64_t limit_bytes = state_.cluster.insert_limit_bytes();
+    const uint64_t headroom_bytes =
+        limit_bytes - std::min(limit_bytes, state_.cluster.committed_bytes());
+    return unflushed_bytes + byte_count <= GetShareLimit(state_, headroom_bytes)
+               ? Decision::kFits
+               : Decision::kMustWait;
+  }
   if (!has_inserts) {
     const bool fits =
         !report->has_reserve_usage() ||
         FitsInReserve(report->reserve_usage(), unflushed_bytes + byte_count, unflushed_bytes);
     return fits ? Decision::kFits : Decision::kMustWait;
   }
-  const uint64_t spare_bytes = GetHeadroomBytes(state_, *report) / state_.nodes.size() * 2 *
-                               state_.cluster.replication_factor();
-  // The rest is for the log, and for the batches that were admitted without a check.
-  if (unflushed_bytes + byte_count <= spare_bytes / 4 * 3) return Decision::kFits;
-  // The end of a repair frees the log.
-  return unflushed_bytes == 0 && !state_.cluster.paces_inserts() ? Decision::kTooLarge
-                                                                 : Decision::kMustWait;
+  const uint64_t limit_bytes = GetShareLimit(state_, GetHeadroomBytes(state_, *report));
+  if (unflushed_bytes + byte_count <= limit_bytes) return Decision::kFits;
+  // The end of a repair frees the log, and so does a flush.
+  const bool may_fit_later = byte_count <= limit_bytes || state_.cluster.paces_inserts() ||
+                             (unflushed_bytes != 0 && GetFlushedBytes(node) < awaited_bytes);
+  return may_fit_later ? Decision::kMustWait : Decision::kTooLarge;
 }
 
 void DiskAdmission::AddShares(const Shares& shares) {
@@ -213,15 +268,13 @@ void DiskAdmission::AddShares(const Shares& shares) {
 
 void DiskAdmission::ForgetFlushedShares() {
   added_bytes_ = 0;
+  has_added_shares_ = false;
   file_systems_.clear();
   next_limit_bytes_.reset();
   for (auto& [node, unflushed] : unflushed_) {
     auto& shares = unflushed.shares;
     shares.back().end_bytes = std::min(shares.back().end_bytes, state_.cluster.committed_bytes());
-    const wire::ProcessReport* report =
-        node == kAnyNode ? nullptr : FindLiveReport(state_, monitor_, node);
-    const uint64_t flushed_bytes =
-        state_.GetPlannedBytes(report != nullptr ? report->durable_round() : 0);
+    const uint64_t flushed_bytes = GetFlushedBytes(node);
     for (; !shares.empty() && shares.front().end_bytes <= flushed_bytes; shares.pop_front()) {
       unflushed.byte_count -= shares.front().byte_count;
     }

@@ -36,19 +36,25 @@ class DiskAdmission {
   DiskAdmission(const ControlState& state, const ProcessMonitor& monitor)
       : state_(state), monitor_(monitor) {}
 
-  // The keys of the earlier terms' batches are unknown.
+  // Continues with the shares that the earlier terms have recorded in the control state.
   void StartTerm();
   // Call before each entry is built.
   void ForgetFlushedShares();
 
-  // From the key samples of a commit if MayFillOneDisk, and else all for kAnyNode.
+  // From the key samples of a commit and the current directory; without samples, all for kAnyNode.
   Shares EstimateShares(const wire::Propose& request) const;
-  // Skips CheckShares while no disk can fill, and limits the time for which deletes wait.
+  // Skips CheckShares while no disk can fill, and ends the wait of a batch that cannot fit.
   Decision CheckBatch(const wire::ClientRequest& request, const Shares& shares, Time now);
   // For a batch of the next entry.
   void AddBatch(const wire::CommitBatch& commit, const Shares& shares);
+  // Adds the command that records the shares, if a batch has changed them. It must follow the
+  // entry's commits.
+  void AddCommand(wire::ControlEntry& entry) const;
 
-  Decision CheckShares(const Shares& shares, bool has_inserts = true);
+  // Inserts that exceed a disk alone wait until its node has flushed the updates up to the
+  // cluster's committed_bytes `awaited_bytes`, which frees their log.
+  Decision CheckShares(const Shares& shares, bool has_inserts = true,
+                       uint64_t awaited_bytes = UINT64_MAX);
   void AddShares(const Shares& shares);
 
  private:
@@ -64,27 +70,33 @@ class DiskAdmission {
   struct Wait {
     Time start_time;
     Time check_time;
+    // The cluster's committed_bytes at `start_time`.
+    uint64_t committed_bytes = 0;
   };
 
   bool MayFillOneDisk(const wire::CommitBatch& commit) const;
   // Returns true only if the next entry's transition is certain to refuse these inserts.
   bool ExceedsInsertLimit(const wire::CommitBatch& commit);
   void FindFileSystems();
-  uint64_t GetUnflushedBytes(NodeId node) const;
+  // Returns the cluster's committed_bytes up to which `node` has flushed.
+  uint64_t GetFlushedBytes(NodeId node) const;
+  // Returns the part of the shares of `node`, or of kAnyNode, that may follow `flushed_bytes`.
+  uint64_t GetUnflushedBytes(NodeId node, uint64_t flushed_bytes) const;
   // The byte counts are those of all nodes on the file system of `node`.
-  Decision CheckNode(NodeId node, uint64_t byte_count, uint64_t unflushed_bytes,
-                     bool has_inserts) const;
+  Decision CheckNode(NodeId node, uint64_t byte_count, uint64_t unflushed_bytes, bool has_inserts,
+                     uint64_t awaited_bytes) const;
 
   const ControlState& state_;
   const ProcessMonitor& monitor_;
   std::map<NodeId, UnflushedShares> unflushed_;
   // The update bytes that were added to the next entry.
   uint64_t added_bytes_ = 0;
-  // The nodes on each file system, apart from those that are down. Found at most once per entry.
+  bool has_added_shares_ = false;
+  // The nodes on each file system, apart from the absent ones. Found at most once per entry.
   std::vector<std::vector<NodeId>> file_systems_;
   // The next entry's insert_limit_bytes. Computed at most once per entry.
   std::optional<uint64_t> next_limit_bytes_;
-  // The batches of deletes that wait, by request id.
+  // The batches that wait, by request id.
   std::map<uint64_t, Wait> waits_;
 };
 

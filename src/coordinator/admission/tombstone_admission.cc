@@ -7,6 +7,11 @@
 
 namespace buftree {
 
+void TombstoneAdmission::StartTerm() {
+  batches_.clear();
+  unreported_count_ = 0;
+}
+
 void TombstoneAdmission::StartEntry() {
   for (UnreportedBatch& batch : batches_ | std::views::reverse) {
     if (batch.end_stamp != UINT64_MAX) return;

@@ -19,6 +19,8 @@ class TombstoneAdmission {
   TombstoneAdmission(const ControlState& state, const ProcessMonitor& monitor)
       : state_(state), monitor_(monitor) {}
 
+  // A recovery may have lowered the stamps since the last term of this coordinator.
+  void StartTerm();
   // Call before each entry is built.
   void StartEntry();
   Decision CheckBatch(const wire::CommitBatch& commit);

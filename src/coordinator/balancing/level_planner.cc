@@ -68,7 +68,10 @@ std::optional<LevelPlanner::Thresholds> LevelPlanner::ComputeThresholds(Move::Ki
   for (const auto& [node, load] : loads_) {
     // A slow node may be joining until it has shed its load.
     if (!state_.IsUp(node) && (load.capacity == 1 || state_.IsDown(node))) {
-      if (load.shard_indexes.empty() && HasPassedRepairDelay(state_, options_, node)) continue;
+      if (load.shard_indexes.empty() &&
+          (load.needs_replacement || HasPassedRepairDelay(state_, options_, node))) {
+        continue;
+      }
       // Moving queries copies nothing, so it does not wait for the repair delay.
       if (!moves_data && state_.IsDown(node)) continue;
       // The log grows until the repair ends, and every backfill holds the horizon.

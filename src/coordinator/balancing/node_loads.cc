@@ -72,10 +72,10 @@ NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& moni
     const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
     load.capacity = std::min(monitor.GetDiskCapacity(node), monitor.GetCpuCapacity(node));
     load.has_slow_disk = monitor.GetDiskCapacity(node) < 1;
+    load.needs_replacement = monitor.NeedsReplacement(node);
     if (report == nullptr) continue;
     load.is_disk_space_low = report->is_disk_space_low();
-    load.needs_replacement = monitor.NeedsReplacement(node);
-    load.is_target = state.CanTakeData(node) && !load.is_disk_space_low;
+    load.is_target = state.CanTakeData(node) && !load.is_disk_space_low && !load.needs_replacement;
     load.usage = report->usage();
     load.durable_round = report->durable_round();
   }

@@ -51,6 +51,7 @@ bool HasMultipleWaitingStreams(const ControlState& state) {
 void ProcessMonitor::StartTerm(Time now) {
   start_time_ = last_detection_time_ = now;
   failure_detector_.StartTerm(now);
+  restarts_.StartTerm();
 }
 
 void ProcessMonitor::RecordReport(wire::ProcessReport report, Time now) {
@@ -153,6 +154,7 @@ void ProcessMonitor::RestartIdleTimeouts(Process& process, Time now) const {
 }
 
 NodeStall ProcessMonitor::GetStall(NodeId node) const {
+  if (restarts_.NeedsReplacement(node) && !state_.IsDown(node)) return NodeStall::kRestarts;
   const Process* process = FindProcess(wire::ROLE_NODE, node);
   if (process == nullptr || state_.IsDown(node)) return NodeStall::kNone;
   if (IsStalledSince(process->apply_time)) return NodeStall::kRounds;
@@ -160,6 +162,7 @@ NodeStall ProcessMonitor::GetStall(NodeId node) const {
 }
 
 bool ProcessMonitor::NeedsReplacement(NodeId node) const {
+  if (restarts_.NeedsReplacement(node)) return true;
   const Process* process = FindProcess(wire::ROLE_NODE, node);
   return process != nullptr && !state_.IsDown(node) &&
          IsStalledSince(std::min(process->progress_time, process->checkpoint_time),
@@ -257,6 +260,12 @@ bool ProcessMonitor::IsStalledWithoutReplicas(NodeId node) const {
          IsStalledSince(processes_.at({wire::ROLE_NODE, node}).progress_time);
 }
 
+bool ProcessMonitor::IsLoopingWithoutReplicas(NodeId node) const {
+  // Without tables no node has replicas, and the creation of one needs nodes that are up.
+  return restarts_.NeedsReplacement(node) && !state_.directory->HasReplicas(node) &&
+         !state_.tables.empty();
+}
+
 uint64_t ProcessMonitor::ComputeDurableRound() const {
   uint64_t durable_round = state_.cluster.planned_round();
   for (const auto& [node, record] : state_.nodes) {
@@ -266,6 +275,7 @@ uint64_t ProcessMonitor::ComputeDurableRound() const {
       if (NeedsLogWhileDown(state_, node)) return state_.cluster.durable_round();
       continue;
     }
+    if (!state_.IsUp(node) && IsLoopingWithoutReplicas(node)) continue;
     const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
     if (report == nullptr) {
       durable_round = 0;
@@ -361,7 +371,7 @@ wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit,
   // Without replicas it holds no queries, and a new table may need it.
   if (!state_.directory->HasReplicas(node)) excluded_nodes_.erase(node);
   if (excluded_nodes_.contains(node) || IsFullWithoutReplicas(process.report) ||
-      NeedsInboundProbe(node)) {
+      IsLoopingWithoutReplicas(node) || NeedsInboundProbe(node)) {
     return wire::NODE_STATE_JOINING;
   }
   // A node that is up gets new replicas without a backfill, so a restart must not reset it.
@@ -536,6 +546,11 @@ std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {
     command->set_incarnation(record.incarnation());
     command->set_state(new_state);
     if (state_.IsUp(node)) *command->mutable_delivered() = GetDeliveredRounds(node);
+  }
+  // This comes last: a node must stay joining in an entry whose durable round has ignored it.
+  for (const NodeId node : std::views::keys(state_.nodes)) {
+    restarts_.Update(node, FindReport(wire::ROLE_NODE, node),
+                     std::max(options_.repair_delay, kStallTimeouts * options_.node_timeout), now);
   }
   for (const uint32_t id : failures.gateways) {
     wire::ExpireGateway* command = commands.emplace_back().mutable_expire_gateway();

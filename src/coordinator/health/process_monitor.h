@@ -14,16 +14,18 @@
 #include "coordinator/admission/admission.h"
 #include "coordinator/coordinator_options.h"
 #include "coordinator/health/failure_detector.h"
+#include "coordinator/health/restart_loop_detector.h"
 #include "coordinator/health/slow_cpu_detector.h"
 #include "coordinator/health/slow_disk_detector.h"
 
 namespace buftree {
 
-// What a node that still reports has not done for several node timeouts.
+// What a node that still reports or registers has not done for several node timeouts.
 enum class NodeStall : uint8_t {
   kNone,
   kRounds,       // It has applied no part of its next round.
   kCheckpoints,  // Its disk is full, and it has made none of its applied rounds durable.
+  kRestarts,     // It has not recovered from any of its restarts; see RestartLoopDetector.
 };
 
 // What the active coordinator knows from reports, and the decisions that follow: the barrier, the
@@ -52,9 +54,10 @@ class ProcessMonitor {
   bool HasClosedPort(NodeId node) const;
 
   NodeStall GetStall(NodeId node) const;
-  // Returns whether a stall of `node` has kept the log from being truncated for the repair delay.
+  // Returns whether a stall of `node` has lasted for the repair delay.
   // Its replicas are then moved, like those of a node that is down.
   bool NeedsReplacement(NodeId node) const;
+  const RestartLoopDetector& restarts() const { return restarts_; }
 
   // Returns the round through which `node` has answered its queries and delivered the results.
   uint64_t GetDeliveredRound(NodeId node) const;
@@ -115,6 +118,8 @@ class ProcessMonitor {
   bool IsFullWithoutReplicas(const wire::ProcessReport& report) const;
   // The same, and the log is also truncated beyond its applied round. The node then resets itself.
   bool IsStalledWithoutReplicas(NodeId node) const;
+  // The same for a node in a restart loop, whatever it reports.
+  bool IsLoopingWithoutReplicas(NodeId node) const;
   uint64_t ComputeDurableRound() const;
   // Returns whether the stall timeout, and `min_duration`, had passed since `time` at the last call
   // of DetectStateChanges.
@@ -139,6 +144,7 @@ class ProcessMonitor {
   const ControlState& state_;
   const CoordinatorOptions& options_;
   FailureDetector failure_detector_;
+  RestartLoopDetector restarts_{state_};
   // Stalls count from here: the start of the term, or the end of a pause of the coordinator.
   Time start_time_{};
   Time last_detection_time_{};

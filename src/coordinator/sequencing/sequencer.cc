@@ -108,6 +108,7 @@ Task<Status> Sequencer::RunTerm() {
   start->set_replication_factor(options_.replication_factor);
   start->set_group_size(options_.group_size);
   start->set_awaits_creation(true);
+  start->set_follows_upgrade(state_.entry_version < 7);
   Result<bool> is_appended = co_await AppendEntry(std::move(first_entry), term, {});
 
   is_active_ = is_appended.ValueOr(false);
@@ -118,6 +119,7 @@ Task<Status> Sequencer::RunTerm() {
   admission_ = {};
   rejected_nodes_.clear();
   disk_admission_.StartTerm();
+  tombstone_admission_.StartTerm();
   placer_.Reset();
   backup_writer_.StartTerm();
   term_start_time_ = last_entry_time_ = runtime_.GetTime();
@@ -232,8 +234,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
   placer_.AddCommands(entry, now);
   for (const auto& proposal : waiting_proposals_) {
     if (proposal->awaits_placement && !placer_.DelaysCommit(*FindCommit(proposal->request))) {
-      proposal->awaits_placement = false;
-      RecordTraffic(proposal->request);
+      EvaluateSamples(*proposal);
     }
   }
   if (!waiting_proposals_.empty()) {
@@ -244,6 +245,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
     proposal->command_index = entry.commands_size();
     *entry.add_commands() = proposal->request.command();
   }
+  disk_admission_.AddCommand(entry);
   is_needed |= entry.commands_size() > 1;
 
   if (now - last_round_time_ >=
@@ -291,8 +293,11 @@ bool Sequencer::AddFenceCommands(wire::ControlEntry& entry) const {
            report->has_checkpoint() && report->fenced_index() != 0 &&
            report->durable_round() >= state_.cluster.durable_round();
   };
-  for (wire::SetHolderState& change :
-       PlanHolderChanges(state_, get_fenced_index_, has_checkpoint, options_.repair_delay)) {
+  const auto is_replaced = [this](NodeId node) {
+    return monitor_.restarts().NeedsReplacement(node);
+  };
+  for (wire::SetHolderState& change : PlanHolderChanges(state_, get_fenced_index_, has_checkpoint,
+                                                        options_.repair_delay, is_replaced)) {
     *entry.add_commands()->mutable_set_holder_state() = std::move(change);
   }
   return true;
@@ -413,7 +418,10 @@ void Sequencer::SetCommitsPaused(bool is_paused) {
   NotifyInput();
 }
 
-void Sequencer::RecordTraffic(wire::Propose& request) {
+void Sequencer::EvaluateSamples(Proposal& proposal) {
+  wire::Propose& request = proposal.request;
+  proposal.awaits_placement = false;
+  proposal.shares = disk_admission_.EstimateShares(request);
   traffic_.AddBatch(request, runtime_.GetTime());
   if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
   // Clear() would keep the memory.
@@ -427,25 +435,21 @@ Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller cal
     co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
-  DiskAdmission::Shares shares;
-  bool awaits_placement = false;
-  if (const wire::CommitBatch* commit = FindCommit(request)) {
-    placer_.AddBatch(request, runtime_.GetTime());
-    // The directory does not show yet where a delayed batch will go.
-    awaits_placement = placer_.DelaysCommit(*commit);
-    if (awaits_placement) {
-      // The batches that wait may have far more samples than the coordinator has memory.
-      for (const bool selects_queries : {false, true}) ThinSamples(request, selects_queries, 0);
-    } else {
-      shares = disk_admission_.EstimateShares(request);
-      RecordTraffic(request);
-    }
-  }
   const auto proposal =
       std::make_shared<Proposal>(std::move(request), std::move(caller),
                                  runtime_.GetTime() + kAdmissionTimeout, Notifier(runtime_));
-  proposal->shares = std::move(shares);
-  proposal->awaits_placement = awaits_placement;
+  if (const wire::CommitBatch* commit = FindCommit(proposal->request)) {
+    placer_.AddBatch(proposal->request, runtime_.GetTime());
+    proposal->awaits_placement = placer_.DelaysCommit(*commit);
+    if (proposal->awaits_placement) {
+      // The batches that wait may have far more samples than the coordinator has memory.
+      for (const bool selects_queries : {false, true}) {
+        ThinSamples(proposal->request, selects_queries, 0);
+      }
+    } else {
+      EvaluateSamples(*proposal);
+    }
+  }
   waiting_proposals_.push_back(proposal);
   NotifyInput();
   co_await proposal->finished.WaitUntil([&] { return proposal->result.has_value(); });

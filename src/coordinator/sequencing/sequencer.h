@@ -75,11 +75,11 @@ class Sequencer {
     // Its position in the entry that is being appended.
     std::optional<int> command_index;
     std::optional<Result<wire::Outcome>> result;
-    // Empty for a batch that waits for its table's placement, which spreads it.
     DiskAdmission::Shares shares;
     // If set, it replaces the control log's refusal of the command.
     std::optional<Status> refusal;
-    // Whether the traffic monitor is yet to get its samples.
+    // Whether its samples are yet to be evaluated, because the directory does not show where the
+    // batch will go.
     bool awaits_placement = false;
 
     void Finish(Result<wire::Outcome> outcome);
@@ -91,8 +91,8 @@ class Sequencer {
   // Returns nothing if no entry is needed yet.
   std::optional<wire::ControlEntry> BuildEntry(Proposals& included);
   void DeferExpiredProposals(Time now);
-  // Passes the samples of a batch to the traffic monitor, and removes them from `request`.
-  void RecordTraffic(wire::Propose& request);
+  // Derives the disk shares and the traffic from the samples of a batch, and removes the samples.
+  void EvaluateSamples(Proposal& proposal);
   // Adds the commands that complete the fence, or change the holder set after that. Returns whether
   // the term is fenced after them.
   bool AddFenceCommands(wire::ControlEntry& entry) const;

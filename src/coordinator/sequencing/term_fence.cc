@@ -104,10 +104,12 @@ class ChangeQuorum {
 };
 
 // Returns whether a member with a rejected directory counts for the majority. It may have lost the
-// position of a change by half of the hosts, which only a set without a spare host makes. With up
-// to two copies it counts there too, so that the replacement of one disk needs no recovery.
+// position of a change by half of the hosts, which only a set without a spare host makes, or any
+// set under 0.6.0. With up to two copies it counts there too, so that the replacement of one disk
+// needs no recovery.
 bool CountsRejectedMembers(const ControlState& state) {
   if (state.cluster.replication_factor() <= 2) return true;
+  if (state.cluster.awaits_first_fence_after_upgrade()) return false;
   std::set<std::string_view> member_hosts;
   for (const wire::NodeRecord& record : std::views::values(state.nodes)) {
     if (record.holder_state() == wire::HOLDER_STATE_MEMBER) {
@@ -170,14 +172,15 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
 
 std::vector<wire::SetHolderState> PlanHolderChanges(
     const ControlState& state, const FencedIndexGetter& get_fenced_index,
-    const std::function<bool(NodeId)>& has_checkpoint, Duration repair_delay) {
+    const std::function<bool(NodeId)>& has_checkpoint, Duration repair_delay,
+    const std::function<bool(NodeId)>& is_replaced) {
   std::optional<ChangeQuorum> quorum;
   const auto get_quorum = [&]() -> ChangeQuorum& {
     return quorum ? *quorum : quorum.emplace(state, get_fenced_index);
   };
   const auto try_retain = [&](NodeId node, const wire::NodeRecord& record) {
     // A drained node is no spare, because the operator may erase it.
-    const bool is_given_up = record.mode() != wire::NODE_MODE_ACTIVE ||
+    const bool is_given_up = record.mode() != wire::NODE_MODE_ACTIVE || is_replaced(node) ||
                              (state.IsDown(node) &&
                               Duration(state.cluster.time() - record.state_time()) >= repair_delay);
     const bool may_return = !is_given_up || state.directory->HasReplicas(node);

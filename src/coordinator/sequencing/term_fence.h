@@ -30,11 +30,13 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
                       const std::set<NodeId>& rejected_nodes);
 
 // Returns the next steps towards a holder set of the nodes that run and are not draining. A node is
-// given up once it has no replicas and has been down for `repair_delay`.
+// given up once it has no replicas and has been down for `repair_delay`, or satisfies
+// `is_replaced`.
 // `has_checkpoint` tells whether a node's directory would count as current after a restart.
 // REQUIRES: the term is fenced.
 std::vector<wire::SetHolderState> PlanHolderChanges(
     const ControlState& state, const FencedIndexGetter& get_fenced_index,
-    const std::function<bool(NodeId)>& has_checkpoint, Duration repair_delay);
+    const std::function<bool(NodeId)>& has_checkpoint, Duration repair_delay,
+    const std::function<bool(NodeId)>& is_replaced = [](NodeId) { return false; });
 
 }  // namespace buftree

@@ -29,7 +29,7 @@ using Json = nlohmann::ordered_json;
 // By wire::DiskFault.
 constexpr std::array kDiskFaultNames = {"none", "hung", "unreadable"};
 // By NodeStall.
-constexpr std::array kStallNames = {"none", "rounds", "checkpoints"};
+constexpr std::array kStallNames = {"none", "rounds", "checkpoints", "restarts"};
 
 // After a takeover, a node that has died is up in the control state until its timeout passes.
 bool IsKnownUp(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
