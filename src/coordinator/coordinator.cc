@@ -292,7 +292,8 @@ class CoordinatorProcess final : public Coordinator {
     BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
     sequencer_.ShortenHistory(request.body.purge().end_stamp());
     Message<wire::PurgeCluster::Response> response;
-    response.payloads.push_back(MakeBytes(co_await PollPurge(rpc_, state_, request.body.purge())));
+    response.payloads.push_back(
+        MakeBytes(co_await PollPurge(rpc_, state_, monitor_, request.body.purge())));
     co_return response;
   }
 

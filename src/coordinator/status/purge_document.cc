@@ -4,6 +4,7 @@
 #include <format>
 #include <map>
 #include <set>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -23,26 +24,42 @@ constexpr Duration kNodeTimeout = std::chrono::seconds(2);
 using NodeStatus = std::pair<bool, std::string>;
 using NodesByStatus = std::map<NodeStatus, std::set<NodeId>>;
 
-Task<> PollNode(Rpc& rpc, NodeId node, std::string address, wire::PurgeNode request,
-                NodesByStatus& nodes_by_status) {
+constexpr std::string_view kDownText = "down; start it, or remove it with `buftree remove-node`";
+
+// Returns why `node` cannot get on with a purge although it may answer calls, or an empty text.
+std::string_view FindFault(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
+  if (state.IsDown(node)) return kDownText;
+  if (monitor.GetStall(node) == NodeStall::kNone) return {};
+  return "stalled, as `buftree status` describes; repair it, or remove it with `buftree "
+         "remove-node`";
+}
+
+Task<> PollNode(Rpc& rpc, NodeId node, std::string address, std::string_view fault,
+                wire::PurgeNode request, NodesByStatus& nodes_by_status) {
   const auto reply = co_await rpc.Call(std::move(address), std::move(request), kNodeTimeout);
   if (!reply.ok()) {
-    nodes_by_status[{true, "down; start it, or remove it with `buftree remove-node`"}].insert(node);
-  } else if (!reply->body.step().empty()) {
+    nodes_by_status[NodeStatus(true, kDownText)].insert(node);
+  } else if (reply->body.step().empty()) {
+    co_return;
+  } else if (!fault.empty()) {
+    nodes_by_status[NodeStatus(true, fault)].insert(node);
+  } else {
     nodes_by_status[{reply->body.is_blocked(), "waiting for " + reply->body.step()}].insert(node);
   }
 }
 
 }  // namespace
 
-Task<std::string> PollPurge(Rpc& rpc, const ControlState& state, wire::Purge purge) {
+Task<std::string> PollPurge(Rpc& rpc, const ControlState& state, const ProcessMonitor& monitor,
+                            wire::Purge purge) {
   wire::PurgeNode request;
   *request.mutable_purge() = purge;
   NodesByStatus nodes_by_status;
   std::vector<Task<>> calls;
   for (const auto& [id, node] : state.nodes) {
     if (node.mode() == wire::NODE_MODE_REMOVED) continue;
-    calls.push_back(PollNode(rpc, id, node.process().address(), request, nodes_by_status));
+    calls.push_back(PollNode(rpc, id, node.process().address(), FindFault(state, monitor, id),
+                             request, nodes_by_status));
   }
   co_await AwaitAll(rpc.runtime(), std::move(calls));
 
