@@ -61,6 +61,7 @@ std::string FindProblem(const json& process) {
   if (process.value("is_port_closed", false)) return "answers no call to its port";
   if (process.value("stall", "") == "rounds") return "applies no rounds";
   if (process.value("stall", "") == "checkpoints") return "cannot checkpoint on its full disk";
+  if (process.value("stall", "") == "restarts") return "restarts without writing a checkpoint";
   if (!IsProcessServing(process)) return process.at("state");
   if (HasNonzeroCounter(process, "unverified_bytes")) return "verifying a damaged disk";
   if (HasNonzeroCounter(process, "needs_etcd_rebuild")) return "etcd is being rebuilt";
@@ -200,6 +201,35 @@ std::vector<std::string> ListMissingCopies(const json& status) {
   return problems;
 }
 
+std::map<std::string, std::vector<std::string>> GroupServingProcessesByHost(const json& status,
+                                                                            const char* role) {
+  std::map<std::string, std::vector<std::string>> names_by_host;
+  for (const json& process : status.at("processes")) {
+    if (process.at("role") != role || !IsProcessServing(process)) continue;
+    names_by_host[process.at("host")].push_back(GetProcessName(process));
+  }
+  return names_by_host;
+}
+
+// Describes each host whose loss would leave too few coordinators to write the control log.
+std::vector<std::string> ListEssentialCoordinatorHosts(const json& status) {
+  size_t coordinator_count = 0;
+  bool has_bundled_etcd = false;
+  for (const json& process : status.at("processes")) {
+    if (process.at("role") != "coordinator") continue;
+    ++coordinator_count;
+    has_bundled_etcd |= process.at("counters").contains("is_etcd_voter");
+  }
+  const size_t required_count = has_bundled_etcd ? (coordinator_count / 2) + 1 : 1;
+  std::vector<std::string> problems;
+  for (const auto& [host, names] : GroupServingProcessesByHost(status, "coordinator")) {
+    if (coordinator_count - names.size() >= required_count) continue;
+    problems.push_back(fmt::format("no batch commits while host {} is down, because it runs {}",
+                                   host, FormatNames(names)));
+  }
+  return problems;
+}
+
 std::vector<std::string> ListWarnings(const json& status) {
   std::vector<std::string> warnings;
   const std::string wait_reason = status.value("commit_wait_reason", "none");
@@ -209,6 +239,10 @@ std::vector<std::string> ListWarnings(const json& status) {
   AddProcessPhrases(status, FindOldCopyWarning, warnings);
   AddProcessPhrases(status, FindComparisonWarning, warnings);
   AddProcessPhrases(status, FindCertificateWarning, warnings);
+  if (const auto gateways = GroupServingProcessesByHost(status, "gateway");
+      gateways.size() == 1 && gateways.begin()->second.size() > 1) {
+    warnings.push_back("all running gateways are on host " + gateways.begin()->first);
+  }
   return warnings;
 }
 
@@ -285,6 +319,9 @@ Health AssessHealth(const json& status) {
       status.at("available_host_count") == status.at("replication_factor")) {
     add_condition("no spare host", Severity::kWarning,
                   {"every batch needs all hosts, so it is refused while one is down or restarts"});
+  }
+  if (health.problems.empty()) {
+    add_condition("no spare host", Severity::kWarning, ListEssentialCoordinatorHosts(status));
   }
   return health;
 }

@@ -27,6 +27,40 @@ TEST(ClusterHealthTest, StalledNodeIsAProblem) {
   EXPECT_EQ(SummarizeProblems(status), "cannot checkpoint on its full disk: node0");
 }
 
+void AddProcesses(nlohmann::json& status, const std::string& role,
+                  const std::vector<std::string>& hosts, const nlohmann::json& counters) {
+  for (size_t id = 0; id < hosts.size(); ++id) {
+    status["processes"].push_back(
+        {{"role", role}, {"id", id}, {"host", hosts[id]}, {"state", "up"}, {"counters", counters}});
+  }
+}
+
+TEST(ClusterHealthTest, HostWithoutWhichNoCoordinatorCommitsIsAProblem) {
+  const auto assess_health = [](const std::vector<std::string>& hosts, const char* counter) {
+    nlohmann::json status = MakeHealthyStatus();
+    AddProcesses(status, "coordinator", hosts, {{counter, 1}});
+    return AssessHealth(status);
+  };
+  EXPECT_EQ(assess_health({"a", "b", "c"}, "is_etcd_voter").state, "healthy");
+  const Health health = assess_health({"a", "a", "c"}, "is_etcd_voter");
+  EXPECT_EQ(health.state, "no spare host");
+  EXPECT_THAT(health.problems,
+              testing::ElementsAre("no batch commits while host a is down, because it runs "
+                                   "coordinator0, coordinator1"));
+  // With an external etcd, one coordinator suffices.
+  EXPECT_EQ(assess_health({"a", "a", "c"}, "can_read_etcd").state, "healthy");
+  EXPECT_EQ(assess_health({"a", "a", "a"}, "can_read_etcd").state, "no spare host");
+}
+
+TEST(ClusterHealthTest, GatewaysOnOneHostAreAWarning) {
+  nlohmann::json status = MakeHealthyStatus();
+  AddProcesses(status, "gateway", {"a", "a"}, nlohmann::json::object());
+  EXPECT_THAT(AssessHealth(status).warnings,
+              testing::ElementsAre("all running gateways are on host a"));
+  status["processes"].back()["host"] = "b";
+  EXPECT_THAT(AssessHealth(status).warnings, testing::IsEmpty());
+}
+
 TEST(ClusterHealthTest, ClosedPortIsAProblem) {
   nlohmann::json status = MakeHealthyStatus();
   status["processes"][0]["is_port_closed"] = true;
