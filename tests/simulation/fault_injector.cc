@@ -61,6 +61,17 @@ void FaultInjector::EnableDrains() {
   enabled_faults_.push_back({"query handover", &FaultInjector::RestartNodeAfterHandover});
 }
 
+void FaultInjector::EnableQueryFaults() {
+  const size_t count = enabled_faults_.size() / 3 + 1;
+  for (const Fault& fault : {
+           Fault{"two killed nodes", &FaultInjector::KillTwoNodes},
+           Fault{"handover during a drain", &FaultInjector::HandOverDuringDrain},
+           Fault{"cancelled drain during an outage", &FaultInjector::CancelDrainDuringOutage},
+       }) {
+    enabled_faults_.insert(enabled_faults_.end(), count, fault);
+  }
+}
+
 Task<> FaultInjector::Run(Duration duration) {
   const Time end_time = cluster_.simulator().GetTime() + duration;
   const Duration max_gap = random_.GenerateDuration(seconds(1), seconds(8));
@@ -423,6 +434,48 @@ Task<bool> FaultInjector::WaitUntilDrained(uint32_t node_id) {
     if (status.ok() && std::ranges::any_of(status->at("processes"), is_drained)) co_return true;
   }
   co_return false;
+}
+
+Task<> FaultInjector::KillTwoNodes() {
+  std::vector<Process*> nodes;
+  while (nodes.size() < 2) {
+    cluster_.KillProcess(*nodes.emplace_back(&cluster_.PickProcess(Role::kNode)));
+    co_await Wait();
+  }
+  Restart(nodes);
+}
+
+Task<std::optional<uint32_t>> FaultInjector::StartDrain() {
+  const uint32_t node_id = cluster_.PickProcess(Role::kNode).id;
+  if (!draining_node_ids_.insert(node_id).second) co_return std::nullopt;
+  spdlog::info("target: node {}", node_id);
+  faults_.drained_nodes.insert(node_id);
+  std::ignore = co_await cluster_.SetNodeMode(node_id, NodeMode::kDraining);
+  co_return node_id;
+}
+
+Task<> FaultInjector::HandOverDuringDrain() {
+  const std::optional<uint32_t> drained_id = co_await StartDrain();
+  if (!drained_id) co_return;
+  std::vector<uint32_t> node_ids;
+  for (uint32_t id = 0; id < cluster_.shape().node_count; ++id) {
+    if (id != drained_id && random_.GenerateBool(0.8)) node_ids.push_back(id);
+  }
+  std::ignore = co_await cluster_.HandOverQueries(std::move(node_ids));
+  co_await WaitUntilDrained(*drained_id);
+  std::ignore = co_await cluster_.HandOverQueries({});
+  co_await CancelDrain(*drained_id);
+}
+
+// The drained node may be the last running holder of some queries.
+Task<> FaultInjector::CancelDrainDuringOutage() {
+  const std::optional<uint32_t> drained_id = co_await StartDrain();
+  if (!drained_id) co_return;
+  co_await WaitUntilDrained(*drained_id);
+  static constexpr Fault kOutage{"two killed nodes", &FaultInjector::KillTwoNodes};
+  cluster_.Spawn(RunFault(kOutage));
+  co_await Wait();
+  co_await CancelDrain(*drained_id);
 }
 
 // Erasing a drained node is no fault, so it needs no expendable host.

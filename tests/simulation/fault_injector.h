@@ -23,6 +23,8 @@ class FaultInjector {
 
   // Adds drains to the faults. Some are cancelled, and after the others the node's disk is erased.
   void EnableDrains();
+  // Adds the faults that take waiting queries from their nodes, as often as all others together.
+  void EnableQueryFaults();
 
   // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away,
   // and a drain remains if an unfenced term refuses to cancel it.
@@ -81,6 +83,11 @@ class FaultInjector {
   Task<> DestroyHost();
   Task<> RestartGateways();
   Task<> RestartNodeAfterHandover();
+  Task<> KillTwoNodes();
+  Task<> HandOverDuringDrain();
+  Task<> CancelDrainDuringOutage();
+  // Returns nothing if the chosen node is already draining. Otherwise the caller cancels the drain.
+  Task<std::optional<uint32_t>> StartDrain();
   Task<> DrainNode();
   Task<> CancelDrain(uint32_t node_id);
   Task<bool> WaitUntilDrained(uint32_t node_id);

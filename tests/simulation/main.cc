@@ -38,12 +38,14 @@ int main(int argument_count, char** arguments) {
   uint64_t seed_count = 1;
   unsigned thread_count = std::thread::hardware_concurrency();
   bool has_drains = false;
+  bool has_readers = false;
   bool is_verbose = false;
   bool stops_at_failure = false;
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "The number of seeds to run at once");
   app.add_flag("--drains", has_drains, "Also drain and erase nodes, and keep uploads open");
+  app.add_flag("--readers", has_readers, "Also read large batches twice, and take queries away");
   app.add_flag("--verbose", is_verbose, "Print the faults and the processes' logs");
   app.add_flag("--stop-at-failure", stops_at_failure, "Exit after the first seed that fails");
   CLI11_PARSE(app, argument_count, arguments);
@@ -58,7 +60,7 @@ int main(int argument_count, char** arguments) {
   const auto run_seeds = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
       abort_message = std::format("seed {}: aborted\n", seed);
-      const buftree::ScenarioReport report = buftree::RunScenario(seed, has_drains);
+      const buftree::ScenarioReport report = buftree::RunScenario(seed, has_drains, has_readers);
       const std::scoped_lock lock(mutex);
       for (const auto& [name, count] : report.counts) counts[name] += count;
       failure_count += report.violations.empty() ? 0 : 1;

@@ -96,8 +96,9 @@ ClusterShape GenerateShape(SeededRandom random) {
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, bool has_drains)
+  Scenario(uint64_t seed, bool has_drains, bool has_readers)
       : has_drains_(has_drains),
+        has_readers_(has_readers),
         changes_tables_(seed % 4 >= 2),
         has_selections_(seed % 3 != 1),
         purges_(seed % 5 == 4),
@@ -112,6 +113,7 @@ class Scenario {
       clients_.emplace_back(cluster_, history_, std::format("client{}", index));
     }
     if (has_drains) injector_.EnableDrains();
+    if (has_readers) injector_.EnableQueryFaults();
     cluster_.store().SetObserver([this](const std::string& entry) { CheckEntry(entry); });
   }
 
@@ -124,6 +126,10 @@ class Scenario {
     Start(ExportRepeatedly(clients_.front()));
     Start(CancelRepeatedly(clients_.back()));
     Start(FetchResultsLate());
+    if (has_readers_) {
+      Start(ReadWithSeveralStreams());
+      Start(LoadTablesUnderAggregates());
+    }
     if (side_table_count_ > 0) Start(UseSideTables());
     if (changes_tables_) Start(AdministerTable());
     if (purges_) Start(PurgeRepeatedly());
@@ -288,6 +294,46 @@ class Scenario {
       co_await client.FetchResults();
     }
     while (client.HasOutstandingResults()) co_await client.FetchResults();
+  }
+
+  static SimulatedClient::Batch KeepOperations(SimulatedClient::Batch batch, bool are_queries) {
+    std::erase_if(batch, [&](const Operation& other) { return other.IsQuery() != are_queries; });
+    return batch;
+  }
+
+  Task<> FetchResultsAfterPause(SimulatedClient& client) {
+    co_await Pause(milliseconds(100));
+    co_await client.FetchResults();
+  }
+
+  // The passes take several rounds each, and interrupt each other.
+  Task<> ReadWithSeveralStreams() {
+    SimulatedClient& client = side_clients_.emplace_back(cluster_, history_, "readers");
+    for (; !is_stopping_; co_await Pause(seconds(1))) {
+      co_await client.SubmitBatches({KeepOperations(generator_.GenerateBatch(8000), true)});
+      std::vector<Task<>> readers;
+      while (readers.size() < 3) readers.push_back(FetchResultsAfterPause(client));
+      co_await AwaitAll(cluster_.runtime(), std::move(readers));
+    }
+    while (client.HasOutstandingResults()) co_await client.FetchResults();
+  }
+
+  Task<> LoadTable(SimulatedClient& client) {
+    co_await client.SubmitBatches({KeepOperations(generator_.GenerateBatch(3000), false)});
+  }
+
+  // The first load places a table, while its first node has queries that each need a row.
+  Task<> LoadTablesUnderAggregates() {
+    for (; !is_stopping_; co_await Pause(seconds(10))) {
+      SimulatedClient& client = *co_await CreateSideTable();
+      client.set_selection({.has_aggregates = true});
+      co_await client.SubmitBatches({KeepOperations(generator_.GenerateBatch(3000), true)});
+      std::vector<Task<>> tasks;
+      tasks.push_back(FetchResultsAfterPause(client));
+      tasks.push_back(LoadTable(client));
+      co_await AwaitAll(cluster_.runtime(), std::move(tasks));
+      while (client.HasOutstandingResults()) co_await client.FetchResults();
+    }
   }
 
   Task<> CancelRepeatedly(SimulatedClient& client) {
@@ -483,6 +529,7 @@ class Scenario {
   }
 
   const bool has_drains_;
+  const bool has_readers_;
   const bool changes_tables_;
   const bool has_selections_;
   const bool purges_;
@@ -581,8 +628,8 @@ SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count
   return batch;
 }
 
-ScenarioReport RunScenario(uint64_t seed, bool has_drains) {
-  return Scenario(seed, has_drains).Run();
+ScenarioReport RunScenario(uint64_t seed, bool has_drains, bool has_readers) {
+  return Scenario(seed, has_drains, has_readers).Run();
 }
 
 }  // namespace buftree

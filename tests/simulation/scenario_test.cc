@@ -66,6 +66,16 @@ TEST_P(DrainScenarioTest, KeepsEveryPromiseWithDrainsDuringUploads) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrainScenarioTest, testing::Range<uint64_t>(0, kSeedCount / 3));
 
+class ReaderScenarioTest : public ScenarioTest {};
+
+TEST_P(ReaderScenarioTest, KeepsEveryPromiseWhileQueriesLoseTheirNodes) {
+  ScenarioReport report = RunScenario(GetParam(), /*has_drains=*/false, /*has_readers=*/true);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["results"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReaderScenarioTest, testing::Range<uint64_t>(0, kSeedCount / 6));
+
 TEST(ScenarioReplayTest, SeedDeterminesEveryEvent) {
   spdlog::set_level(spdlog::level::critical);
   const uint64_t trace_hash = RunScenario(7).trace_hash;
