@@ -15,7 +15,7 @@ from buftree._owned_batch import (
     get_batch_data,
     is_in_memory,
 )
-from buftree._schema import find_range_index_name, parse_table_info
+from buftree._schema import list_range_index_names, parse_table_info
 
 
 def _get_row_schema(reader: pa.RecordBatchReader) -> pa.Schema:
@@ -27,14 +27,13 @@ def _get_row_schema(reader: pa.RecordBatchReader) -> pa.Schema:
 
 
 def _check_has_no_range_index(table: str, schema: pa.Schema, gateways: GatewayPool) -> None:
-    if (name := find_range_index_name(schema)) is None:
-        return
-    table_info = parse_table_info(gateways.call_action("describe_table", table=table))
-    if name in table_info.schema.names or name.removeprefix("end_") in table_info.key:
-        raise InvalidInputError(
-            f"table {table!r}: column {name!r} is a pandas RangeIndex, whose values are not in "
-            "the batch; pass preserve_index=True to from_pandas"
-        )
+    for name in list_range_index_names(schema):
+        table_info = parse_table_info(gateways.call_action("describe_table", table=table))
+        if name in table_info.schema.names or name.removeprefix("end_") in table_info.key:
+            raise InvalidInputError(
+                f"table {table!r}: column {name!r} is a pandas RangeIndex, whose values are not in "
+                "the batch; pass preserve_index=True to from_pandas"
+            )
 
 
 def _copy_batches(batches: Mapping[str, Batch]) -> OwnedAtomicBatch:

@@ -274,6 +274,9 @@ class Client:
         caller stores each result durably before it takes the next, which confirms it. Raises
         ResultExpiredError if a result is neither stored nor available.
         """
+        # BatchExecutor would take None for a temporary session, which applies the batches again.
+        if not isinstance(session, str):
+            raise InvalidInputError(f"session must be a name, not {session!r}")
         result_columns = select_result_columns(
             self._gateways, table, columns, filters, descending, aggregates
         )

@@ -105,13 +105,17 @@ def remove_pandas_index(schema: pa.Schema, key: Sequence[str]) -> pa.Schema:
     )
 
 
-def find_range_index_name(schema: pa.Schema) -> str | None:
-    """Returns the name of a pandas index that `schema` has only in its metadata."""
+def list_range_index_names(schema: pa.Schema) -> list[str]:
+    """Returns the pandas index, or levels of a MultiIndex, that only the metadata has."""
+    names = []
     with contextlib.suppress(ValueError):
         match schema.pandas_metadata:
-            case {"index_columns": [{"kind": "range", "name": str(name)}]}:
-                return None if name in schema.names else name
-    return None
+            case {"index_columns": list(levels)}:
+                for level in levels:
+                    match level:
+                        case {"kind": "range", "name": str(name)} if name not in schema.names:
+                            names.append(name)
+    return names
 
 
 def parse_schema(schema: JsonObject) -> pa.Schema:

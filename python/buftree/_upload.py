@@ -12,22 +12,21 @@ from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._gateways import Gateway, JsonObject, decode_json, encode_json
 from buftree._messages import get_message_schema, open_reader, read_messages
 from buftree._owned_batch import QueuedBatch, get_batch_data
-from buftree._schema import find_range_index_name, parse_table_info
+from buftree._schema import list_range_index_names, parse_table_info
 
 
-def _find_omitted_column(
+def _find_omitted_columns(
     gateway: Gateway, command: JsonObject, schema: pa.Schema
-) -> tuple[str | None, set[bytes]]:
-    """Returns the name of the pandas RangeIndex of `schema`, and the operations that need it."""
-    if (name := find_range_index_name(schema)) is None:
-        return None, set()
-    table_info = parse_table_info(
-        gateway.call_action("describe_table", {"table": command["table"]})
-    )
-    op_names = {b"insert", b"update"} if name in table_info.schema.names else set()
-    if name in (*table_info.key, *(f"end_{key_name}" for key_name in table_info.key), "limit"):
-        op_names |= {b"range", b"delete_range", b"expire"}
-    return name, op_names
+) -> dict[bytes, str]:
+    """Returns, by operation, a column that it needs and that is a pandas RangeIndex of `schema`."""
+    omitted_columns: dict[bytes, str] = {}
+    for name in list_range_index_names(schema):
+        table = parse_table_info(gateway.call_action("describe_table", {"table": command["table"]}))
+        if name in table.schema.names:
+            omitted_columns |= dict.fromkeys([b"insert", b"update"], name)
+        if name in (*table.key, *(f"end_{key_name}" for key_name in table.key), "limit"):
+            omitted_columns |= dict.fromkeys([b"range", b"delete_range", b"expire"], name)
+    return omitted_columns
 
 
 def _list_op_names(message: pa.RecordBatch) -> set[bytes]:
@@ -56,14 +55,15 @@ def upload_batch(
     else:
         reader = open_reader(get_batch_data(batch))
     schema = get_message_schema(reader)
-    omitted_column, invalid_op_names = _find_omitted_column(gateway, command, reader.schema)
+    omitted_columns = _find_omitted_columns(gateway, command, reader.schema)
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
     with gateway.use_client() as client:
         writer, metadata_reader = client.do_put(descriptor, schema, gateway.stream_options)
     try:
         for message in read_messages(reader, schema):
             # The metadata cannot supply the values: it outlasts a sort or filter of the rows.
-            if invalid_op_names and invalid_op_names & _list_op_names(message):
+            if omitted_columns and (op_names := omitted_columns.keys() & _list_op_names(message)):
+                omitted_column = omitted_columns[min(op_names)]
                 raise InvalidInputError(
                     f"column {omitted_column!r} is a pandas RangeIndex, whose values are not "
                     "in the batch; pass preserve_index=True to from_pandas, "

@@ -56,8 +56,8 @@ struct FileBlock {
   bool quotes_every_field = false;
   // The text of the rows of a JSON Lines file. Valid for as long as the block's FileChunk.
   std::string_view json_lines;
-  // The name of a RangeIndex without values.
-  std::optional<std::string> omitted_index_name;
+  // The name of each RangeIndex without values.
+  std::vector<std::string> omitted_index_names;
 };
 
 // Consecutive rows that are read but not yet parsed. It may be called repeatedly and on any thread,

@@ -112,6 +112,19 @@ std::vector<std::string> GetColumnNames(const ScannedColumns& columns) {
   return columns | std::views::transform(&ScannedColumn::name) | std::ranges::to<std::vector>();
 }
 
+Status CheckTextColumnsExist(const InputOptions& options, const ScannedColumns& columns) {
+  for (const std::string& name : options.text_columns) {
+    const auto is_named = [&](const ScannedColumn& column) {
+      return FindOptionName(column.name, {name}, nullptr).has_value();
+    };
+    if (std::ranges::any_of(columns, is_named)) continue;
+    return Status::Invalid("--text-column '", name, "' names none of the columns ",
+                           FormatColumnNames(GetColumnNames(columns)),
+                           "; repeat the option for each column");
+  }
+  return Status::OK();
+}
+
 Result<std::vector<int>> FindKeyColumns(const std::vector<std::string>& key_names,
                                         const std::vector<std::string>& column_names) {
   std::vector<int> indices;

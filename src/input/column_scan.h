@@ -42,4 +42,8 @@ std::vector<std::string> GetColumnNames(const std::vector<ScannedColumn>& column
 Result<std::vector<int>> FindKeyColumns(const std::vector<std::string>& key_names,
                                         const std::vector<std::string>& column_names);
 
+// Returns Invalid if one of `options.text_columns` names none of `columns`.
+Status CheckTextColumnsExist(const InputOptions& options,
+                             const std::vector<ScannedColumn>& columns);
+
 }  // namespace buftree

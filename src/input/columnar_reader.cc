@@ -59,7 +59,7 @@ class ColumnarReader final : public BlockReader {
       const std::function<Result<int64_t>()>& count_file_rows, SplitFunction list_splits = nullptr,
       std::shared_ptr<parquet::FileMetaData> metadata = nullptr) {
     auto reader = std::make_unique<ColumnarReader>();
-    ARROW_ASSIGN_OR_RAISE(reader->range_index_, FindRangeIndex(*schema, count_file_rows));
+    ARROW_ASSIGN_OR_RAISE(reader->range_indexes_, FindRangeIndexes(*schema, count_file_rows));
     reader->read_rows_ = std::move(read_rows);
     reader->list_splits_ = std::move(list_splits);
     reader->schema_ = schema;
@@ -93,12 +93,14 @@ class ColumnarReader final : public BlockReader {
       block.columns.push_back({rows->column_name(index), rows->column(index)});
     }
     return [block = std::move(block),
-            index = range_index_](int64_t first_row_index) -> Result<std::vector<FileBlock>> {
+            indexes = range_indexes_](int64_t first_row_index) -> Result<std::vector<FileBlock>> {
       std::vector blocks{block};
-      if (index && index->has_values) {
-        blocks.front().columns.push_back(index->MakeColumn(first_row_index, block.row_count));
-      } else if (index) {
-        blocks.front().omitted_index_name = index->name;
+      for (const RangeIndex& index : indexes) {
+        if (index.has_values) {
+          blocks.front().columns.push_back(index.MakeColumn(first_row_index, block.row_count));
+        } else {
+          blocks.front().omitted_index_names.push_back(index.name);
+        }
       }
       return blocks;
     };
@@ -118,7 +120,7 @@ class ColumnarReader final : public BlockReader {
   std::shared_ptr<arrow::Schema> schema_;
   // Null for Arrow IPC.
   std::shared_ptr<parquet::FileMetaData> parquet_metadata_;
-  std::optional<RangeIndex> range_index_;
+  std::vector<RangeIndex> range_indexes_;
   ReadFunction read_rows_;
   SplitFunction list_splits_;
   RecordBatchPointer remaining_rows_;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include <arrow/util/uri.h>
+#include <arrow/util/value_parsing.h>
 
 #include "base/parse_number.h"
 #include "input/partition_columns.h"
@@ -23,6 +24,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDigits = "0123456789";
 
+// Seconds since 1970 in UTC, and the digits of the fraction.
+using Instant = std::pair<int64_t, std::string>;
+
 // A file or subdirectory, with what orders it among the others of its directory.
 struct Entry {
   fs::directory_entry file;
@@ -30,6 +34,8 @@ struct Entry {
   std::string column_name;
   bool is_null = false;
   std::optional<double> number;
+  // Follows all others unless the partition's value is a date or a timestamp.
+  Instant instant{INT64_MAX, ""};
   // The partition's value or the whole name, with a date in ISO 8601.
   std::string text;
   Spelling date_spelling = Spelling::kUnrecognized;
@@ -55,18 +61,36 @@ std::optional<double> ParsePartitionNumber(std::string_view value) {
   return number && !std::isnan(*number) ? number : std::nullopt;
 }
 
+std::optional<Instant> ParseInstant(std::string iso_text) {
+  Instant instant;
+  if (const size_t point = iso_text.find('.'); point != std::string::npos) {
+    instant.second =
+        iso_text.substr(point + 1, iso_text.find_first_not_of(kDigits, point + 1) - point - 1);
+    iso_text.erase(point, instant.second.size() + 1);
+  }
+  if (!arrow::internal::ParseTimestampISO8601(iso_text.data(), iso_text.size(),
+                                              arrow::TimeUnit::SECOND, &instant.first)) {
+    return std::nullopt;
+  }
+  return instant;
+}
+
 Entry ParseEntry(const fs::directory_entry& file, DateOrder date_order) {
   const std::string name = file.path().filename();
   if (!IsPartitionDirectory(file)) return Entry{.file = file, .text = name};
   const std::string value = arrow::util::UriUnescape(name.substr(name.find('=') + 1));
   std::string scratch;
   const RewrittenText date = RewriteDateTime(value, date_order, scratch);
-  return Entry{.file = file,
-               .column_name = name.substr(0, name.find('=')),
-               .is_null = value == kNullPartitionValue,
-               .number = ParsePartitionNumber(value),
-               .text = std::string(date.text),
-               .date_spelling = date.spelling};
+  Entry entry{.file = file,
+              .column_name = name.substr(0, name.find('=')),
+              .is_null = value == kNullPartitionValue,
+              .number = ParsePartitionNumber(value),
+              .text = std::string(date.text),
+              .date_spelling = date.spelling};
+  if (date.spelling == Spelling::kRecognized) {
+    entry.instant = ParseInstant(entry.text).value_or(entry.instant);
+  }
+  return entry;
 }
 
 // Such as 202401 and 202401311200, whose text order is their time order.
@@ -190,7 +214,8 @@ Status SortEntries(std::vector<Entry>& entries) {
     for (Entry& entry : entries) entry.number.reset();
   }
   std::ranges::sort(entries, {}, [](const Entry& entry) {
-    return std::tie(entry.column_name, entry.is_null, entry.number, entry.text, entry.file);
+    return std::tie(entry.column_name, entry.is_null, entry.number, entry.instant, entry.text,
+                    entry.file);
   });
   return SortByCounters(entries);
 }

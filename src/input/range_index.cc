@@ -23,26 +23,28 @@ FileColumn RangeIndex::MakeColumn(int64_t first_row_index, int64_t row_count) co
           .is_optional = true};
 }
 
-Result<std::optional<RangeIndex>> FindRangeIndex(
+Result<std::vector<RangeIndex>> FindRangeIndexes(
     const arrow::Schema& schema, const std::function<Result<int64_t>()>& count_rows) {
-  if (schema.metadata() == nullptr) return std::nullopt;
+  std::vector<RangeIndex> indexes;
+  if (schema.metadata() == nullptr) return indexes;
   auto metadata = nlohmann::json::parse(schema.metadata()->Get("pandas").ValueOr(""), nullptr,
                                         /*allow_exceptions=*/false);
-  const nlohmann::json::json_pointer pointer("/index_columns/0");
-  if (!metadata.contains(pointer) || !metadata[pointer].is_object()) return std::nullopt;
-  nlohmann::json& range = metadata[pointer];
-  if (range["kind"] != "range" || !range["name"].is_string() ||
-      !range["start"].is_number_integer() || !range["stop"].is_number_integer() ||
-      !range["step"].is_number_integer()) {
-    return std::nullopt;
+  if (!metadata.contains("index_columns")) return indexes;
+  for (nlohmann::json& range : metadata["index_columns"]) {
+    if (!range.is_object() || range["kind"] != "range" || !range["name"].is_string() ||
+        !range["start"].is_number_integer() || !range["stop"].is_number_integer() ||
+        !range["step"].is_number_integer()) {
+      continue;
+    }
+    RangeIndex index{range["name"], range["start"], range["step"]};
+    if (index.step == 0 || FindColumnName(index.name, schema.field_names())) continue;
+    const __int128 distance = __int128{range["stop"].get<int64_t>()} - index.start;
+    const __int128 length = (distance + index.step - (index.step > 0 ? 1 : -1)) / index.step;
+    ARROW_ASSIGN_OR_RAISE(const int64_t row_count, count_rows());
+    index.has_values = row_count == length;
+    indexes.push_back(std::move(index));
   }
-  RangeIndex index{range["name"], range["start"], range["step"]};
-  if (index.step == 0 || FindColumnName(index.name, schema.field_names())) return std::nullopt;
-  const __int128 distance = __int128{range["stop"].get<int64_t>()} - index.start;
-  const __int128 length = (distance + index.step - (index.step > 0 ? 1 : -1)) / index.step;
-  ARROW_ASSIGN_OR_RAISE(const int64_t row_count, count_rows());
-  index.has_values = row_count == length;
-  return index;
+  return indexes;
 }
 
 }  // namespace buftree

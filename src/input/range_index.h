@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include <arrow/type_fwd.h>
 
@@ -25,8 +25,8 @@ struct RangeIndex {
   FileColumn MakeColumn(int64_t first_row_index, int64_t row_count) const;
 };
 
-// Disregards an index with the name of a column.
-Result<std::optional<RangeIndex>> FindRangeIndex(
+// Includes the levels of a MultiIndex. Disregards an index with the name of a column.
+Result<std::vector<RangeIndex>> FindRangeIndexes(
     const arrow::Schema& schema, const std::function<Result<int64_t>()>& count_rows);
 
 }  // namespace buftree

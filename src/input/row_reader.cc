@@ -284,10 +284,9 @@ class RowReader final : public arrow::RecordBatchReader {
   }
 
   // Returns Invalid if `rows` need a field that is a pandas index whose values the file lacks.
-  Status CheckOmittedIndex(const FileBlock& block, const std::vector<const FileColumn*>& columns,
+  Status CheckOmittedIndex(const std::string& index_name,
+                           const std::vector<const FileColumn*>& columns,
                            const arrow::RecordBatch& rows) const {
-    if (!block.omitted_index_name) return Status::OK();
-    const std::string& index_name = *block.omitted_index_name;
     const std::optional<std::string> name = survey_->ResolveColumnName(index_name);
     const auto index = name ? FindResolvedColumn(index_name, *name, field_names_) : std::nullopt;
     if (!index || columns[*index] != nullptr) return Status::OK();
@@ -377,7 +376,9 @@ class RowReader final : public arrow::RecordBatchReader {
       }
     }
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
-    ARROW_RETURN_NOT_OK(CheckOmittedIndex(block, columns, *rows));
+    for (const std::string& index_name : block.omitted_index_names) {
+      ARROW_RETURN_NOT_OK(CheckOmittedIndex(index_name, columns, *rows));
+    }
     for (const SkippedColumn& skipped : skipped_columns) {
       ARROW_RETURN_NOT_OK(CheckHasNoBounds(*skipped.first, *rows, first_row_index));
     }

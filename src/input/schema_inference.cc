@@ -157,6 +157,7 @@ Result<TableSchema> InferTableSchema(const InputFile& file,
   if (!scan.has_types) {
     return Status::Invalid("the file has no rows to infer types from; pass --schema instead");
   }
+  ARROW_RETURN_NOT_OK(CheckTextColumnsExist(file.options(), scan.columns));
   const std::vector<std::string> names = GetColumnNames(scan.columns);
   ARROW_ASSIGN_OR_RAISE(const std::vector<int> key_indices, FindKeyColumns(key_names, names));
   const auto exact_key_names = key_indices |

@@ -255,7 +255,8 @@ Spelling NumberRewriter::RewriteBareNumber(std::string_view text, std::string& o
 bool IsRoundedBySpreadsheet(std::string_view text) {
   constexpr size_t kMaxFractionDigits = 5;
   constexpr int kMinExponent = 11;
-  if (text.size() < 5 || text[text.size() - 4] != 'E') return false;
+  // The exponent has two or three digits.
+  if (text.size() < 5 || (text.end()[-4] != 'E' && text.end()[-5] != 'E')) return false;
   TakePrefix(text, "-");
   if (TakeWhile(text, IsDigit).size() != 1) return false;
   TakeAnyOf(text, ".,");

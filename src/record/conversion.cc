@@ -183,7 +183,7 @@ double GetExactIntegerLimit(arrow::Type::type float_id) {
 bool SpellsLargeFloat(std::string_view text) {
   if (text.size() < 4) return false;
   const auto is_exponent_mark = [](char c) { return c == 'e' || c == 'E'; };
-  const bool has_exponent = is_exponent_mark(text.end()[-3]) || is_exponent_mark(text.end()[-4]);
+  const bool has_exponent = std::ranges::any_of(text, is_exponent_mark);
   if (!has_exponent && !text.ends_with(".0")) return false;
   const double value = ParseNumber<double>(text).value_or(0);
   return std::abs(value) >= GetExactIntegerLimit(arrow::Type::DOUBLE) &&

@@ -103,6 +103,7 @@ Status ChooseSchema(const std::vector<InputFile>& files, const std::vector<std::
   }
   ARROW_ASSIGN_OR_RAISE(input.key_indices,
                         FindKeyColumns(key_names, GetColumnNames(all_columns.columns())));
+  ARROW_RETURN_NOT_OK(CheckTextColumnsExist(files.front().options(), all_columns.columns()));
   arrow::FieldVector fields;
   for (const ScannedColumn& column : all_columns.columns()) {
     const bool is_key = std::ranges::contains(input.key_indices, std::ssize(fields));

@@ -294,6 +294,44 @@ def test_python_refuses_a_range_whose_bound_or_limit_is_a_range_index(client, ta
         client.execute(table, rows)
 
 
+def test_no_level_of_a_multi_index_is_dropped(cluster, client, table, tmp_path):
+    records = pa.table({"k": [7] * 4, "txn_id": [1, 2, 3, 4]})
+    client.create_table(table, records.schema, records.column_names)
+    client.submit(table, records)
+    levels = [
+        {"kind": "range", "name": name, "start": 1, "stop": 3, "step": 1}
+        for name in ("position", "txn_id")
+    ]
+    metadata = {"pandas": json.dumps({"index_columns": ["k", *levels]})}
+    rows = pa.table({"op": ["delete_range"] * 2, "k": [7, 7]}, metadata=metadata)
+    message = "'txn_id' is a pandas RangeIndex"
+    with pytest.raises(buftree.InvalidInputError, match=message):
+        client.submit(table, rows)
+    with pytest.raises(buftree.InvalidInputError, match=message):
+        client.submit_atomic({table: rows})
+    pq.write_table(rows[:1], tmp_path / "input")
+    assert message in cluster.run("submit", table, tmp_path / "input", expected_exit_code=2).stderr
+    pq.write_table(rows, tmp_path / "input")
+    cluster.run("submit", table, tmp_path / "input")
+    assert client.execute(table, pa.table({"op": ["range"]}))["txn_id"].to_pylist() == [3, 4]
+    assert _sort_inputs(tmp_path, [rows]).column_names == ["op", "k", "position", "txn_id"]
+
+
+@pytest.mark.parametrize("text", ["6.01111111111112E+018", "6.01111111111112e0018", "4.5E+012"])
+def test_rounded_key_with_a_long_exponent_is_refused(cluster, client, table, tmp_path, text):
+    client.create_table(table, pa.schema({"k": pa.uint64()}), ["k"])
+    (tmp_path / "input").write_text(f"op,k\ndelete,{text}\n")
+    process = cluster.run("submit", table, tmp_path / "input", expected_exit_code=2)
+    assert "rounded" in process.stderr
+
+
+def test_text_column_must_name_a_column(tmp_path):
+    message = "--text-column 'k,v' names none of the columns"
+    assert message in _get_error(tmp_path, [_make_csv([1])], "--text-column", "k,v")
+    options = ("--from", tmp_path / "input0", "--key=k", "--text-column=k,v", "--dry-run")
+    assert message in run_buftree("create-table", "name", *options, expected_exit_code=2).stderr
+
+
 @pytest.mark.parametrize("codec", ["gzip", "zstd", "lz4", "bz2"])
 def test_compressed_streams_may_be_concatenated_but_not_cut(tmp_path, codec):
     def compress(text):

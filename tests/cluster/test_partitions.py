@@ -158,6 +158,8 @@ def test_no_part_of_a_table_with_a_transaction_log_is_read(
         ["hour=8/a", "hour=9/a", "hour=10/a", "hour=__HIVE_DEFAULT_PARTITION__/a"],
         ["rate=-10/a", "rate=-2/a", "rate=1.25/a", "rate=1.5/a"],
         ["day=2024-9-30/hour=9/a", "day=2024-9-30/hour=10/a", "day=2024-10-1/hour=0/a"],
+        ["ts=2024-01-31 09:00:00.25/a", "ts=2024-01-31 09:00:00.5/a", "ts=2024-01-31 23:00:00/a"],
+        ["ts=2024-10-27 02:30:00.0+02:00/a", "ts=2024-10-27 02:00:00.0+01:00/a", "ts=unknown/a"],
         ["day=31.12.2023/a", "day=30.01.2024/a"],
         ["week=W9/a", "week=W10/data_2", "week=W10/data_10"],
         ["log=1/0019", "log=1/001a", "log=1/0020"],

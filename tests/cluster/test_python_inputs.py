@@ -184,6 +184,13 @@ def test_resumable_job_reports_an_overflow_as_unknown_outcome(client, table):
     client.confirm_results([failure.value.sequence])
 
 
+def test_resumable_job_needs_a_session_name(client, table):
+    client.create_table(table, _SCHEMA, ["id"])
+    with pytest.raises(buftree.InvalidInputError, match="session must be a name, not None"):
+        list(client.execute_resumable(table, [_RECORDS], session=None, is_stored=bool))
+    assert len(_read_records(client, table)) == 0
+
+
 def test_export_survives_a_request_for_views(cluster: LocalCluster, client, table):
     client.create_table(table, _SCHEMA, ["id"])
     client.submit(table, _RECORDS)
