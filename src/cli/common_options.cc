@@ -63,7 +63,11 @@ void AddInputOptions(CLI::App& command, InputOptions& options) {
       if (index == std::string::npos) {
         throw CLI::ValidationError("--rename", "'" + value + "' is not of the form OLD=NEW");
       }
-      options.renamed_columns[value.substr(0, index)] = value.substr(index + 1);
+      const std::string new_name = value.substr(index + 1);
+      const auto entry = options.renamed_columns.emplace(value.substr(0, index), new_name).first;
+      if (entry->second != new_name) {
+        throw CLI::ValidationError("--rename", "'" + entry->first + "' has two new names");
+      }
     }
   };
   command

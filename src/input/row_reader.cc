@@ -264,16 +264,20 @@ class RowReader final : public arrow::RecordBatchReader {
       if (!name) continue;
       const std::optional<size_t> index = FindResolvedColumn(column.name, *name, field_names_);
       if (!index) {
-        if (column.is_optional || IsUnnamedPandasIndex(*name) ||
-            (IsUnnamedColumn(*name) && IsBlank(column)))
-          continue;
         if (const auto other_index = FindResolvedColumn(column.name, *name, other_names_)) {
           skipped_columns.emplace_back(&column, layout_.other_fields[*other_index].get());
           continue;
         }
-        return Status::Invalid("column '", *name, "' is not in the table, whose columns are ",
-                               FormatColumnNames(layout_.listed_names),
-                               "; pass --rename OLD=NEW or --ignore-column NAME");
+        if (column.is_optional || IsUnnamedPandasIndex(*name) ||
+            (IsUnnamedColumn(*name) && IsBlank(column)))
+          continue;
+        return Status::Invalid(
+            "column '", *name, "' is not in the table, whose columns are ",
+            FormatColumnNames(layout_.listed_names),
+            "; pass --rename OLD=NEW or --ignore-column NAME",
+            layout_.has_operations
+                ? ", but ignore no misnamed value or range bound: it would count as null"
+                : "");
       }
       if (columns[*index] != nullptr) {
         return Status::Invalid("the file has column '", field_names_[*index], "' twice");

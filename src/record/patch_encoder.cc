@@ -44,15 +44,19 @@ bool HasAnyValueColumn(const TableSchema& table, std::span<const std::string> na
 }
 
 int FindWideValueColumn(const TableSchema& table) {
+  const arrow::FieldVector& fields = table.GetArrowSchema()->fields();
+  const auto is_fixed = [](const auto& field) { return GetFixedWidth(*field->type()) > 0; };
+  // The schema itself is then within the limit.
+  if (std::ranges::all_of(fields, is_fixed)) return static_cast<int>(fields.size());
   const int last_key_index = std::ranges::max(table.GetKeyIndices());
   size_t byte_column_count = 0;
   for (const int index : table.GetValueIndices()) {
-    const arrow::DataType& type = *table.GetArrowSchema()->field(index)->type();
+    const arrow::DataType& type = *fields[index]->type();
     if (!IsByteColumn(type)) continue;
     const size_t share_bytes = PatchEncoder::kSharedValueBytes / ++byte_column_count;
     if (index > last_key_index && GetFixedWidth(type) > share_bytes) return index;
   }
-  return table.GetArrowSchema()->num_fields();
+  return static_cast<int>(fields.size());
 }
 
 Result<PatchEncoder> PatchEncoder::Create(const TableSchema& table,

@@ -17,7 +17,7 @@ namespace buftree {
 bool HasAnyValueColumn(const TableSchema& table, std::span<const std::string> names);
 
 // Returns the index of the first fixed_binary column after the key columns that is wide enough to
-// count toward kMaxRecordBytes, or else the number of columns.
+// take a record above kMaxRecordBytes, or else the number of columns.
 int FindWideValueColumn(const TableSchema& table);
 
 // Encodes the values of the rows with op 'update' of one batch. Not thread-safe.

@@ -180,6 +180,8 @@ def test_partition_that_is_renamed_to_no_column_is_invalid(cluster, client, tabl
     arguments = ("submit", table, _write_row(tmp_path, "csv", row, ["cutoff"]))
     process = cluster.run(*arguments, "--rename=cutoff=end_date", expected_exit_code=2)
     assert "'end_date' is not in the table" in process.stderr
+    renames = ("--rename=cutoff=end_day", "--rename=cutoff=day")
+    assert "two new names" in cluster.run(*arguments, *renames, expected_exit_code=2).stderr
     cluster.run(*arguments, "--rename=cutoff=end_day")
     assert _read_records(client, table) == _apply_changes({(1, 1): None})
 
