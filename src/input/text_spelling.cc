@@ -138,10 +138,11 @@ std::optional<Date> TakeDate(std::string_view& text, DateOrder order) {
   }
   date.month = ParseDigits(parts[1]);
   if (is_year_first) return date;
-  // No convention writes month.day.year.
-  if (order == DateOrder::kUnspecified && separator != ".") {
+  // No convention writes month.day.year, so kMonthFirst may be meant only for other columns or
+  // files.
+  if (order == (separator == "." ? DateOrder::kMonthFirst : DateOrder::kUnspecified)) {
     date.is_ambiguous = date.day <= 12 && date.month <= 12 && date.day != date.month;
-    if (date.month > 12) order = DateOrder::kMonthFirst;
+    order = date.month > 12 ? DateOrder::kMonthFirst : DateOrder::kDayFirst;
   }
   if (order == DateOrder::kMonthFirst) std::swap(date.day, date.month);
   return date;

@@ -96,6 +96,7 @@ bool IsNumberOrTime(std::string_view text);
 inline constexpr std::string_view kAmbiguousNumberProblem =
     "is ambiguous; pass --decimal-separator point or --decimal-separator comma";
 inline constexpr std::string_view kAmbiguousDateProblem =
-    "is ambiguous; pass --date-order dmy or --date-order mdy";
+    "is ambiguous; pass --date-order dmy or --date-order mdy. With mdy, write dates that have "
+    "points in ISO 8601 or with slashes, or read their files in another command";
 
 }  // namespace buftree

@@ -325,6 +325,24 @@ def test_rounded_key_with_a_long_exponent_is_refused(cluster, client, table, tmp
     assert "rounded" in process.stderr
 
 
+def test_month_first_order_swaps_no_date_with_points(tmp_path):
+    options = ("--date-order", "mdy")
+    inputs = [_make_csv(["02/01/2024"]), _make_csv(["01.02.2024"])]
+    assert "'01.02.2024' is ambiguous" in _get_error(tmp_path, inputs, *options)
+    rows = _sort_inputs(tmp_path, [_make_csv(["01/31/2024", "31.01.2024", "01.31.2024"])], *options)
+    assert rows["v"].to_pylist() == [date(2024, 1, 31)] * 3
+
+
+@pytest.mark.xfail(
+    reason="the file equals one whose rows pandas wrote in this order",
+    raises=AssertionError,
+    strict=True,
+)
+def test_range_index_follows_rows_that_pyarrow_has_reordered(tmp_path):
+    rows = _add_range_index(pa.table({"k": [2, 1]}), 5, 7, 1).sort_by("k")
+    assert _sort_inputs(tmp_path, [rows])["txn_id"].to_pylist() == [6, 5]
+
+
 def test_text_column_must_name_a_column(tmp_path):
     message = "--text-column 'k,v' names none of the columns"
     assert message in _get_error(tmp_path, [_make_csv([1])], "--text-column", "k,v")
