@@ -179,10 +179,11 @@ class FollowingResultStream final : public ResultStream {
     // Rows that a handler has failed to take must not be reported as complete.
     if (const Lock lock(mutex_); ShouldStop()) return Status::Cancelled("the stream has ended");
     ARROW_RETURN_NOT_OK(CompleteBatches(metadata, "complete", Status::OK()));
-    ARROW_RETURN_NOT_OK(
-        CompleteBatches(metadata, "expired",
-                        Status::Invalid("the results were confirmed elsewhere, cancelled, "
-                                        "released by an operator, or have expired")));
+    ARROW_RETURN_NOT_OK(CompleteBatches(
+        metadata, "expired",
+        Status::Invalid(
+            "the results were confirmed elsewhere, cancelled, "
+            "released by an operator, or have expired; or a salvage has lost their versions")));
     if (!metadata.contains("resume_token")) return Status::OK();
     Handover handover;
     ARROW_ASSIGN_OR_RAISE(handover.token, GetReplyField<std::string>(metadata, "resume_token"));

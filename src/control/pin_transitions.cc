@@ -1,10 +1,14 @@
 // Ending unconfirmed results and exports before their clients do.
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <vector>
 
+#include "control/sequence_history.h"
 #include "control/session_transitions.h"
 #include "control/snapshot_transitions.h"
+#include "control/table_ranges.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -67,6 +71,35 @@ wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command,
   wire::Outcome outcome;
   outcome.set_released_count(sequences.size() + export_count);
   return outcome;
+}
+
+void InvalidatePins(ControlState& state, const KeyRange& range, uint64_t min_read_stamp) {
+  const uint64_t latest_stamp = FindEndStamp(state, state.cluster.last_sequence());
+  std::set<uint32_t> table_ids;
+  ForEachTable(range, [&](uint32_t table_id, const KeyRange&) { table_ids.insert(table_id); });
+  for (wire::TableRecord& table : state.tables | std::views::values) {
+    if (!table_ids.contains(table.id())) continue;
+    table.set_min_read_stamp(
+        std::max(table.min_read_stamp(), std::min(min_read_stamp, latest_stamp)));
+  }
+  for (wire::ExportRecord& pin : state.exports | std::views::values) {
+    if (table_ids.contains(pin.table_id()) && pin.end_stamp() < min_read_stamp) {
+      pin.set_is_lost(true);
+    }
+  }
+  // A named snapshot stays, so that an export of it can say why it fails.
+  std::erase_if(state.exports, [](const auto& entry) {
+    return entry.second.is_lost() && !IsNamedSnapshot(entry.second);
+  });
+  std::vector<uint64_t> sequences;
+  for (const uint64_t sequence : state.open_sequences) {
+    const wire::BatchRecord& batch = state.batches.at(sequence);
+    if (table_ids.contains(batch.table_id()) && batch.first_stamp() < min_read_stamp &&
+        GetQueriedRanges(state, batch).Overlaps(range.lower, range.upper)) {
+      sequences.push_back(sequence);
+    }
+  }
+  for (const uint64_t sequence : sequences) CloseResults(state, sequence);
 }
 
 }  // namespace buftree

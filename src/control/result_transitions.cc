@@ -22,7 +22,8 @@ bool HasQuerySegments(const wire::BatchRecord& batch) {
   return std::ranges::any_of(batch.segments(), &wire::SegmentRecord::holds_queries);
 }
 
-// Returns the stored keys that the batch's queries may read.
+}  // namespace
+
 RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& batch) {
   if (!HasQuerySegments(batch)) return {};
   const RangeSet avoided_ranges = FromWire(batch.avoided_ranges());
@@ -55,6 +56,8 @@ RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& ba
   }
   return ranges.Subtract(unneeded_ranges.Subtract(needed_ranges));
 }
+
+namespace {
 
 template <typename Predicate>
 void EraseSubscriptions(ControlState& state, wire::BatchRecord& batch, Predicate is_erased) {
@@ -173,7 +176,7 @@ Status CheckOpenResults(const ControlState& state, uint64_t sequence) {
       Status::Invalid(
           "sequence ", sequence,
           " has no results: it has no queries, or its results were confirmed, cancelled, "
-          "released by an operator, or have expired"));
+          "released by an operator, or have expired; or a salvage has lost their versions"));
 }
 
 Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command) {

@@ -184,12 +184,14 @@ void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command
       required.counter() < command.checkpoint().counter()) {
     required = command.checkpoint();
   }
+  bool is_salvaged = false;
   EditShards(state, RangeSet(FromWire(command.range())), [&](wire::Shard& shard) {
     wire::Replica* replica = FindReplica(shard, command.node());
     if (replica != nullptr && replica->backfill_round() == command.backfill_round()) {
       MarkComplete(*replica);
     }
     if (command.is_salvaged() && replica != nullptr && IsComplete(*replica)) {
+      is_salvaged = true;
       // An incomplete replica may have a part of the lost source's versions.
       std::vector<NodeId> discarded_nodes;
       for (const wire::Replica& other : shard.replicas()) {
@@ -200,6 +202,11 @@ void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command
       for (const NodeId node : discarded_nodes) DiscardReplica(state, shard, node);
     }
   });
+  if (is_salvaged && state.entry_version >= 7) {
+    for (const wire::RangeStamps::Step& step : command.min_read_stamps().steps()) {
+      InvalidatePins(state, FromWire(step.range()), step.stamp());
+    }
+  }
   if (command.is_salvaged()) RepeatQueries(state, RangeSet(FromWire(command.range())));
   if (!record->second.former_directories().empty() &&
       !state.directory->HasIncompleteReplicas(command.node())) {

@@ -161,6 +161,12 @@ Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableR
   }
   wire::ExportRecord pin;
   if (snapshot != pins.end()) {
+    if (requested_sequence && (*snapshot).is_lost()) {
+      return Status::Invalid("snapshot '", (*snapshot).snapshot_name(), "' of table '",
+                             table.name(), "', at sequence ", sequence,
+                             ", is lost: a salvaged copy lacks some of its versions. Drop it, and "
+                             "take a new snapshot and a full export");
+    }
     pin.set_end_stamp((*snapshot).end_stamp());
     pin.set_term((*snapshot).term());
   } else if (sequence >= oldest_sequence && sequence <= last_sequence) {
@@ -170,6 +176,11 @@ Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableR
     return Status::Invalid(
         "sequence ", sequence, sequence > last_sequence ? " does not exist yet" : " is too old",
         "; sequences ", oldest_sequence, " to ", last_sequence, " can be exported");
+  }
+  if (pin.end_stamp() < table.min_read_stamp()) {
+    return Status::Invalid("sequence ", sequence, " of table '", table.name(),
+                           "' is lost: a salvaged copy lacks some of its versions. Take a full "
+                           "export of the latest sequence");
   }
   if (state.entry_version >= 3) pin.set_begin_index(state.cluster.index());
   pin.set_sequence(sequence);

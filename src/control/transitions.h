@@ -128,12 +128,17 @@ void ExpireSnapshots(ControlState& state, uint64_t history_retention);
 Status CheckOpenResults(const ControlState& state, uint64_t sequence);
 Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command);
 Status Subscribe(ControlState& state, const wire::Subscribe& command);
+// Returns the stored keys that the batch's queries may read.
+RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& batch);
 void CloseResults(ControlState& state, uint64_t sequence);
 // Tells the nodes to drop the queries of `batch`, whose results are being closed.
 void CancelQueries(ControlState& state, const wire::BatchRecord& batch);
 void ForgetCancelledQueries(ControlState& state, const wire::RecordProgress& progress);
 // Releases only what the entries up to `revision` have pinned.
 wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command, uint64_t revision);
+// Fails the results, exports and snapshots that read `range` below `min_read_stamp`, and refuses
+// new pins of the sequence numbers that do. The latest sequence number stays available.
+void InvalidatePins(ControlState& state, const KeyRange& range, uint64_t min_read_stamp);
 // Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
 // have been lost.
 void RepeatQueries(ControlState& state, const RangeSet& ranges,

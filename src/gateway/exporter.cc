@@ -98,9 +98,10 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
   if (!state_.exports.contains(export_id)) BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
   const auto pin = state_.exports.find(export_id);
   if (pin == state_.exports.end()) {
-    co_return Status::Invalid("export ", export_id,
-                              " has ended or expired, was released by an operator, has reached its "
-                              "lifetime quota, or its table was dropped");
+    co_return Status::Invalid(
+        "export ", export_id,
+        " has ended or expired, was released by an operator, has reached its "
+        "lifetime quota, or its table was dropped; or a salvage has lost its versions");
   }
   co_return pin->second;
 }
@@ -140,6 +141,8 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
 
     Result<ExportChunk> chunk = co_await ReadInterval(pin, range);
     if (chunk.ok()) {
+      // A replica serves the right versions only for as long as the pin lasts.
+      BUFTREE_CO_RETURN_NOT_OK((co_await FindExport(export_id)).status());
       chunk->remaining_range.upper = range.upper;
       co_return chunk;
     }

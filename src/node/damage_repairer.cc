@@ -81,9 +81,7 @@ Task<> DamageRepairer::RepairRanges() {
         kept_ranges.Add(state_.directory->GetRange(index));
       }
     }
-    for (const KeyRange& range : local_.tree().GetDamagedRanges().Subtract(kept_ranges)) {
-      local_.tree().QuarantineRange(range);
-    }
+    local_.QuarantineRanges(local_.tree().GetDamagedRanges().Subtract(kept_ranges));
     wire::Command command;
     wire::ReportDamage* damage = command.mutable_report_damage();
     damage->set_node(local_.id());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -24,6 +25,36 @@ constexpr uint64_t kCommitReserveDivisor = 128;
 
 uint64_t ComputeReservedBytes(const DiskSpace& space, size_t memory_bytes) {
   return std::min(space.capacity_bytes / 10, kReservedMemoryBudgets * memory_bytes);
+}
+
+Horizon LoadSetAsideStamps(const wire::NodeCheckpoint& checkpoint) {
+  if (!checkpoint.has_set_aside_stamps()) return Horizon(UINT64_MAX);
+  std::vector<RangeHorizon> steps;
+  for (const wire::RangeStamps::Step& step : checkpoint.set_aside_stamps().steps()) {
+    steps.push_back({FromWire(step.range()), step.stamp()});
+  }
+  return Horizon(0, std::move(steps));
+}
+
+std::vector<RangeHorizon> ClipSteps(const Horizon& horizon, const RangeSet& ranges) {
+  std::vector<RangeHorizon> steps;
+  for (const KeyRange& range : ranges) {
+    for (const RangeHorizon& step : horizon.SelectSteps(range)) {
+      steps.push_back({step.range.Intersect(range), step.stamp});
+    }
+  }
+  return steps;
+}
+
+wire::RangeStamps EncodeSteps(std::span<const RangeHorizon> steps) {
+  wire::RangeStamps stamps;
+  for (const RangeHorizon& step : steps) {
+    if (step.stamp == 0) continue;
+    wire::RangeStamps::Step& output = *stamps.add_steps();
+    *output.mutable_range() = ToWire(step.range);
+    output.set_stamp(step.stamp);
+  }
+  return stamps;
 }
 
 // Returns whether `checkpoint` is one of those that `released` describes.
@@ -254,6 +285,8 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
     tree_->DropRange({});
     *applied_.mutable_salvageable_ranges() = ToWire(FindSalvageableRangesAtReset());
     applied_.clear_salvages();
+    // An outdated copy may lack updates, so it is exact at no stamp.
+    applied_.clear_set_aside_stamps();
     applied_.set_round(record.registered_round());
     applied_.set_end_stamp(record.registered_stamp());
     StartCheckpoint();
@@ -291,8 +324,14 @@ void LocalReplica::UpdateSalvageableRanges(const Round& round) {
       FromWire(applied_.salvageable_ranges())
           .Intersect(round.directory->GetRanges(Directory::ReplicaRole::kReplica, {id_}));
   // A former data directory replays rounds that count on the backfills of its replacement.
-  ranges.Add(round.directory->GetRanges(Directory::ReplicaRole::kCompleteReplica, {id_})
-                 .Intersect(GetCompleteRanges()));
+  const RangeSet complete_ranges =
+      round.directory->GetRanges(Directory::ReplicaRole::kCompleteReplica, {id_})
+          .Intersect(GetCompleteRanges());
+  if (applied_.salvages().empty()) {
+    wire::RangeStamps stamps = GetSetAsideStamps(ranges.Subtract(complete_ranges));
+    *applied_.mutable_set_aside_stamps() = std::move(stamps);
+  }
+  ranges.Add(complete_ranges);
   *applied_.mutable_salvageable_ranges() = ToWire(ranges.Subtract(unfilled_ranges));
   UpdateUnsettledStripings(state(), applied_);
 }
@@ -325,6 +364,20 @@ RangeSet LocalReplica::FindSalvageableRangesAtReset() const {
     }
   }
   return ranges;
+}
+
+void LocalReplica::QuarantineRanges(const RangeSet& ranges) {
+  if (ranges.IsEmpty()) return;
+  const Horizon stamps =
+      LoadSetAsideStamps(applied_).Raise(Horizon(0, ClipSteps(tree_->GetMergedHorizon(), ranges)));
+  *applied_.mutable_set_aside_stamps() = EncodeSteps(stamps.SelectSteps());
+  // The tree commits the edit only together with this state.
+  SaveAppliedState();
+  for (const KeyRange& range : ranges) tree_->QuarantineRange(range);
+}
+
+wire::RangeStamps LocalReplica::GetSetAsideStamps(const RangeSet& ranges) const {
+  return EncodeSteps(ClipSteps(LoadSetAsideStamps(applied_), ranges));
 }
 
 void LocalReplica::RemoveSalvageableRanges(const RangeSet& ranges) {

@@ -92,6 +92,11 @@ class LocalReplica {
   // They become durable with the next checkpoint.
   void SetSalvages(Salvages salvages) { *applied_.mutable_salvages() = std::move(salvages); }
 
+  // Sets the stored versions of `ranges` aside, and records which readers they can serve.
+  void QuarantineRanges(const RangeSet& ranges);
+  // Returns the lowest stamps at which a salvage of `ranges` has every version that a reader needs.
+  wire::RangeStamps GetSetAsideStamps(const RangeSet& ranges) const;
+
   // Records that the old copy of `ranges` is deleted before this node has a new one.
   void RemoveSalvageableRanges(const RangeSet& ranges);
 

@@ -192,7 +192,7 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
   // Only versions on disk can be set aside.
   co_await local_.WriteCheckpoint();
   if (IsCancelled()) co_return;
-  for (const KeyRange& range : ranges) local_.tree().QuarantineRange(range);
+  local_.QuarantineRanges(ranges);
 }
 
 bool RoundApplier::IsAwaited(const Round& round, const wire::RoundItem& item) const {

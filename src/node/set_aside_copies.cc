@@ -107,6 +107,7 @@ Task<> SetAsideCopies::FinishSalvage(wire::Salvage salvage) {
     *completion.mutable_checkpoint() = version;
     completion.set_is_salvaged(true);
     completion.set_restarts_backfills(true);
+    *completion.mutable_min_read_stamps() = local_.GetSetAsideStamps(RangeSet(range));
     const auto outcome = co_await client_.Propose(std::move(command));
     // The command has taken effect if it has raised the required checkpoint.
     const wire::CheckpointVersion& required = state_.nodes.at(local_.id()).required_checkpoint();

@@ -211,6 +211,11 @@ class BufferTreeImpl final : public BufferTree {
   }
 
   const Horizon& GetHorizon() const override { return store_.horizon(); }
+
+  Horizon GetMergedHorizon() const override {
+    return store_.horizon().Raise(store_.generations().GetEndStamps());
+  }
+
   const RangeSet& GetDamagedRanges() const override { return store_.damaged_ranges(); }
   uint64_t GetManifestDamageCount() const override { return checkpointer_.manifest_damage_count(); }
 

@@ -207,7 +207,8 @@ class BufferTree {
   virtual void DropObsoleteRange(const KeyRange& range) = 0;
 
   // As DropRange, but the versions on disk keep their pages, also across recovery and later drops,
-  // until they are released. Nothing reads them. Versions in memory stay in the tree.
+  // until they are released. Nothing reads them. Versions in memory stay in the tree. Generations
+  // and frozen snapshots are not kept, so they serve only the readers from GetMergedHorizon() on.
   virtual void QuarantineRange(const KeyRange& range) = 0;
   virtual void ReleaseSetAsideVersions(const KeyRange& range) = 0;
   // Adds them to the tree again, and has them verified. They may revive records whose tombstones
@@ -327,6 +328,8 @@ class BufferTree {
 
   // Every stamp from the returned ones on can be read.
   virtual const Horizon& GetHorizon() const = 0;
+  // The same for the readers that need no generation.
+  virtual Horizon GetMergedHorizon() const = 0;
 
   // Returns the keys of blocks that are unreadable or failed verification. Queries that need them
   // stay unanswered and merges avoid them until DropRange covers them or they are readable again;

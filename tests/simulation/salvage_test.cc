@@ -1,6 +1,9 @@
-// A salvaged copy replaces every other copy of its keys.
+// A salvaged copy replaces every other copy of its keys, and serves no reader whose versions it
+// lacks.
 
 #include <chrono>
+#include <optional>
+#include <string>
 
 #include "simulation/cluster_fixture.h"
 
@@ -9,6 +12,7 @@ namespace {
 
 using std::chrono::milliseconds;
 using std::chrono::seconds;
+using testing::HasSubstr;
 
 using SalvageTest = ClusterFixture;
 
@@ -58,6 +62,123 @@ TEST_F(SalvageTest, PartialCopyFromTheLostSourceIsDiscarded) {
   EXPECT_EQ(history_.exports.begin()->second.records.size(), kRecordCount);
   EXPECT_TRUE(history_.exports.begin()->second.records ==
               history_.exports.rbegin()->second.records);
+  // The salvaged copy lacks the second batch, which the history check would report.
+  history_.exports.clear();
+}
+
+// Node 1 salvages its copy after node 0, the only other node, is lost.
+class SalvagedHistoryTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ClusterShape shape = MakeShape();
+    shape.node_count = shape.host_count = 2;
+    StartCluster(shape);
+    ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+    WaitForRepair();
+  }
+
+  uint64_t CreateSnapshot(const std::string& name) {
+    const auto create_snapshot = [name](Gateway& gateway) {
+      return gateway.CreateSnapshot(SimulatedClient::kTableName, name, std::nullopt, std::nullopt);
+    };
+    return cluster_
+        ->RunTask(cluster_->CallGateway<uint64_t>(cluster_->PickProcess(Role::kGateway),
+                                                  create_snapshot, seconds(30)))
+        .ValueOrDie();
+  }
+
+  // The nodes then freeze the earlier pins, and merge past them.
+  void OverwriteRecords() {
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+      RunFor(seconds(60));
+    }
+  }
+
+  Status ExportTable(std::optional<uint64_t> sequence = std::nullopt) {
+    return cluster_->RunTask(client_->ExportTable(sequence));
+  }
+
+  void SlowDownCopies() {
+    cluster_->network().SetConditions(
+        {.min_delay = milliseconds(50), .max_delay = milliseconds(50)});
+  }
+
+  void SalvageDamagedCopy() {
+    SlowDownCopies();
+    cluster_->KillProcess(GetNode(1));
+    GetNode(1).disk.FailReads("tree-data");
+    cluster_->StartProcess(GetNode(1));
+    WaitForStatus([](const Json& status) { return status["backfilling_shard_count"] > 0; });
+    cluster_->network().Partition({GetNode(0).address}, {GetNode(1).address});
+    GetNode(1).disk.ClearReadFaults();
+    SalvageCopy();
+  }
+
+  void SalvageCopy() {
+    WaitForStatus(
+        [](const Json& status) { return GetNodeCounter(status, 1, "set_aside_bytes") > 0; });
+    cluster_->KillProcess(GetNode(0));
+    cluster_->network().SetConditions({});
+    RunFor(seconds(30));
+    ASSERT_GT(GetStatus()["unreachable_shard_count"], 0);
+    cluster_->KillProcess(GetNode(1));
+    GetNode(1).disk.LosePower();
+    GetNode(1).salvages_set_aside_copies = true;
+    cluster_->StartProcess(GetNode(1));
+    RunFor(seconds(60));
+    ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
+  }
+
+  // The client records the error of its subscription as a violation.
+  void ExpectLostResult() {
+    cluster_->RunTask(client_->FetchResults());
+    EXPECT_THAT(history_.violations, testing::ElementsAre(HasSubstr("a salvage has lost")));
+    history_.violations.clear();
+  }
+};
+
+TEST_F(SalvagedHistoryTest, DamagedCopyFailsOnlyThePinsThatMergesHavePassed) {
+  const uint64_t frozen_sequence = CreateSnapshot("frozen");
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, kKeyCount)));
+  OverwriteRecords();
+  const uint64_t recent_sequence = CreateSnapshot("recent");
+  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
+  RunFor(seconds(10));
+  ASSERT_NO_FATAL_FAILURE(SalvageDamagedCopy());
+
+  EXPECT_THAT(ExportTable(frozen_sequence).message(), HasSubstr("snapshot 'frozen' of table"));
+  EXPECT_EQ(ExportTable(recent_sequence), Status::OK());
+  EXPECT_EQ(ExportTable(), Status::OK());
+  ExpectLostResult();
+}
+
+TEST_F(SalvagedHistoryTest, DamagedCopyAnswersARecentBatch) {
+  OverwriteRecords();
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, kKeyCount)));
+  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
+  RunFor(seconds(10));
+  ASSERT_NO_FATAL_FAILURE(SalvageDamagedCopy());
+  FetchResults();
+}
+
+TEST_F(SalvagedHistoryTest, OutdatedCopyFailsEveryEarlierPin) {
+  RunFor(seconds(10));
+  const auto outdated_directory = GetNode(1).disk.TakeSnapshot();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kLookup, 0, kKeyCount)));
+  const uint64_t sequence = CreateSnapshot("latest");
+  RunFor(seconds(30));
+  SlowDownCopies();
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.RestoreSnapshot(outdated_directory);
+  cluster_->StartProcess(GetNode(1));
+  ASSERT_NO_FATAL_FAILURE(SalvageCopy());
+
+  EXPECT_THAT(ExportTable(sequence).message(), HasSubstr("snapshot 'latest' of table"));
+  ExpectLostResult();
+  ASSERT_EQ(ExportTable(), Status::OK());
+  EXPECT_EQ(history_.exports.begin()->second.records.size(), kKeyCount);
   // The salvaged copy lacks the second batch, which the history check would report.
   history_.exports.clear();
 }

@@ -120,6 +120,18 @@ Stamp Generations::GetEndStamp(const KeyRange& range) const {
   return stamp;
 }
 
+Horizon Generations::GetEndStamps() const {
+  Horizon stamps;
+  for (const Layer& layer : layers_) {
+    std::vector<RangeHorizon> steps;
+    for (const Generation& generation : layer | std::views::values) {
+      steps.push_back({generation.range, generation.end_stamp});
+    }
+    stamps = stamps.Raise(Horizon(0, std::move(steps)));
+  }
+  return stamps;
+}
+
 size_t Generations::GetDepth(const KeyRange& range) const {
   return std::ranges::count_if(
       layers_, [&](const Layer& layer) { return !SelectInLayer(layer, range).empty(); });

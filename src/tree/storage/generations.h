@@ -51,6 +51,8 @@ class Generations {
 
   // Returns the lowest stamp from which a reader of `range` needs no generation; 0 if it has none.
   Stamp GetEndStamp(const KeyRange& range) const;
+  // Returns that stamp for each key.
+  Horizon GetEndStamps() const;
 
   // Returns an upper bound of the number of generations of any one key in `range`.
   size_t GetDepth(const KeyRange& range) const;
