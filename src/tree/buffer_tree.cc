@@ -85,9 +85,7 @@ class BufferTreeImpl final : public BufferTree {
   }
 
   bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const override {
-    return std::ranges::any_of(
-        store_.tombstones().Select(range),
-        [&](const RangeTombstone& tombstone) { return tombstone.stamp < end_stamp; });
+    return store_.tombstones().Overlaps(range, end_stamp);
   }
 
   void DropRange(const KeyRange& range) override {

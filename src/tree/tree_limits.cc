@@ -49,7 +49,7 @@ TreeLimits::TreeLimits(const TreeOptions& options) {
   pass_read_bytes = 36 * percent / pass_count;
   scan_read_bytes = 8 * percent / scan_reader_count;
   index_bytes = 7 * percent;
-  // Adding a tombstone takes time for each one that it overlaps.
+  // Each pass copies the tombstones of its keys.
   tombstone_bytes = std::min(index_bytes, 8 * kMiB);
   result_bytes = 2 * percent;
   active_range_bytes = 2 * percent / pass_count;

@@ -65,7 +65,7 @@ TEST(RangeTombstonesTest, GenerationIgnoresThoseThatALaterMergeHasBroughtBack) {
   generations.Add({}, 20, {}, {tree::kLeafRunId});
   runs[tree::kLeafRunId].AddTombstones({late});
   const auto list_tombstones = [&](Stamp stamp) {
-    return generations.BuildView({}, stamp, runs[tree::kLeafRunId]).leaves.tombstones().Select({});
+    return generations.BuildView({}, stamp, runs[tree::kLeafRunId]).tombstones;
   };
   EXPECT_EQ(list_tombstones(9), tree::TombstoneList({late, early}));
   EXPECT_EQ(list_tombstones(10), tree::TombstoneList({late}));

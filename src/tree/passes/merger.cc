@@ -123,15 +123,19 @@ MergeOutput::MergeOutput(TreeContext& context, VersionStore& store, Merger& merg
       merger_(merger),
       merge_(merge),
       remaining_range_(std::move(range)),
-      min_arriving_stamp_(std::max(GetEndStamp(store, merge, remaining_range_),
-                                   store.generations().GetEndStamp(remaining_range_))),
+      tombstone_end_stamp_(store.generations().GetEndStamp(remaining_range_)),
       writer_(
           ChooseRunLayout(context, merge.plan.is_leaf_merge ? RunKind::kLeaves : RunKind::kUpdates),
           GetEndStamp(store, merge, remaining_range_),
           ComputePurgeStamp(store, merge, remaining_range_, snapshot)),
       output_(context, IoPurpose::kMerge) {
   merge.purge_stamp = std::min(merge.purge_stamp, writer_.purge_stamp());
-  for (const RangeTombstone& tombstone : snapshot.tombstones) input_tombstones_.Add(tombstone);
+  tombstone_end_stamp_ = std::max(tombstone_end_stamp_, writer_.purge_stamp());
+  for (const RangeTombstone& tombstone : snapshot.tombstones) {
+    if (StampInterval{writer_.purge_stamp(), tombstone_end_stamp_}.Contains(tombstone.stamp)) {
+      restored_tombstones_.Add(tombstone);
+    }
+  }
   for (const RunId id : snapshot.run_ids) {
     is_input_.push_back(std::ranges::contains(merge.plan.source_ids, id));
   }
@@ -182,16 +186,10 @@ void MergeOutput::InstallExtents(bool is_last) {
   if (!is_last) {
     edit.range.upper = remaining_range_.lower = edit.added_extents.back()->range().upper;
   }
-  // A range tombstone leaves with the edit that zeroes later stamps. The others of the input
-  // stay, even if that was a generation, and those that have arrived during the merge.
+  // A range tombstone leaves with the edit that zeroes later stamps.
   if (merge_.plan.is_leaf_merge) {
-    const auto keep_tombstones = [&](const RangeTombstones& tombstones, Stamp min_stamp) {
-      for (RangeTombstone& tombstone : tombstones.Select(edit.range)) {
-        if (tombstone.stamp >= min_stamp) edit.added_tombstones.push_back(std::move(tombstone));
-      }
-    };
-    keep_tombstones(input_tombstones_, writer_.purge_stamp());
-    keep_tombstones(store_.tombstones(), min_arriving_stamp_);
+    edit.tombstone_end_stamp = tombstone_end_stamp_;
+    edit.added_tombstones = restored_tombstones_.Select(edit.range);
   }
   store_.CheckPurge(edit.range, writer_.end_stamp());
   store_.InstallEdit(std::move(edit));

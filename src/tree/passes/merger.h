@@ -106,9 +106,10 @@ class MergeOutput {
   KeyRange remaining_range_;
   bool has_installed_ = false;
   std::vector<bool> is_input_;
-  // Those of the input, and a lower bound on the stamps of those that arrive during the merge.
-  RangeTombstones input_tombstones_;
-  Stamp min_arriving_stamp_;
+  // The leaves keep their range tombstones from this stamp on. Below it, they get those of the
+  // input that the merge does not purge, which differ from theirs if the input is a generation.
+  Stamp tombstone_end_stamp_;
+  RangeTombstones restored_tombstones_;
   uint64_t input_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;  // The part of the input that comes from buffers.
   uint64_t output_bytes_ = 0;

@@ -1,19 +1,23 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "tree/storage/range_tombstones.h"
 
 namespace buftree::tree {
 
-// Finds the range tombstones that delete the keys of an ascending sequence. Not thread-safe.
+// Finds the range tombstones that delete the keys of an ascending sequence, in logarithmic time for
+// each key and each tombstone. The first call sorts them; the constructor does no work. Not
+// thread-safe.
 class TombstoneMatcher {
  public:
-  explicit TombstoneMatcher(TombstoneList tombstones);
+  explicit TombstoneMatcher(TombstoneList tombstones) : tombstones_(std::move(tombstones)) {}
   TombstoneMatcher(const TombstoneMatcher&) = delete;
   TombstoneMatcher& operator=(const TombstoneMatcher&) = delete;
 
@@ -25,20 +29,40 @@ class TombstoneMatcher {
   bool IsAmbiguous(std::string_view prefix) const;
 
  private:
-  void AdvanceToKey(std::string_view key);
-  void IncludeBound(const ColumnBound& bound);
+  // The tombstones whose bounds compare the same column, or those without a bound. One is active
+  // while its range contains the current key.
+  struct Group {
+    // Replaces the leaf of stamps[index].
+    void SetLeaf(size_t index, const RangeTombstone* tombstone);
+    // As TombstoneMatcher::FindDeletion. REQUIRES: a tombstone is active.
+    std::optional<Stamp> FindDeletion(std::string_view key, Stamp stamp) const;
 
-  // By lower key. A tombstone is active while its range contains the current key.
-  TombstoneList tombstones_;
-  size_t next_index_ = 0;
-  std::multimap<Stamp, const RangeTombstone*> active_by_stamp_;
-  std::multimap<std::string_view, decltype(active_by_stamp_)::iterator> active_by_upper_;
+    // Ascending.
+    std::vector<Stamp> stamps;
+    // A segment tree over `stamps` with its root at index 1. Each node has the active tombstone
+    // with the highest bound, or null.
+    std::vector<const RangeTombstone*> widest;
+  };
+
+  struct Leaf {
+    const RangeTombstone* tombstone;
+    Group* group;
+    size_t index;
+  };
+
+  void BuildGroups();
+  void AdvanceToKey(std::string_view key);
+
+  const TombstoneList tombstones_;
+  // By ColumnBound::skipped_widths, which is empty for those without a bound.
+  std::map<std::vector<uint16_t>, Group> groups_;
+  std::vector<const Group*> active_groups_;
+  // Those that have not started, by descending lower key.
+  std::vector<Leaf> waiting_leaves_;
+  // A min-heap by upper key.
+  std::vector<Leaf> active_leaves_;
   // The active tombstones change at this key.
   std::string_view change_key_;
-  // With these, a key that is not deleted costs one comparison per column: the count of the active
-  // tombstones without a bound, and each column's highest active bound.
-  size_t unbounded_count_ = 0;
-  std::vector<const ColumnBound*> max_bounds_;
 };
 
 }  // namespace buftree::tree

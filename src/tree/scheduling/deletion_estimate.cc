@@ -10,6 +10,8 @@ namespace {
 
 // The extent indexes take one byte of memory for about this many stored bytes.
 constexpr double kStoredBytesPerMemoryByte = 1024;
+// An estimate stops at the size of the leaves, but not below the size of a few extents.
+constexpr double kMinSaturatedBytes = 16 * kMiB;
 // A leaf-parent's estimate uses from this many to twice as many granules.
 constexpr size_t kSampleCount = 256;
 // The index has only prefixes of keys, which may lack the column that expires. If all do, this
@@ -41,14 +43,16 @@ double EstimateDeletedFraction(const Run& leaves, const KeyRange& range, Tombsto
 double EstimateRangeDeletedBytes(const VersionStore& store, const TreeNode& node,
                                  Stamp purge_stamp) {
   const Run& leaves = GetRun(store.runs(), kLeafRunId);
+  const double max_bytes = std::max<double>(node.leaves.bytes, kMinSaturatedBytes);
   TombstoneList tombstones;
   size_t memory_bytes = 0;
   for (const KeyRange& range : RangeSet(node.range).Subtract(store.damaged_ranges())) {
-    for (RangeTombstone& tombstone : leaves.tombstones().Select(range)) {
-      if (tombstone.stamp >= purge_stamp) continue;
+    leaves.tombstones().Visit(range, purge_stamp, [&](const RangeTombstone& tombstone) {
+      tombstones.push_back({tombstone.range.Intersect(range), tombstone.stamp, tombstone.bound});
       memory_bytes += ComputeMemoryBytes(tombstone);
-      tombstones.push_back(std::move(tombstone));
-    }
+      // The merge is then due, so the time of an estimate does not grow with further ones.
+      return kStoredBytesPerMemoryByte * memory_bytes < max_bytes;
+    });
   }
   if (tombstones.empty()) return 0;
   return (kStoredBytesPerMemoryByte * memory_bytes) +

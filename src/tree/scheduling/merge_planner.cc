@@ -27,9 +27,10 @@ void OmitUnchangedLeaves(const VersionStore& store, const KeyRange& bounds, Merg
     changed.lower = std::min(changed.lower, range.lower);
     changed.upper = std::max(changed.upper, range.upper);
   };
-  for (const RangeTombstone& tombstone : store.tombstones().Select(bounds)) {
-    if (tombstone.stamp < plan.end_stamp) include(tombstone.range);
-  }
+  store.tombstones().Visit(bounds, plan.end_stamp, [&](const RangeTombstone& tombstone) {
+    include(tombstone.range.Intersect(bounds));
+    return true;
+  });
   for (const RunId id : plan.source_ids) {
     for (const ExtentPtr& extent : GetRun(store.runs(), id).Select(bounds)) {
       if (id != kLeafRunId || extent->summary().obsolete_count != 0) include(extent->range());

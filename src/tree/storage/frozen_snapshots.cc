@@ -7,12 +7,13 @@
 namespace buftree::tree {
 namespace {
 
-void AddRun(const Run& run, FrozenSnapshot& snapshot) {
-  ExtentList extents = run.Clip(snapshot.range).extents();
+// REQUIRES: `tombstones` are within the snapshot's range.
+void AddRun(const Run& run, FrozenSnapshot& snapshot, TombstoneList tombstones = {}) {
+  ExtentList extents = run.ClipExtents(snapshot.range);
   std::erase_if(extents, [&](const ExtentPtr& extent) {
     return extent->summary().min_stamp >= snapshot.stamps.end;
   });
-  TombstoneList tombstones = run.tombstones().Select(snapshot.range);
+  tombstones.append_range(run.tombstones().Select(snapshot.range));
   std::erase_if(tombstones, [&](const RangeTombstone& tombstone) {
     return tombstone.stamp >= snapshot.stamps.end;
   });
@@ -37,8 +38,8 @@ uint64_t FrozenSnapshot::GetBytes() const {
 FrozenSnapshot BuildFrozenSnapshot(const KeyRange& range, StampInterval stamps, const RunMap& runs,
                                    const Generations& generations) {
   FrozenSnapshot snapshot{range, stamps};
-  const GenerationView view = generations.BuildView(range, stamps.first, GetRun(runs, kLeafRunId));
-  AddRun(view.leaves, snapshot);
+  GenerationView view = generations.BuildView(range, stamps.first, GetRun(runs, kLeafRunId));
+  AddRun(view.leaves, snapshot, std::move(view.tombstones));
   for (const Run& slice : view.slices) AddRun(slice, snapshot);
   for (const auto& [id, run] : runs) {
     if (id != kLeafRunId) AddRun(run, snapshot);

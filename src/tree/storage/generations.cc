@@ -17,10 +17,10 @@ auto SelectInLayer(const auto& layer, const KeyRange& range) {
          });
 }
 
-RunMap ClipRuns(const RunMap& runs, const auto& ids, const KeyRange& range) {
+RunMap ClipRuns(const RunMap& runs, const auto& ids, const KeyRange& range, Stamp end_stamp) {
   RunMap clipped_runs;
   for (const RunId id : ids) {
-    Run run = GetRun(runs, id).Clip(range);
+    Run run = GetRun(runs, id).Clip(range, end_stamp);
     if (!run.IsEmpty()) clipped_runs.emplace(id, std::move(run));
   }
   return clipped_runs;
@@ -30,7 +30,7 @@ RunMap ClipRuns(const RunMap& runs, const auto& ids, const KeyRange& range) {
 // records of `generation` that have stamp 0. It has those that apply to its own leaves.
 void RemoveEarlierTombstones(const Generation& generation, TombstoneList& tombstones) {
   for (RangeTombstone& tombstone : std::exchange(tombstones, {})) {
-    if (tombstone.stamp >= generation.end_stamp) {
+    if (tombstone.stamp >= generation.end_stamp || !tombstone.range.Overlaps(generation.range)) {
       tombstones.push_back(std::move(tombstone));
       continue;
     }
@@ -43,7 +43,10 @@ void RemoveEarlierTombstones(const Generation& generation, TombstoneList& tombst
 }  // namespace
 
 void Generations::Insert(Generation generation, Layer& layer) {
-  for (const Run& run : generation.runs | std::views::values) bytes_ += run.GetBytes();
+  for (const Run& run : generation.runs | std::views::values) {
+    bytes_ += run.GetBytes();
+    tombstone_bytes_ += run.tombstones().memory_bytes();
+  }
   std::string upper = generation.range.upper;
   layer.emplace(std::move(upper), std::move(generation));
 }
@@ -51,6 +54,7 @@ void Generations::Insert(Generation generation, Layer& layer) {
 void Generations::RecordRemoval(const Generation& generation, ExtentList& removed) {
   for (const Run& run : generation.runs | std::views::values) {
     bytes_ -= run.GetBytes();
+    tombstone_bytes_ -= run.tombstones().memory_bytes();
     removed.append_range(run.extents());
   }
 }
@@ -63,7 +67,7 @@ void Generations::Add(const KeyRange& range, Stamp end_stamp, const RunMap& runs
     return generations.empty();
   });
   if (layer == layers_.end()) layer = layers_.emplace(layer);
-  Insert({range, end_stamp, ClipRuns(runs, source_ids, range), ++last_number_}, *layer);
+  Insert({range, end_stamp, ClipRuns(runs, source_ids, range, end_stamp), ++last_number_}, *layer);
 }
 
 void Generations::Clip(Layer& layer, const std::string& upper, const RangeSet& kept_ranges,
@@ -71,9 +75,10 @@ void Generations::Clip(Layer& layer, const std::string& upper, const RangeSet& k
   const Generation whole = std::move(layer.extract(upper).mapped());
   RecordRemoval(whole, removed);
   for (const KeyRange& part : kept_ranges) {
-    Insert({part, whole.end_stamp, ClipRuns(whole.runs, whole.runs | std::views::keys, part),
-            whole.number},
-           layer);
+    Insert(
+        {part, whole.end_stamp,
+         ClipRuns(whole.runs, whole.runs | std::views::keys, part, whole.end_stamp), whole.number},
+        layer);
   }
 }
 
@@ -139,16 +144,16 @@ size_t Generations::GetDepth(const KeyRange& range) const {
 
 GenerationView Generations::BuildView(const KeyRange& range, Stamp min_read_stamp,
                                       const Run& current_leaves) const {
-  GenerationView view{.leaves = Run(current_leaves.Copy(range))};
-  TombstoneList tombstones = current_leaves.tombstones().Select(range);
+  GenerationView view{.leaves = Run(current_leaves.Copy(range)),
+                      .tombstones = current_leaves.tombstones().Select(range)};
   // The earliest generation of a key comes last, so its leaves remain.
   for (const Generation* generation : Select(range) | std::views::reverse) {
     if (generation->end_stamp <= min_read_stamp) continue;
     view.leaves.Remove(generation->range);
-    RemoveEarlierTombstones(*generation, tombstones);
+    RemoveEarlierTombstones(*generation, view.tombstones);
     size_t slice_index = 0;
     for (const auto& [id, run] : generation->runs) {
-      tombstones.append_range(run.tombstones().Select(range));
+      view.tombstones.append_range(run.tombstones().Select(range));
       const ExtentList extents = run.Copy(range);
       if (extents.empty()) continue;
       if (id == kLeafRunId) {
@@ -164,7 +169,6 @@ GenerationView Generations::BuildView(const KeyRange& range, Stamp min_read_stam
       view.slices[slice_index].Insert(extents);
     }
   }
-  view.leaves.AddTombstones(std::move(tombstones));
   return view;
 }
 

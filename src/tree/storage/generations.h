@@ -17,17 +17,19 @@ namespace buftree::tree {
 struct Generation {
   KeyRange range;
   Stamp end_stamp = 0;
-  // The leaves and slices as they were, clipped to `range`. The ids are those of that time.
+  // The leaves and slices as they were, clipped to `range`. The ids are those of that time. The
+  // range tombstones from `end_stamp` on are left out, since the merge has kept them.
   RunMap runs;
   // Later generations have higher numbers.
   uint64_t number = 0;
 };
 
 // The leaves of one key range for some stamp, and the slices that have left its buffers since.
-// The leaves have all range tombstones that have not been merged into them.
 struct GenerationView {
   Run leaves;
   std::vector<Run> slices;
+  // Those that have not been merged into `leaves`.
+  TombstoneList tombstones;
 };
 
 // The previous generations of all key ranges.
@@ -63,6 +65,7 @@ class Generations {
                            const Run& current_leaves) const;
 
   uint64_t GetBytes() const { return bytes_; }
+  size_t GetTombstoneBytes() const { return tombstone_bytes_; }
 
   // Enumerates the extents of all generations. Returns null if `index` is past the last.
   ExtentPtr FindExtent(size_t index) const;
@@ -80,6 +83,7 @@ class Generations {
 
   std::vector<Layer> layers_;
   uint64_t bytes_ = 0;
+  size_t tombstone_bytes_ = 0;
   uint64_t last_number_ = 0;
 };
 

@@ -21,10 +21,10 @@ constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
 // Version 2 added generations, write numbers and runs that are set aside, version 3 frozen
-// snapshots, and version 4 range tombstones. The records of a version may follow those of earlier
-// ones in one file.
+// snapshots, version 4 range tombstones, and version 5 edits that keep those. The records of a
+// version may follow those of earlier ones in one file.
 constexpr uint64_t kMinFormatVersion = 1;
-constexpr uint64_t kFormatVersion = 4;
+constexpr uint64_t kFormatVersion = 5;
 constexpr size_t kFrameBytes = 256 * kKiB;
 constexpr size_t kExtentsPerSnapshotRecord = 64;
 
@@ -162,6 +162,7 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
                .releases_set_aside_runs = input.releases_set_aside_runs(),
                .frozen_stamps = {input.frozen_stamps().first(), input.frozen_stamps().end()},
                .released_stamps = {input.released_stamps().first(), input.released_stamps().end()}};
+  if (input.has_tombstone_end_stamp()) edit.tombstone_end_stamp = input.tombstone_end_stamp();
   if (edit.generation_end_stamp != 0 &&
       (edit.range.IsEmpty() ||
        edit.generation_end_stamp < contents.generations.GetEndStamp(edit.range))) {
@@ -266,6 +267,9 @@ class CommitWriter {
     output.set_generation_end_stamp(edit.generation_end_stamp);
     output.set_sets_sources_aside(edit.sets_sources_aside);
     output.set_releases_set_aside_runs(edit.releases_set_aside_runs);
+    if (edit.tombstone_end_stamp != RangeTombstones::kAllStamps) {
+      output.set_tombstone_end_stamp(edit.tombstone_end_stamp);
+    }
     if (!edit.frozen_stamps.IsEmpty()) {
       StoreStamps(edit.frozen_stamps, *output.mutable_frozen_stamps());
     }

@@ -1,73 +1,159 @@
 #include "tree/storage/range_tombstones.h"
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
+#include <tuple>
 #include <utility>
 
 namespace buftree::tree {
+namespace {
+
+bool IsBefore(const RangeTombstone& left, const RangeTombstone& right) {
+  return std::tie(left.range.lower, left.stamp) < std::tie(right.range.lower, right.stamp);
+}
+
+}  // namespace
 
 size_t ComputeMemoryBytes(const RangeTombstone& tombstone) {
-  // The map's node with its key, and the heap's headers.
-  constexpr size_t kOverheadBytes = 128;
+  // The rest of the two nodes, and the heap's headers.
+  constexpr size_t kOverheadBytes = 144;
   return sizeof tombstone + kOverheadBytes + tombstone.range.lower.size() +
-         (2 * tombstone.range.upper.size()) + (tombstone.bound ? tombstone.bound->upper.size() : 0);
+         tombstone.range.upper.size() + (tombstone.bound ? tombstone.bound->upper.size() : 0);
 }
 
-void RangeTombstones::Insert(RangeTombstone tombstone, Layer& layer) {
+void RangeTombstones::Node::Update() {
+  max_upper = &tombstone.range.upper;
+  min_stamp = tombstone.stamp;
+  for (const Node* child : {left.get(), right.get()}) {
+    if (child == nullptr) continue;
+    if (*child->max_upper > *max_upper) max_upper = child->max_upper;
+    min_stamp = std::min(min_stamp, child->min_stamp);
+  }
+}
+
+void RangeTombstones::InsertNode(NodePtr node, NodePtr& root) {
+  if (root == nullptr) {
+    root = std::move(node);
+  } else {
+    const bool goes_left = IsBefore(node->tombstone, root->tombstone);
+    NodePtr& child = goes_left ? root->left : root->right;
+    InsertNode(std::move(node), child);
+    if (child->priority > root->priority) {
+      NodePtr pivot = std::exchange(child, nullptr);
+      NodePtr& inner = goes_left ? pivot->right : pivot->left;
+      child = std::exchange(inner, nullptr);
+      root->Update();
+      inner = std::exchange(root, std::move(pivot));
+    }
+  }
+  root->Update();
+}
+
+RangeTombstones::NodePtr RangeTombstones::JoinSubtrees(NodePtr left, NodePtr right) {
+  if (left == nullptr) return right;
+  if (right == nullptr) return left;
+  if (left->priority > right->priority) {
+    left->right = JoinSubtrees(std::move(left->right), std::move(right));
+    left->Update();
+    return left;
+  }
+  right->left = JoinSubtrees(std::move(left), std::move(right->left));
+  right->Update();
+  return right;
+}
+
+RangeTombstones::NodePtr RangeTombstones::ExtractNode(const RangeTombstone& tombstone,
+                                                      NodePtr& root) {
+  if (&root->tombstone == &tombstone) {
+    return std::exchange(root, JoinSubtrees(std::move(root->left), std::move(root->right)));
+  }
+  NodePtr node =
+      ExtractNode(tombstone, IsBefore(tombstone, root->tombstone) ? root->left : root->right);
+  root->Update();
+  return node;
+}
+
+bool RangeTombstones::VisitSubtree(const Node* root, const KeyRange& range, Stamp end_stamp,
+                                   const Visitor& visit) {
+  if (root == nullptr || root->min_stamp >= end_stamp || *root->max_upper <= range.lower) {
+    return true;
+  }
+  if (!VisitSubtree(root->left.get(), range, end_stamp, visit)) return false;
+  const RangeTombstone& tombstone = root->tombstone;
+  if (tombstone.range.lower >= range.upper) return true;
+  if (tombstone.stamp < end_stamp && tombstone.range.upper > range.lower && !visit(tombstone)) {
+    return false;
+  }
+  return VisitSubtree(root->right.get(), range, end_stamp, visit);
+}
+
+RangeTombstones::RangeTombstones(const RangeTombstones& other) {
+  for (const RangeTombstone* tombstone : other.parts_ | std::views::values) Insert(*tombstone);
+}
+
+RangeTombstones& RangeTombstones::operator=(const RangeTombstones& other) {
+  *this = RangeTombstones(other);
+  return *this;
+}
+
+void RangeTombstones::Insert(RangeTombstone tombstone) {
   memory_bytes_ += ComputeMemoryBytes(tombstone);
-  std::string upper = tombstone.range.upper;
-  layer.emplace(std::move(upper), std::move(tombstone));
+  auto node = std::make_unique<Node>(std::move(tombstone), priorities_());
+  parts_[{node->tombstone.stamp, node->tombstone.range.lower}] = &node->tombstone;
+  InsertNode(std::move(node), root_);
 }
 
-RangeTombstone RangeTombstones::Extract(Layer::iterator position, Layer& layer) {
-  memory_bytes_ -= ComputeMemoryBytes(position->second);
-  return std::move(layer.extract(position).mapped());
+RangeTombstone RangeTombstones::Extract(const RangeTombstone& tombstone) {
+  memory_bytes_ -= ComputeMemoryBytes(tombstone);
+  parts_.erase({tombstone.stamp, tombstone.range.lower});
+  return std::move(ExtractNode(tombstone, root_)->tombstone);
 }
 
 void RangeTombstones::Add(RangeTombstone tombstone) {
   KeyRange& range = tombstone.range;
   if (range.IsEmpty()) return;
-  for (Layer& layer : layers_) {
-    for (auto next = layer.lower_bound(range.lower);
-         next != layer.end() && next->second.range.lower <= range.upper;) {
-      const auto position = next++;
-      if (position->second.stamp != tombstone.stamp) continue;
-      const KeyRange other = Extract(position, layer).range;
-      range = {std::min(range.lower, other.lower), std::max(range.upper, other.upper)};
-    }
+  for (const auto end = parts_.upper_bound({tombstone.stamp, range.upper});
+       end != parts_.begin();) {
+    const RangeTombstone& part = *std::prev(end)->second;
+    if (part.stamp != tombstone.stamp || part.range.upper < range.lower) break;
+    const KeyRange other = Extract(part).range;
+    range = {std::min(range.lower, other.lower), std::max(range.upper, other.upper)};
   }
-  auto layer = std::ranges::find_if(layers_, [&](const Layer& candidate) {
-    const auto next = candidate.upper_bound(range.lower);
-    return next == candidate.end() || next->second.range.lower >= range.upper;
+  Insert(std::move(tombstone));
+}
+
+void RangeTombstones::Remove(const KeyRange& range, Stamp end_stamp) {
+  std::vector<const RangeTombstone*> selected;
+  Visit(range, end_stamp, [&](const RangeTombstone& tombstone) {
+    selected.push_back(&tombstone);
+    return true;
   });
-  if (layer == layers_.end()) layer = layers_.emplace(layer);
-  Insert(std::move(tombstone), *layer);
-}
-
-void RangeTombstones::Remove(const KeyRange& range) {
-  if (range.IsEmpty()) return;
-  for (Layer& layer : layers_) {
-    for (auto next = layer.upper_bound(range.lower);
-         next != layer.end() && next->second.range.lower < range.upper;) {
-      const RangeTombstone whole = Extract(next++, layer);
-      for (const KeyRange& part : RangeSet(whole.range).Subtract(RangeSet(range))) {
-        Insert({part, whole.stamp, whole.bound}, layer);
-      }
+  for (const RangeTombstone* tombstone : selected) {
+    RangeTombstone whole = Extract(*tombstone);
+    if (whole.range.lower < range.lower) {
+      Insert({{whole.range.lower, range.lower}, whole.stamp, whole.bound});
     }
+    whole.range.lower = range.upper;
+    if (!whole.range.IsEmpty()) Insert(std::move(whole));
   }
-  std::erase_if(layers_, [](const Layer& layer) { return layer.empty(); });
 }
 
-TombstoneList RangeTombstones::Select(const KeyRange& range) const {
+bool RangeTombstones::Visit(const KeyRange& range, Stamp end_stamp, const Visitor& visit) const {
+  return range.IsEmpty() || VisitSubtree(root_.get(), range, end_stamp, visit);
+}
+
+TombstoneList RangeTombstones::Select(const KeyRange& range, Stamp end_stamp) const {
   TombstoneList selected;
-  if (range.IsEmpty()) return selected;
-  for (const Layer& layer : layers_) {
-    for (auto next = layer.upper_bound(range.lower);
-         next != layer.end() && next->second.range.lower < range.upper; ++next) {
-      const RangeTombstone& whole = next->second;
-      selected.push_back({whole.range.Intersect(range), whole.stamp, whole.bound});
-    }
-  }
+  Visit(range, end_stamp, [&](const RangeTombstone& whole) {
+    selected.push_back({whole.range.Intersect(range), whole.stamp, whole.bound});
+    return true;
+  });
   return selected;
+}
+
+bool RangeTombstones::Overlaps(const KeyRange& range, Stamp end_stamp) const {
+  return !Visit(range, end_stamp, [](const RangeTombstone&) { return false; });
 }
 
 }  // namespace buftree::tree

@@ -18,11 +18,11 @@ std::span<const ExtentPtr> Run::Select(std::string_view lower, std::string_view 
   return {first, end};
 }
 
-Run Run::Clip(const KeyRange& range) const {
+Run Run::Clip(const KeyRange& range, Stamp tombstone_end_stamp) const {
   Run run(Copy(range));
   run.Remove({"", range.lower});
   run.Remove({range.upper});
-  run.AddTombstones(tombstones_.Select(range));
+  run.AddTombstones(tombstones_.Select(range, tombstone_end_stamp));
   return run;
 }
 
@@ -71,8 +71,8 @@ void Run::UpdateEndBytes(size_t first_index, size_t removed_count, size_t added_
   for (uint64_t& bytes : std::span(end_bytes_).subspan(end_index)) bytes += difference;
 }
 
-ExtentList Run::Remove(const KeyRange& range) {
-  tombstones_.Remove(range);
+ExtentList Run::Remove(const KeyRange& range, Stamp tombstone_end_stamp) {
+  tombstones_.Remove(range, tombstone_end_stamp);
   const std::span<const ExtentPtr> selected = Select(range);
   if (selected.empty()) return {};
   ExtentList removed(std::from_range, selected);
@@ -123,7 +123,7 @@ ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs) {
   for (const RunId id : edit.source_ids) {
     const auto source = runs.find(id);
     if (source == runs.end()) continue;
-    removed.append_range(source->second.Remove(edit.range));
+    removed.append_range(source->second.Remove(edit.range, edit.tombstone_end_stamp));
     if (source->second.IsEmpty()) runs.erase(source);
   }
   if (!edit.added_extents.empty()) runs[edit.target_id].Insert(edit.added_extents);

@@ -36,14 +36,16 @@ class Run {
     return Select(range.lower, range.upper);
   }
   ExtentList Copy(const KeyRange& range) const { return {std::from_range, Select(range)}; }
-  // Returns exactly the keys in `range`.
-  Run Clip(const KeyRange& range) const;
+  // Returns exactly the keys in `range`, with the range tombstones below `tombstone_end_stamp`.
+  Run Clip(const KeyRange& range, Stamp tombstone_end_stamp = RangeTombstones::kAllStamps) const;
+  ExtentList ClipExtents(const KeyRange& range) const { return Clip(range, 0).extents(); }
 
   ExtentSummary Summarize(const KeyRange& range) const;
   ExtentSummary Summarize(const RangeSet& ranges) const;
 
-  // Removes the keys in `range`, and returns the extents that were removed or replaced.
-  ExtentList Remove(const KeyRange& range);
+  // Removes the keys in `range`, with the range tombstones below `tombstone_end_stamp`. Returns the
+  // extents that were removed or replaced.
+  ExtentList Remove(const KeyRange& range, Stamp tombstone_end_stamp = RangeTombstones::kAllStamps);
 
   // Returns whether `extents` is in order, and the run has no entry between its first and last.
   bool CanInsert(const ExtentList& extents) const;
@@ -91,6 +93,8 @@ struct RunEdit {
   // Unless this is empty, the extents replace `range` of the frozen snapshot for these readers.
   StampInterval compacted_stamps;
   ExtentList compacted_extents;
+  // The source runs keep their range tombstones from this stamp on.
+  Stamp tombstone_end_stamp = RangeTombstones::kAllStamps;
 };
 
 // Erases runs that become empty. Returns the extents that were removed or replaced.

@@ -130,9 +130,11 @@ void VersionStore::SetSpareBytes(uint64_t spare_bytes) {
 
 Stamp VersionStore::GetMergeStamp(const KeyRange& range) const {
   const Stamp horizon = GetHorizon(range);
-  const bool can_pass_horizon = complete_stamp_ > horizon && has_space_for_generations_ &&
-                                !incomplete_ranges_.Overlaps(range.lower, range.upper) &&
-                                generations_.GetDepth(range) < kMaxGenerationDepth;
+  const bool can_pass_horizon =
+      complete_stamp_ > horizon && has_space_for_generations_ &&
+      !incomplete_ranges_.Overlaps(range.lower, range.upper) &&
+      generations_.GetDepth(range) < kMaxGenerationDepth &&
+      generations_.GetTombstoneBytes() < context_.limits.tombstone_bytes / 2;
   return can_pass_horizon ? complete_stamp_ : horizon;
 }
 
@@ -152,15 +154,15 @@ void VersionStore::RestoreGenerations(const KeyRange& range) {
       generations_.BuildView(range, GetHorizon(range), GetRun(runs_, kLeafRunId));
   InstallEdit({.range = range,
                .source_ids = {kLeafRunId},
-               .added_extents = view.leaves.Clip(range).extents(),
+               .added_extents = view.leaves.ClipExtents(range),
                .removes_generations = true,
-               .added_tombstones = view.leaves.tombstones().Select(range)});
+               .added_tombstones = view.tombstones});
   for (const Run& slice : view.slices) AddSlice(slice, range);
 }
 
 void VersionStore::AddSlice(const Run& run, const KeyRange& range) {
   const RunId id = OpenRun();
-  InstallEdit({.target_id = id, .added_extents = run.Clip(range).extents()});
+  InstallEdit({.target_id = id, .added_extents = run.ClipExtents(range)});
   CloseRun(id);
 }
 
@@ -194,7 +196,7 @@ void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
 
 void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
   const auto overlaps = [&](const Run& run) {
-    return !run.Select(range).empty() || !run.tombstones().Select(range).empty();
+    return !run.Select(range).empty() || run.tombstones().Overlaps(range);
   };
   if (std::ranges::any_of(set_aside_runs_.runs(), overlaps)) {
     InstallEdit({.range = range, .releases_set_aside_runs = true});
@@ -313,14 +315,13 @@ RangeSnapshot VersionStore::TakeSnapshot(const KeyRange& range, Stamp min_read_s
   for (const RunId id : ids) {
     if (add_source(GetRun(runs_, id))) snapshot.run_ids.push_back(id);
   }
-  const GenerationView view =
-      generations_.BuildView(range, min_read_stamp, GetRun(runs_, kLeafRunId));
+  GenerationView view = generations_.BuildView(range, min_read_stamp, GetRun(runs_, kLeafRunId));
   if (min_read_stamp < generations_.GetEndStamp(range)) ++generation_counts_.read_count;
   for (const Run& slice : view.slices) {
     if (add_source(slice)) snapshot.run_ids.push_back(kLeafRunId);
   }
   if (add_source(view.leaves)) snapshot.run_ids.push_back(kLeafRunId);
-  snapshot.tombstones = view.leaves.tombstones().Select(range);
+  snapshot.tombstones = std::move(view.tombstones);
   for (const Run& run : memory_.runs() | std::views::values) add_source(run);
   return snapshot;
 }
@@ -333,7 +334,7 @@ RangeSnapshot VersionStore::TakeReaderSnapshot(const KeyRange& range, Stamp stam
     // Versions with stamp 0 would contradict those of another snapshot, so no source exceeds its
     // part.
     const auto add_source = [&](const Run& run) {
-      if (!run.Select(part).empty()) result.sources.push_back(run.Clip(part).extents());
+      if (!run.Select(part).empty()) result.sources.push_back(run.ClipExtents(part));
       result.tombstones.append_range(run.tombstones().Select(part));
     };
     if (frozen != nullptr) {
