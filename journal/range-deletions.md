@@ -26,7 +26,7 @@ A tombstone takes about 300 bytes on each node for each of its ranges there, unt
 | Write them into blocks | Rejected. Every sparse pass would need the blocks before its key in each run |
 | The coordinator refuses batches with range deletions while a node reports more than its limit | Chosen. Reports lag, so a batch also waits while 1,000 range deletions are committed and unreported. Above half of the limit, every leaf-parent that can drop one is due |
 
-The limit per batch fell from 10,000 to 1,000, because adding a tombstone takes time for each one that it overlaps.
+The limit per batch fell from 10,000 to 1,000, because adding a tombstone took time for each one that it overlapped; see [the later index](range-tombstone-index.md).
 
 ## Measurements
 

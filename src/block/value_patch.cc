@@ -75,21 +75,19 @@ void ValuePatcher::ApplyPatch(std::string_view patch, std::string_view value, st
   if (inverse != nullptr) patch_.AppendTo(*inverse);
 }
 
-size_t ValuePatcher::PrependPatch(std::string_view older_patch, std::string& patch) {
+void ValuePatcher::UpdateValue(std::string_view patch, std::string& value, std::string* inverse) {
   patch_.Decode(patch);
-  other_patch_.Decode(older_patch);
-  const size_t newer_count = patch_.assignments.size();
-  std::erase_if(other_patch_.assignments, [this](const ValuePatch::Assignment& older) {
-    return std::ranges::any_of(patch_.assignments, [&](const ValuePatch::Assignment& newer) {
-      return newer.position == older.position && newer.mask == older.mask;
-    });
-  });
-  if (other_patch_.assignments.empty()) return newer_count;
-  other_patch_.assignments.append_range(patch_.assignments);
-  std::string combined;
-  other_patch_.AppendTo(combined);
-  patch = std::move(combined);
-  return other_patch_.assignments.size();
+  const auto is_string = [this](const ValuePatch::Assignment& assignment) {
+    return assignment.position >= patch_.fixed_bytes;
+  };
+  const size_t fixed_bytes = patch_.fixed_bytes;
+  if (value.size() < fixed_bytes || std::ranges::any_of(patch_.assignments, is_string)) {
+    ApplyPatch(patch, value, scratch_, inverse);
+    value.swap(scratch_);
+    return;
+  }
+  ApplyPatch(patch, std::string_view(value).substr(0, fixed_bytes), scratch_, inverse);
+  value.replace(0, fixed_bytes, scratch_, 0, fixed_bytes);
 }
 
 }  // namespace buftree

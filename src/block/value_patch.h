@@ -39,13 +39,13 @@ class ValuePatcher {
   void ApplyPatch(std::string_view patch, std::string_view value, std::string& output,
                   std::string* inverse = nullptr);
 
-  // Extends `patch`, which may be empty, to have the effect of `older_patch` followed by itself.
-  // Returns its number of assignments.
-  size_t PrependPatch(std::string_view older_patch, std::string& patch);
+  // As ApplyPatch, in place. Unless the patch assigns a string, the time does not depend on the
+  // size of `value`.
+  void UpdateValue(std::string_view patch, std::string& value, std::string* inverse = nullptr);
 
  private:
   ValuePatch patch_;
-  ValuePatch other_patch_;
+  std::string scratch_;
   std::vector<std::string_view> strings_;
 };
 

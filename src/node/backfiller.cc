@@ -4,10 +4,12 @@
 #include <chrono>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
 #include "control/horizon.h"
+#include "control/table_ranges.h"
 
 namespace buftree {
 namespace {
@@ -111,14 +113,38 @@ Task<> Backfiller::FinishJob(Job job, KeyRange copied_range) {
   local_.changed().NotifyAll();
 }
 
+// A key's patches arrive before its record, so no merge may purge them meanwhile. The tree's
+// horizon therefore stays where it is until the backfill ends, and the source applies older
+// patches.
+Horizon Backfiller::GetReadStamps(const KeyRange& range) const {
+  std::vector<RangeHorizon> steps;
+  ForEachTable(range, [&](uint32_t table_id, const KeyRange& part) {
+    steps.push_back({part, GetTableHorizon(state_, table_id)});
+  });
+  return local_.tree().GetHorizon().Raise(Horizon(0, std::move(steps)));
+}
+
 Task<KeyRange> Backfiller::CopyRange(const Job& job) {
+  const Horizon read_stamps = GetReadStamps(job.range);
+  for (const RangeHorizon& step : read_stamps.SelectSteps(job.range)) {
+    const KeyRange part = step.range.Intersect(job.range);
+    const std::optional<std::string> end_key = co_await CopyPart(job, part, step.stamp);
+    if (end_key != part.upper)
+      co_return KeyRange{job.range.lower, end_key.value_or(job.range.lower)};
+  }
+  co_return job.range;
+}
+
+Task<std::optional<std::string>> Backfiller::CopyPart(const Job& job, KeyRange range,
+                                                      Stamp min_read_stamp) {
   wire::ReadRange request;
-  *request.mutable_range() = ToWire(job.range);
+  *request.mutable_range() = ToWire(range);
+  request.set_min_read_stamp(min_read_stamp);
   request.set_end_stamp(job.end_stamp);
   request.set_min_round(job.round - 1);
   request.set_includes_history(true);
   request.set_credit_bytes(local_.memory().credit_bytes);
-  for (tree::VersionResolver resolver; IsCurrent(job);) {
+  while (IsCurrent(job)) {
     const auto response = co_await rpc_.CallAny(GetSources(job), request, kReadTimeouts);
     if (!response.ok() || response->payloads.size() != 1 ||
         !ValidateEntries(ViewBytes(response->payloads.front())).ok()) {
@@ -129,14 +155,14 @@ Task<KeyRange> Backfiller::CopyRange(const Job& job) {
     }
     if (!co_await WaitForSpace(response->payloads.front()->size())) {
       // The last key may have further versions.
-      co_return KeyRange{job.range.lower, std::string(resolver.GetLastKey())};
+      co_return request.range().lower();
     }
-    co_await AddVersions(job, ViewBytes(response->payloads.front()), resolver);
+    co_await AddVersions(job, ViewBytes(response->payloads.front()));
     backfilled_bytes_ += response->payloads.front()->size();
-    if (!response->body.has_next_request()) co_return job.range;
+    if (!response->body.has_next_request()) co_return range.upper;
     request = response->body.next_request();
   }
-  co_return KeyRange{job.range.lower, job.range.lower};
+  co_return std::nullopt;
 }
 
 Task<bool> Backfiller::WaitForSpace(uint64_t byte_count) {
@@ -172,30 +198,19 @@ Task<> Backfiller::YieldToRounds(const Job& job, size_t byte_count) {
       kMaxYieldDuration);
 }
 
-Task<> Backfiller::AddVersions(const Job& job, std::string_view packed,
-                               tree::VersionResolver& resolver) {
+Task<> Backfiller::AddVersions(const Job& job, std::string_view packed) {
   while (!packed.empty()) {
     co_await YieldToRounds(job, std::min(packed.size(), local_.memory().credit_bytes));
     co_await local_.changed().WaitUntil(
         [&] { return local_.tree().CanAddUpdates() || !IsCurrent(job); });
     if (!IsCurrent(job)) co_return;
-    std::string versions;
-    while (!packed.empty()) {
-      const Entry entry = ReadEntry(packed.data());
-      if (!versions.empty() &&
-          versions.size() + GetPackedSize(entry) > local_.memory().credit_bytes) {
-        break;
-      }
-      // A version behind one that the horizon has passed is invisible. The tree may already have
-      // purged the newer one, if it was a tombstone, so adding the older one would revive it.
-      if (const tree::Visibility visibility = resolver.ResolveVersion(entry);
-          !visibility.IsOverwritten() ||
-          visibility.IsVisibleFrom(GetTableHorizon(state_, GetTableId(entry.key)))) {
-        AppendEntry(entry, versions);
-      }
-      packed.remove_prefix(GetPackedSize(entry));
+    size_t size = 0;
+    for (const Entry entry : EntryRange(packed)) {
+      if (size != 0 && size + GetPackedSize(entry) > local_.memory().credit_bytes) break;
+      size += GetPackedSize(entry);
     }
-    if (!versions.empty()) local_.tree().AddCopies(versions);
+    local_.tree().AddCopies(packed.substr(0, size));
+    packed.remove_prefix(size);
   }
 }
 

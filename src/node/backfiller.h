@@ -12,7 +12,6 @@
 #include "net/rpc.h"
 #include "node/local_replica.h"
 #include "node/round_applier.h"
-#include "tree/version_resolver.h"
 
 namespace buftree {
 
@@ -48,11 +47,16 @@ class Backfiller {
   Task<> RunJobs();
   // Returns the start of the job's range that has been added to the tree, which may be empty.
   Task<KeyRange> CopyRange(const Job& job);
+  // Returns the lowest stamps at which the copy of `range` must serve readers.
+  Horizon GetReadStamps(const KeyRange& range) const;
+  // Copies a part of the job's range. Returns the key at which it has stopped, or nothing if what
+  // the job has copied is void.
+  Task<std::optional<std::string>> CopyPart(const Job& job, KeyRange range, Stamp min_read_stamp);
   Task<> FinishJob(Job job, KeyRange copied_range);
   // Returns false if the disk has no space for `byte_count` more.
   Task<bool> WaitForSpace(uint64_t byte_count);
   Task<> YieldToRounds(const Job& job, size_t byte_count);
-  Task<> AddVersions(const Job& job, std::string_view packed, tree::VersionResolver& resolver);
+  Task<> AddVersions(const Job& job, std::string_view packed);
   Task<> ReportCompletion(const Job& job);
   Task<> UpdateSuspensions();
   bool MustSuspend(const wire::Shard& shard) const;

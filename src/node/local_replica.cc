@@ -432,7 +432,15 @@ void LocalReplica::ReleaseUnpinnedStamps() {
     if (durable_.round() < change.last_round()) horizon = std::min(horizon, change.first_stamp());
   }
   // A salvage needs the stamps and the tombstones that hide the versions which are set aside.
-  RangeSet held_ranges = GetIncompleteRanges().Intersect(FromWire(applied_.salvageable_ranges()));
+  const RangeSet incomplete_ranges = GetIncompleteRanges();
+  RangeSet held_ranges = incomplete_ranges.Intersect(FromWire(applied_.salvageable_ranges()));
+  // A backfill adds a key's patches before the record that they update.
+  for (const KeyRange& range : incomplete_ranges) {
+    for (const size_t index : state().directory->FindShards(range)) {
+      if (IsSuspended(*FindReplica(state().directory->GetShard(index), id_))) continue;
+      held_ranges.Add(state().directory->GetRange(index));
+    }
+  }
   // A comparison reads at the other replica's horizon. Each step of the horizon splits a tree node,
   // so whole shards are held.
   for (const KeyRange& range : tree_->GetUncomparedRanges().Intersect(GetCompleteRanges())) {

@@ -110,6 +110,7 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
   } else {
     ScanRequest scan{range, request.end_stamp(), request.includes_history()};
     if (request.has_resume_stamp()) scan.resume_stamp = request.resume_stamp();
+    if (request.includes_history()) scan.min_read_stamp = request.min_read_stamp();
     scan.is_repair = IsRepair(request);
     cursor = StartCursor(request,
                          std::make_unique<Reader>(local_.tree().OpenScan(scan), scan.is_repair));

@@ -91,6 +91,9 @@ struct ScanRequest {
   // Restores a missing copy. Such scans have their own memory and share of the disk, and the tree
   // postpones its optional work for them.
   bool is_repair = false;
+  // If set, a history is no larger than what is stored, and serves only the readers from this stamp
+  // on. Patches from this stamp on stay patches. Below it, a key has only its newest version.
+  std::optional<Stamp> min_read_stamp;
 };
 
 struct ScanChunk {
@@ -222,8 +225,9 @@ class BufferTree {
   // recovery.
   // REQUIRES: versions below `horizon` are added later only by a backfill, which copies a history
   // scan into a dropped range, newest version of each key first, and may repeat or restart it. The
-  // horizon does not exceed that scan's end_stamp until the copy is complete, and the backfill
-  // omits a version if the horizon has passed a newer one that an earlier call added.
+  // horizon does not exceed that scan's end_stamp until the copy is complete, nor its
+  // min_read_stamp while it runs. Without that, the backfill omits a version if the horizon has
+  // passed a newer one that an earlier call added.
   virtual void AdvanceHorizon(const Horizon& horizon) = 0;
   void AdvanceHorizon(Stamp stamp) { AdvanceHorizon(Horizon(stamp)); }
 

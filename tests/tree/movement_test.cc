@@ -48,6 +48,28 @@ TEST(TreeMovementTest, AppendsDoNotRewriteEarlierLeaves) {
   harness.ExpectScanMatchesModel({}, harness.next_stamp);
 }
 
+TEST(TreeMovementTest, MergeThatOutrunsTheCommitsOnASmallDiskEnds) {
+  TreeOptions options = MakeOptions(kMemoryBytes);
+  std::optional<SimulatedRuntime> runtime;
+  options.commit_barrier = [&]() -> Task<> {
+    if (runtime) co_await Sleep(*runtime, std::chrono::milliseconds(600));
+  };
+  TreeHarness harness(1, options);
+  harness.WriteRecords(0, 15000, kValueBytes);
+  harness.Settle();
+  // The horizon keeps both versions, so the merge frees nothing in the end.
+  harness.WriteRecords(0, 15000, kValueBytes);
+  harness.Checkpoint("written");
+  runtime.emplace(harness.simulator);
+  const uint64_t used_bytes = harness.file_system.GetUsedBytes();
+  harness.file_system.SetCapacity(used_bytes + (used_bytes / 4));
+  const uint64_t written_bytes = harness.file_system.GetCounters().written_bytes;
+  harness.simulator.RunFor(std::chrono::seconds(120));
+  EXPECT_LT(harness.file_system.GetCounters().written_bytes - written_bytes, 3 * used_bytes);
+  harness.ExpectScanMatchesModel({}, harness.next_stamp);
+  runtime->Kill();
+}
+
 TEST(TreeMovementTest, ConcurrentPassesReadTheLeavesAboutOnce) {
   TreeHarness harness(1, {.memory_bytes = kMemoryBytes});
   constexpr uint64_t kRecordCount = 60000;

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "block/value_patch.h"
+#include "tree/passes/latest_assignments.h"
 #include "tree/tree_harness.h"
 
 namespace buftree {
@@ -37,17 +38,33 @@ TEST(ValuePatchTest, AssignsBitsBytesAndStringsAndRestoresThem) {
     std::string restored;
     patcher.ApplyPatch(inverse, patched, restored);
     EXPECT_EQ(restored, value);
+
+    inverse.clear();
+    patcher.UpdateValue(EncodePatch(assignments), restored, &inverse);
+    EXPECT_EQ(restored, expected);
+    patcher.UpdateValue(inverse, restored);
+    EXPECT_EQ(restored, value);
   }
 }
 
 TEST(ValuePatchTest, KeepsTheNewerOfTwoAssignments) {
-  ValuePatcher patcher;
-  std::string patch;
-  EXPECT_EQ(patcher.PrependPatch(EncodePatch({{0, 1, "\xFF"}, {3, 0xFF, "new"}}), patch), 2);
-  EXPECT_EQ(patcher.PrependPatch(EncodePatch({{0, 2, "\xFF"}, {3, 0xFF, "old"}}), patch), 3);
-  std::string patched;
-  patcher.ApplyPatch(patch, "\0xy\0"s, patched);
-  EXPECT_EQ(patched, "\x03xy\3new");
+  const std::string newer = EncodePatch({{0, 1, "\xFF"}, {3, 0xFF, "new"}});
+  const std::string older = EncodePatch({{0, 2, "\xFF"}, {3, 0xFF, "old"}});
+  tree::LatestAssignments assignments;
+  const auto apply_assignments = [&] {
+    std::string value = "\0xy\0"s;
+    ValuePatcher().UpdateValue(assignments.EncodePatch(), value);
+    return value;
+  };
+  assignments.AddPatch({"key", newer, 2, EntryKind::kUpdate});
+  assignments.AddPatch({"key", older, 1, EntryKind::kUpdate});
+  EXPECT_EQ(apply_assignments(), "\x03xy\3new");
+
+  assignments.ExcludeLaterPatches(1);
+  EXPECT_TRUE(assignments.HasMissingColumns());
+  assignments.AddPatch({"key", older, 1, EntryKind::kUpdate});
+  EXPECT_FALSE(assignments.HasMissingColumns());
+  EXPECT_EQ(apply_assignments(), "\x02xy\3old");
 }
 
 class TreePatchTest : public testing::Test {
@@ -126,6 +143,54 @@ TEST_F(TreePatchTest, ServesEveryStampOfKeysWithMorePatchesThanMemory) {
   harness_.Settle();
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
   EXPECT_EQ(ListHistoryKinds(), std::vector(2, EntryKind::kInsert));
+}
+
+TEST_F(TreePatchTest, ColumnOfTheOldestPatchIsReadOnce) {
+  const std::string key = MakeKey(1);
+  harness_.Write(key, MakeValue());
+  harness_.Patch(key, {0b0001, MakeValue()});
+  for (size_t index = 0; index < 10000; ++index) harness_.Patch(key, {0b1000, MakeValue()});
+  harness_.SendUpdates();
+  harness_.simulator.RunFor(std::chrono::seconds(120));
+  const uint64_t read_bytes = harness_.file_system.GetCounters().read_bytes;
+  harness_.ExpectScanMatchesModel({}, 100);
+  // The patches take about 400 parts. Each of those reads a few blocks ahead.
+  EXPECT_LT(harness_.file_system.GetCounters().read_bytes - read_bytes,
+            20 * harness_.tree().EstimateBytes({}));
+}
+
+TEST_F(TreePatchTest, CopyKeepsThePatchesFromItsFirstReaderOn) {
+  constexpr uint64_t kKeyCount = 20;
+  constexpr size_t kValueBytes = 2000;
+  for (uint64_t number = 1; number < kKeyCount; ++number) {
+    harness_.Write(MakeKey(number), ModelPatch::MakeValue(harness_.MakeValue(kValueBytes)));
+  }
+  for (size_t index = 0; index < 2000; ++index) {
+    harness_.Patch(MakeKey(index % kKeyCount), {1 + harness_.DrawBelow(0b111), MakeValue()});
+    if (index == 100) harness_.Write(MakeKey(1), std::nullopt);
+    if (index == 1000) harness_.DeleteRange({MakeKey(2), MakeKey(4)});
+  }
+  harness_.SendUpdates();
+  const Stamp horizon = 500;
+  const ScanRequest request{
+      .end_stamp = harness_.next_stamp, .includes_history = true, .min_read_stamp = horizon};
+  const std::string history = harness_.ScanEntries(request).ValueOrDie();
+  EXPECT_LT(history.size(), (kKeyCount * kValueBytes) + (2000 * 60));
+
+  harness_.tree().DropObsoleteRange({});
+  harness_.tree().AdvanceHorizon(horizon);
+  size_t count = 0;
+  for (const Entry entry : EntryRange(history)) {
+    std::string packed;
+    AppendEntry(entry, packed);
+    harness_.WaitUntil([this] { return harness_.tree().CanAddUpdates(); });
+    harness_.tree().AddCopies(packed);
+    // Merges run while a key has only its newer patches.
+    if (++count % 70 == 0) harness_.simulator.RunFor(std::chrono::seconds(30));
+  }
+  for (Stamp stamp = horizon; stamp <= harness_.next_stamp; stamp += 50) {
+    harness_.ExpectScanMatchesModel({}, stamp);
+  }
 }
 
 }  // namespace

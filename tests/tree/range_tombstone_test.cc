@@ -1,10 +1,14 @@
 #include "block/range_tombstone.h"
 
+#include <algorithm>
 #include <chrono>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include <gtest/gtest.h>
 
+#include "tree/passes/tombstone_matcher.h"
 #include "tree/storage/generations.h"
 #include "tree/storage/range_tombstones.h"
 #include "tree/tree_harness.h"
@@ -52,6 +56,110 @@ TEST(RangeTombstonesTest, JoinsThePartsOfOneTombstone) {
   EXPECT_EQ(tombstones.Select({}), tree::TombstoneList({{{"a", "z"}, 1}}));
   tombstones.Remove({});
   EXPECT_TRUE(tombstones.IsEmpty());
+}
+
+TEST(RangeTombstonesTest, MatchesAModelAfterRandomEdits) {
+  constexpr Stamp kStampCount = 40;
+  SeededRandom random(1);
+  const auto draw_range = [&] {
+    const uint64_t begin = random.Generate() % 100;
+    return MakeRange(begin, begin + (random.Generate() % 30));
+  };
+  tree::RangeTombstones tombstones;
+  std::vector<RangeSet> model(kStampCount);
+  for (int step = 0; step < 2000; ++step) {
+    const KeyRange range = draw_range();
+    const Stamp stamp = random.Generate() % kStampCount;
+    if (step % 8 == 0) {
+      tombstones.Remove(range, stamp);
+      for (Stamp lower = 0; lower < stamp; ++lower) model[lower].Remove(range);
+    } else {
+      tombstones.Add({range, stamp});
+      model[stamp].Add(range);
+    }
+    const KeyRange selected_range = draw_range();
+    tree::TombstoneList expected;
+    for (Stamp lower = 0; lower < stamp; ++lower) {
+      for (const KeyRange& part : model[lower].Intersect(RangeSet(selected_range))) {
+        expected.push_back({part, lower});
+      }
+    }
+    tree::TombstoneList actual = tree::RangeTombstones(tombstones).Select(selected_range, stamp);
+    ASSERT_EQ(tombstones.Select(selected_range, stamp), actual);
+    std::ranges::stable_sort(actual, {}, &RangeTombstone::stamp);
+    ASSERT_EQ(actual, expected);
+  }
+}
+
+TEST(TombstoneMatcherTest, FindsTheFirstDeletionAmongOverlappingBounds) {
+  constexpr Stamp kStampCount = 300;
+  SeededRandom random(1);
+  tree::TombstoneList tombstones;
+  for (Stamp stamp = 0; stamp < kStampCount; ++stamp) {
+    const uint64_t begin = random.Generate() % 3000;
+    tombstones.push_back({MakeRange(begin, begin + 1 + (random.Generate() % 500)), stamp});
+    if (stamp % 10 == 0) continue;
+    const bool is_last_column = stamp % 2 == 0;
+    tombstones.back().bound = {{static_cast<uint16_t>(is_last_column ? 11 : 10)},
+                               {static_cast<char>(random.Generate() % (is_last_column ? 256 : 8))}};
+  }
+  tree::TombstoneMatcher matcher(tombstones);
+  for (uint64_t number = 0; number < 3600; number += random.Generate() % 3) {
+    const std::string key = MakeKey(number);
+    const Stamp stamp = random.Generate() % (kStampCount + 1);
+    const auto expected = std::ranges::find_if(tombstones, [&](const RangeTombstone& tombstone) {
+      return tombstone.stamp >= stamp && tombstone.range.Contains(key) &&
+             (!tombstone.bound || tombstone.bound->Matches(key));
+    });
+    ASSERT_EQ(matcher.FindDeletion(key, stamp),
+              expected != tombstones.end() ? std::optional(expected->stamp) : std::nullopt);
+  }
+}
+
+// Each step takes minutes if its time is quadratic in the number of tombstones.
+TEST(OverlappingTombstonesTest, LimitIsReadMergedAndRecoveredBesideAPin) {
+  constexpr uint64_t kTombstoneCount = 20000;
+  const TreeOptions options = MakeOptions(8 * kMiB);
+  tree::TreeLimits limits(options);
+  limits.tombstone_bytes = 8 * kMiB;
+  TreeHarness harness(1, options, limits);
+  harness.WriteRecords(0, kRecordCount, 200);
+  harness.Settle();
+  const Stamp pin = harness.next_stamp++;
+  // Only the last ones delete something, so the model needs no others.
+  for (uint64_t index = 0; index < kTombstoneCount; ++index) {
+    RangeTombstone tombstone{MakeRange(0, kRecordCount + index), harness.next_stamp++};
+    tombstone.bound = {{static_cast<uint16_t>(10 + (index % 2))}, ""};
+    harness.unsent_updates.push_back({.tombstone = std::move(tombstone)});
+  }
+  harness.DeleteRange(MakeRange(0, kRecordCount), 200);
+  harness.DeleteRange(MakeRange(100, 1000));
+  harness.SendUpdates();
+  EXPECT_FALSE(harness.tree().ExceedsTombstoneMemory());
+
+  // Merges that cannot purge the tombstones do not write them to the manifest again.
+  harness.Checkpoint("deleted");
+  const uint64_t written_bytes = harness.file_system.GetCounters().written_bytes;
+  harness.WriteRecords(0, kRecordCount / 2, 200);
+  harness.simulator.RunFor(std::chrono::seconds(60));
+  EXPECT_LT(harness.file_system.GetCounters().written_bytes - written_bytes,
+            2 * harness.tree().EstimateBytes({}));
+
+  harness.Checkpoint("merged");
+  harness.Kill();
+  ASSERT_EQ(harness.OpenTree(), Status::OK());
+  harness.AddQueryAt(pin, {});
+  harness.ReadRange({});
+  harness.AwaitResults();
+
+  // Their memory alone is a reason to freeze a snapshot for the pin.
+  harness.tree().SetCompleteStamp(harness.next_stamp, {});
+  harness.tree().ReleaseStamps({{{}, {pin + 1, pin + kTombstoneCount}}});
+  EXPECT_EQ(harness.tree().GetStatistics().generation_counts.frozen_count, 1);
+  harness.simulator.RunFor(std::chrono::seconds(60));
+  EXPECT_FALSE(harness.tree().HasRangeTombstones({}, pin + kTombstoneCount));
+  harness.ExpectScanMatchesModel({}, pin);
+  harness.ExpectScanMatchesModel({}, harness.next_stamp);
 }
 
 TEST(RangeTombstonesTest, GenerationIgnoresThoseThatALaterMergeHasBroughtBack) {

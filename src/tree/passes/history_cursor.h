@@ -27,6 +27,8 @@ class HistoryCursor {
   static bool LoadValue() { return true; }
   const Entry& entry() const { return entry_; }
   KeyPrefix GetKeyPrefix() const { return KeyPrefix(entry_.key); }
+  bool IsPatched() const { return is_at_input_entry_ && inputs_[input_index_].IsPatched(); }
+  Entry GetPatch() const { return inputs_[input_index_].GetPatch(); }
   void Next();
 
  private:

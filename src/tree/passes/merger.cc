@@ -7,6 +7,9 @@
 namespace buftree::tree {
 namespace {
 
+// Of kDiskFullRetryDelay each.
+constexpr int kMaxWriteRetryCount = 4;
+
 Stamp GetEndStamp(const VersionStore& store, const Merge& merge, const KeyRange& range) {
   return std::max(store.GetHorizon(range), merge.generation_end_stamp);
 }
@@ -111,8 +114,10 @@ Task<> Merger::MergeRange(Merge& merge, const KeyRange& range) {
       store_.AddDamage(cursor.context().damaged_range, cursor.status(), drop_count);
       merge.is_cancelled = true;
     }
+    if (output.writer().HasExtents()) co_await output.WaitForSpace(priority);
     co_await output.WriteExtents(priority);
   }
+  co_await output.WaitForSpace(priority);
   co_await output.Finish();
 }
 
@@ -143,6 +148,19 @@ MergeOutput::MergeOutput(TreeContext& context, VersionStore& store, Merger& merg
     const uint64_t bytes = GetRun(store.runs(), id).Summarize(remaining_range_).bytes;
     input_bytes_ += bytes;
     if (id != kLeafRunId) buffer_bytes_ += bytes;
+  }
+}
+
+// A merge that gave up would write the same first keys again, and fill the disk again.
+Task<> MergeOutput::WaitForSpace(IoPriority priority) {
+  // A generation keeps the inputs.
+  if (merge_.generation_end_stamp != 0) co_return;
+  for (int count = 0; count < kMaxWriteRetryCount && !merge_.is_cancelled; ++count) {
+    if (co_await output_.AwaitWrites()) co_return;
+    InstallExtents(false);
+    if (!has_installed_) co_return;
+    co_await Sleep(context_.runtime, kDiskFullRetryDelay);
+    if (!merge_.is_cancelled) output_.StartWrites({}, priority);
   }
 }
 

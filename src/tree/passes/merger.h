@@ -89,6 +89,10 @@ class MergeOutput {
   // Returns whether the snapshot's source `index` is an input of the merge.
   bool IsInput(size_t index) const { return index < is_input_.size() && is_input_[index]; }
 
+  // Awaits the running writes. If the disk is full, retries them for as long as a commit may take
+  // to free the inputs that the merge has replaced.
+  Task<> WaitForSpace(IoPriority priority);
+
   // Follows each step. If the disk is full, installs what is written and cancels the merge.
   Task<> WriteExtents(IoPriority priority);
 

@@ -168,10 +168,8 @@ std::optional<Entry> MergingCursor::ResolveWinner() {
   MergingCursor reader(std::move(sources), range, limits_.pass_read_bytes / 16, limits_);
   reader.context_.priority = context_.priority;
   reader.context_.purpose = context_.purpose;
-  ValuePatcher patcher;
-  std::string patch;
-  // Once `patch` has every assignment, the older patches have no effect.
-  for (size_t count = 0; !knows_base || count < base.assignment_count; reader.AdvanceWinner()) {
+  if (knows_base) base.assignments.ExcludeLaterPatches(stamp);
+  for (; !knows_base || base.assignments.HasMissingColumns(); reader.AdvanceWinner()) {
     const Entry* version = reader.LoadWinner(key);
     if (version == nullptr) break;
     if (version->stamp > stamp) continue;
@@ -182,19 +180,23 @@ std::optional<Entry> MergingCursor::ResolveWinner() {
       break;
     }
     if (version->kind != EntryKind::kUpdate) {
-      base = {key, version->kind, version->stamp, std::string(version->value), count};
+      base.kind = version->kind;
+      base.stamp = version->stamp;
+      base.value = version->value;
       break;
     }
-    count = patcher.PrependPatch(version->value, patch);
+    base.assignments.AddPatch(*version);
   }
   if (!reader.status().ok()) {
     context_.status = reader.status();
     context_.damaged_range = reader.context_.damaged_range;
   }
+  // Only a record depends on the patches.
+  if (base.kind != EntryKind::kInsert) base.assignments = {};
   if (!base.kind) return std::nullopt;
   resolved_value_ = base.value;
-  if (base.kind == EntryKind::kInsert && !patch.empty()) {
-    patcher.ApplyPatch(patch, base.value, resolved_value_);
+  if (base.kind == EntryKind::kInsert) {
+    ValuePatcher().UpdateValue(base.assignments.EncodePatch(), resolved_value_);
   }
   return Entry{key, resolved_value_, stamp, *base.kind};
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tree/key_prefix.h"
+#include "tree/passes/latest_assignments.h"
 #include "tree/passes/patch_chain.h"
 #include "tree/passes/tombstone_matcher.h"
 #include "tree/storage/run_cursor.h"
@@ -155,8 +156,8 @@ class MergingCursor {
     std::optional<EntryKind> kind;  // Unset if there is no older version.
     Stamp stamp = 0;
     std::string value;
-    // The distinct assignments of all those patches.
-    size_t assignment_count = 0;
+    // Those of the patches between that version and the latest call's winner.
+    LatestAssignments assignments;
   };
 
   ReadContext context_;

@@ -22,18 +22,14 @@ void PatchChain::AddPatch(const Entry& patch, size_t source_index) {
   patches_ += patch.value;
 }
 
-void PatchChain::ApplyPatch(std::string_view patch, std::string* inverse) {
-  patcher_.ApplyPatch(patch, value_, spare_value_, inverse);
-  value_.swap(spare_value_);
-}
-
 void PatchChain::Resolve(const std::optional<Entry>& base) {
   entry_.kind = base ? base->kind : EntryKind::kUpdate;
   if (VersionResolver::IsRecord(entry_)) {
     value_ = base.value().value;
     for (Link& link : links_ | std::views::reverse) {
       link.inverse_offset = inverses_.size();
-      ApplyPatch(GetPatchValue(link), &link == &links_.back() ? nullptr : &inverses_);
+      patcher_.UpdateValue(GetPatchValue(link), value_,
+                           &link == &links_.back() ? nullptr : &inverses_);
     }
   }
   LoadEntry();
@@ -48,7 +44,7 @@ void PatchChain::Next() {
   const size_t inverse_offset = links_[next_index_++].inverse_offset;
   if (IsEmpty()) return;
   if (VersionResolver::IsRecord(entry_)) {
-    ApplyPatch(std::string_view(inverses_).substr(inverse_offset), nullptr);
+    patcher_.UpdateValue(std::string_view(inverses_).substr(inverse_offset), value_);
     inverses_.resize(inverse_offset);
   }
   LoadEntry();

@@ -50,7 +50,6 @@ class PatchChain {
   std::string_view GetPatchValue(const Link& link) const {
     return std::string_view(patches_).substr(link.patch_offset, link.patch_size);
   }
-  void ApplyPatch(std::string_view patch, std::string* inverse);
   void LoadEntry();
 
   std::string key_;
@@ -61,7 +60,6 @@ class PatchChain {
   // The patches that lead from each record to the next older one. The current one's is the last.
   std::string inverses_;
   std::string value_;
-  std::string spare_value_;
   Entry entry_;
   ValuePatcher patcher_;
 };

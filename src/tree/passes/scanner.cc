@@ -26,7 +26,10 @@ constexpr size_t kTurnLengthFactor = 32;
 // Appends versions to `packed` and advances `request` past them. Returns false at the cursor's end.
 bool ReadVersions(auto& cursor, ScanRequest& request, size_t byte_limit, std::string& packed) {
   VersionResolver resolver;
+  const Stamp min_read_stamp = request.min_read_stamp.value_or(0);
   std::optional<Stamp> resume_stamp = request.resume_stamp;
+  // Such a version hides the older ones.
+  if (resume_stamp && *resume_stamp < min_read_stamp) resume_stamp = 0;
   for (size_t count = 0;
        cursor.IsValid() && packed.size() < byte_limit && count < kMaxStepEntryCount;
        ++count, cursor.Next()) {
@@ -39,10 +42,12 @@ bool ReadVersions(auto& cursor, ScanRequest& request, size_t byte_limit, std::st
     resume_stamp.reset();
     const Visibility visibility = resolver.ResolveVersion(entry, cursor.GetKeyPrefix());
     if (request.includes_history
-            ? visibility.IsVisibleFrom(0)
+            ? visibility.IsVisibleFrom(min_read_stamp)
             : visibility.IsVisibleFrom(request.end_stamp) && VersionResolver::IsRecord(entry)) {
       if (!cursor.LoadValue()) break;
-      AppendEntry(entry, packed);
+      const bool keeps_patch =
+          request.min_read_stamp && entry.stamp >= min_read_stamp && cursor.IsPatched();
+      AppendEntry(keeps_patch ? cursor.GetPatch() : entry, packed);
     }
   }
   if (!resolver.GetLastKey().empty()) {

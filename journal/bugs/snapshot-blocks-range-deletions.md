@@ -1,0 +1,9 @@
+# One table's snapshot made every table refuse range deletions
+
+- **Found by** two independent tests, of the tree and at the limits.
+- **Symptom.** After 28,000 `delete_range` rows on a table with a named snapshot, an `expire` of another table was refused until the snapshot was dropped.
+- **Cause.** Only the bytes of extents counted as a reason to freeze a snapshot. So the horizon never passed the tombstones, and they kept the memory that all tables share.
+- **Fix.** Once the tombstones take half of their memory, a pin with one in its gap is frozen, whatever its size.
+- **Cost.** Such a snapshot may come to take as much disk space as its table.
+- **Left.** A snapshot is not frozen if it would not fit above the disk reserve, or if its keys already have 8. The refusal then lasts until a pin ends.
+- **Test.** The end of `OverlappingTombstonesTest`.
