@@ -12,3 +12,11 @@
 - **Cost:** the check reads the whole table for each export whose partition column does not lead the key; not measured.
 - **Tests:** `test_repeated_session_checks_its_new_exports`, `test_export_in_a_partition_replaces_no_record` and
   `test_changes_null_no_column_that_they_lack`.
+
+## Other keys
+
+- **Found by** second independent tests of the clients and of the operator's tools, which also found the partition case above.
+- **Symptom:** the range of an `int64` key was checked in the order of a `string` key, and missed live records. Changes left two versions of a
+  record in a table with a further key column.
+- **Fix:** the range is used only if the key columns keep their names and order; otherwise the whole table is checked. Changes need the same key columns.
+- **Tests:** `test_range_of_a_converted_key_replaces_no_record` and `test_changes_need_the_same_key_columns`.

@@ -12,7 +12,7 @@ from buftree._errors import BuftreeError, InvalidInputError
 from buftree._export_reader import StickyErrorIterator
 from buftree._messages import copy_messages, open_reader
 from buftree._parts import collect_tables
-from buftree._schema import format_schema, parse_schema
+from buftree._schema import format_schema, list_range_index_names, parse_schema
 
 if TYPE_CHECKING:
     from buftree._client import Client
@@ -25,6 +25,11 @@ def open_sort(
     client: "Client", rows: pa.Table | pa.RecordBatchReader, key: Sequence[str]
 ) -> Iterator[pa.RecordBatchReader]:
     """See Client.open_sort."""
+    for name in list_range_index_names(rows.schema):
+        raise InvalidInputError(
+            f"column {name!r} is a pandas RangeIndex, whose values are not in the rows; "
+            "pass preserve_index=True to from_pandas"
+        )
     key = [key] if isinstance(key, str) else key
     if not key or any(rows.schema.get_field_index(name) < 0 for name in key):
         raise InvalidInputError(f"key {key!r} must name columns among {rows.schema.names}")

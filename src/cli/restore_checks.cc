@@ -8,6 +8,7 @@
 
 #include <arrow/array.h>
 #include <arrow/scalar.h>
+#include <arrow/type_traits.h>
 #include <arrow/util/base64.h>
 
 #include "block/entry.h"
@@ -61,7 +62,8 @@ Result<std::optional<nlohmann::json::object_t>> ReadPartitionKey(const RestoredE
     const auto index = ResolveColumnName(column.name, options).and_then([&](const auto& name) {
       return FindColumnName(name, names);
     });
-    if (index && std::ranges::contains(schema.GetKeyIndices(), static_cast<int>(*index))) {
+    if (index && std::ranges::contains(schema.GetKeyIndices(), static_cast<int>(*index)) &&
+        !std::ranges::contains(restored.schema.at("key"), nlohmann::json(names[*index]))) {
       values[names[*index]] = nullptr;
     }
   }
@@ -81,9 +83,23 @@ Result<std::optional<nlohmann::json::object_t>> ReadPartitionKey(const RestoredE
   return values;
 }
 
+// Returns whether the export's bounds select the same keys in `table`.
+Result<bool> KeepsKeyOrder(const RestoredExport& restored, const TableSchema& table,
+                           const InputOptions& options) {
+  ARROW_ASSIGN_OR_RAISE(const auto schema, TableSchema::Parse(restored.schema.dump()));
+  return std::ranges::all_of(schema.GetKeyIndices(), [&](int index) {
+    const arrow::Field& field = *schema.GetArrowSchema()->field(index);
+    const auto target = table.GetArrowSchema()->GetFieldByName(field.name());
+    return target != nullptr &&
+           ResolveColumnName(field.name(), options) == TrimSpace(field.name()) &&
+           (target->type()->Equals(field.type()) ||
+            (arrow::is_integer(*target->type()) && arrow::is_integer(*field.type())));
+  });
+}
+
 // Selects at least the records of `table` that the export could be merged with.
 ExportSelection SelectRestoredKeys(const RestoredExport& restored, const TableDescription& table,
-                                   nlohmann::json::object_t partition_key) {
+                                   nlohmann::json::object_t partition_key, bool keeps_key_order) {
   ExportSelection selection;
   auto key = table.schema.at("key").get<std::vector<std::string>>();
   for (; !key.empty() && partition_key.contains(key.front()); key.erase(key.begin())) {
@@ -93,7 +109,7 @@ ExportSelection SelectRestoredKeys(const RestoredExport& restored, const TableDe
     selection["filters"].push_back({{"column", name}, {"operator", "="}, {"value", value}});
   }
   const auto exported_key = restored.schema.at("key").get<std::vector<std::string>>();
-  if (restored.selection.contains("range") &&
+  if (keeps_key_order && restored.selection.contains("range") &&
       std::ranges::equal(key | std::views::take(exported_key.size()), exported_key)) {
     selection["range"].update(restored.selection.at("range"));
   }
@@ -135,28 +151,40 @@ Result<bool> HasMoreRecords(const Client& client, const std::string& table,
   return false;
 }
 
-// An insert of `changes` replaces the whole record. `newest` is the end of their chain, which may
-// have added columns.
-Status CheckKeepsOtherColumns(const RestoredExport& changes, const RestoredExport& newest,
-                              const TableDescription& table, const TableSchema& schema,
-                              const InputOptions& options) {
+// An insert of `changes` must replace exactly its record. `newest` is the end of their chain, which
+// may have added columns.
+Status CheckChangesFitTable(const RestoredExport& changes, const RestoredExport& newest,
+                            const TableDescription& table, const TableSchema& schema,
+                            const InputOptions& options) {
   std::vector<std::string> names;
   for (const auto& column : newest.schema.at("columns")) names.push_back(column.at("name"));
+  auto key_names = changes.schema.at("key").get<std::vector<std::string>>();
   if (changes.is_partition && !options.ignores_partitions) {
     ARROW_ASSIGN_OR_RAISE(const auto columns, ParsePartitionColumns(changes.first_part));
-    for (const PartitionColumn& column : columns) names.push_back(column.name);
+    for (const PartitionColumn& column : columns) {
+      names.push_back(column.name);
+      key_names.push_back(column.name);
+    }
   }
   const auto has_column = [&](const std::string& name) {
     return std::ranges::contains(names, name);
   };
   const std::vector<std::string> table_names = schema.GetArrowSchema()->field_names();
   std::vector<bool> is_assigned(table_names.size());
+  std::vector<bool> is_exported_key(table_names.size());
   for (const std::string& name : names) {
     // With --ignore-column, the nulls are intended.
     const std::string new_name = ResolveColumnName(name, options, has_column).value_or(name);
     if (const auto index = FindResolvedColumn(name, new_name, table_names)) {
       is_assigned[*index] = true;
+      if (std::ranges::contains(key_names, name)) is_exported_key[*index] = true;
     }
+  }
+  for (const int index : schema.GetKeyIndices()) {
+    if (is_exported_key[index]) continue;
+    return Status::Invalid("the key of the changes in '", changes.directory, "' lacks the column '",
+                           table_names[index], "' of the key of table '", table.name,
+                           "', so they would not replace its records; restore a full export");
   }
   for (const int index : schema.GetValueIndices()) {
     if (is_assigned[index]) continue;
@@ -238,7 +266,7 @@ Status CheckRestores(const Client& client, const TableDescription& table,
     if (restored.since_sequence) {
       ARROW_RETURN_NOT_OK(CheckContinuesChain(restored, predecessor));
       if (is_started) continue;
-      ARROW_RETURN_NOT_OK(CheckKeepsOtherColumns(restored, exports.back(), table, schema, options));
+      ARROW_RETURN_NOT_OK(CheckChangesFitTable(restored, exports.back(), table, schema, options));
       continue;
     }
     const bool follows_other_files = restored.first_file_index > restored_part_count;
@@ -260,7 +288,9 @@ Status CheckRestores(const Client& client, const TableDescription& table,
                              "' would be merged with the records of the files before it", kRemedy);
     }
     if (is_started) continue;
-    const ExportSelection range = SelectRestoredKeys(restored, table, partition_key);
+    ARROW_ASSIGN_OR_RAISE(const bool keeps_key_order, KeepsKeyOrder(restored, schema, options));
+    const ExportSelection range =
+        SelectRestoredKeys(restored, table, partition_key, keeps_key_order);
     // The whole table also has the saved records of the exports before this one.
     const uint64_t expected_count = range.empty() ? saved.exported_row_count : 0;
     ARROW_ASSIGN_OR_RAISE(const bool has_records,

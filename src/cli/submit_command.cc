@@ -148,7 +148,7 @@ class Submission {
       std::ranges::stable_sort(manifest.parts, {}, &PartDescription::sha256);
     }
     for (const PartDescription& part : manifest.parts) {
-      files_.push_back({directory / part.file, part, !is_partition});
+      files_.push_back({directory / part.file, part, !is_partition && !manifest.table.empty()});
     }
     return Status::OK();
   }

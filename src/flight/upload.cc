@@ -165,6 +165,9 @@ class Upload {
     if (session.size() > kMaxNameBytes) {
       return Status::Invalid("the session name has more than ", kMaxNameBytes, " bytes");
     }
+    if (session.empty() && (request.Has("attempt") || request.Has("counter"))) {
+      return Status::Invalid(R"("attempt" and "counter" need a "session" that is not empty)");
+    }
     batch_id_.session = GetStoredSessionName(caller_, session);
     // A default counter would turn a session's second batch into a retry of its first.
     const auto default_value = batch_id_.session.empty() ? std::optional(0UL) : std::nullopt;

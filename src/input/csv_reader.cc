@@ -306,7 +306,8 @@ class RowParser {
     for (int column = 0; column < parser.num_cols(); ++column) {
       ARROW_ASSIGN_OR_RAISE(block.columns.emplace_back(), BuildColumn(parser, column, is_row));
     }
-    block.quotes_every_field = quotes_every_field_;
+    // `sort` spells a null without quotes.
+    block.quotes_every_field = quotes_every_field_ && stated_types_.empty() && !is_part_;
     row_count_ += block.row_count;
     return block;
   }

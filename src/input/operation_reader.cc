@@ -68,6 +68,9 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(
                    .has_operations = true,
                    .value_indices = table.GetValueIndices(),
                    .requires_op = HasAnyValueColumn(table, options.update_columns)};
+  std::erase_if(layout.value_indices, [&](int index) {
+    return std::ranges::contains(options.update_columns, layout.fields[index]->name());
+  });
   // The header and the separators of a text file must not depend on which table reads it.
   arrow::FieldVector table_fields = table.GetArrowSchema()->fields();
   for (const TableSchema& other_table : options.other_tables) {

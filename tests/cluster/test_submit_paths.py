@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from local_cluster import BINARY, TIMEOUT_SECONDS
 from model import read_export
+from plain_flight import FLIGHT_ERRORS, PlainClient
 
 import buftree
 
@@ -242,6 +243,54 @@ def test_changes_null_no_column_that_they_lack(cluster, client, table, tmp_path)
     assert "column 'score'" in cluster.run("submit", copy, tmp_path, expected_exit_code=2).stderr
     assert _read_records(client, copy)[1, 1] == (None, None, 9)
     client.drop_table(table)
+
+
+def test_changes_need_the_same_key_columns(cluster, client, table, tmp_path):
+    client.create_snapshot(_create_table(client, table), "before")
+    index = _create_table(client, f"{table}_index", key=["tag", *_KEY])
+    client.submit(table, pa.table({"shop": [1], "day": [1], "tag": ["new"]}))
+    client.export_parquet(table, tmp_path, since="before")
+    assert "column 'tag'" in cluster.run("submit", index, tmp_path, expected_exit_code=2).stderr
+    client.drop_table(table)
+
+
+def test_range_of_a_converted_key_replaces_no_record(cluster, client, table, tmp_path):
+    _create_table(client, table)
+    client.export_parquet(table, tmp_path, key_range={"shop": 2, "end_shop": 10})
+    client.create_table(copy := f"{table}_copy", _SCHEMA.set(0, pa.field("shop", "string")), _KEY)
+    client.submit(copy, pa.table({"shop": ["2"], "day": [1]}))
+    assert "would be merged" in cluster.run("submit", copy, tmp_path, expected_exit_code=2).stderr
+
+
+def test_output_of_sort_keeps_partitions_and_empty_strings(cluster, client, table, tmp_path):
+    schema = pa.schema({"tag": "string", "price": pa.decimal128(9, 2), "shop": pa.int64()})
+    client.create_table(table, schema, ["price"])
+    (tmp_path / "rows.csv").write_text('tag;price\n"";12,50\nnew;13,50\n')
+    options = ("--key=price", "--format=csv", "--output", tmp_path / "shop=7")
+    cluster.run("sort", tmp_path / "rows.csv", *options)
+    cluster.run("submit", table, tmp_path / "shop=7")
+    rows = read_export(client, table).select(["tag", "shop"])
+    assert rows.to_pydict() == {"tag": ["", "new"], "shop": [7, 7]}
+
+
+def test_range_index_without_values_is_not_dropped(cluster, client, table, tmp_path):
+    _create_table(client, table)
+    index = {"kind": "range", "name": "cents", "start": 0, "stop": 5, "step": 1}
+    metadata = {"pandas": json.dumps({"index_columns": [index], "columns": []})}
+    rows = pa.table({"op": ["update"], "shop": [1], "day": [1]}, metadata=metadata)
+    pq.write_table(rows, tmp_path / "rows")
+    arguments = ("submit", table, tmp_path / "rows", "--update-columns=cents")
+    assert "RangeIndex" in cluster.run(*arguments, expected_exit_code=2).stderr
+    with pytest.raises(buftree.InvalidInputError, match="RangeIndex"):
+        client.sort(rows, ["shop"])
+
+
+def test_counter_without_a_session_is_invalid(cluster, client, table):
+    _create_table(client, table)
+    plain = PlainClient(cluster.get_gateway_addresses()[0])
+    rows = pa.table({"shop": [3], "day": [1]})
+    with pytest.raises(FLIGHT_ERRORS, match="need a"):
+        plain.submit(rows, table=table, session="", attempt=1, counter=0)
 
 
 def test_only_changes_have_a_new_manifest_version(cluster, client, table, tmp_path):
