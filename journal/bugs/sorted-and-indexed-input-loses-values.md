@@ -1,6 +1,6 @@
 # Output of `sort`, a RangeIndex and a counter were partly ignored
 
-All were found by a second independent test of the clients. The tests are in `test_submit_paths.py`. No cost was measured.
+All were found by a second independent test of the clients. The first tests are in `test_submit_paths.py`. No cost was measured.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -9,3 +9,4 @@ All were found by a second independent test of the clients. The tests are in `te
 | An `update` assigned null for a RangeIndex that a partitioned file lacks | Only inserts were checked | A column of `--update-columns` is required too | `test_range_index_without_values_is_not_dropped` |
 | `Client.sort` dropped a named RangeIndex | It discarded the metadata | It refuses such rows, as `submit` does | The same |
 | A `DoPut` with a counter and an empty session was applied on each repetition | An empty name meant no session | It is invalid | `test_counter_without_a_session_is_invalid` |
+| CSV output had `1,234` for both 1234 and 1.234 | Each file keeps its own spelling | Refused without `--normalize` | `test_comma_with_two_meanings_is_not_written`, in `test_csv_output.py` |

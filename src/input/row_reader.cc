@@ -221,6 +221,24 @@ Status CheckGroupSeparators(const arrow::StringArray& numbers, const std::string
   return Status::OK();
 }
 
+// Returns Invalid once a column has decimal commas in one file, and a number such as 1,234 for 1234
+// in another. The output would not show which of them is meant.
+Status CheckCommaMeanings(const arrow::StringArray& numbers, DecimalSeparator separator,
+                          const std::string& name, std::atomic<int>& meanings) {
+  constexpr int kDecimal = 1;
+  constexpr int kGroup = 2;
+  const bool has_single_comma =
+      separator != DecimalSeparator::kUnspecified &&
+      std::any_of(numbers.begin(), numbers.end(), [](std::optional<std::string_view> text) {
+        return text && std::ranges::count(*text, ',') == 1 && !text->contains('.');
+      });
+  if (has_single_comma) meanings |= separator == DecimalSeparator::kComma ? kDecimal : kGroup;
+  if (meanings != (kDecimal | kGroup)) return Status::OK();
+  return Status::Invalid("column '", name,
+                         "' has decimal commas in one file and commas between thousands in "
+                         "another; pass --normalize or --format parquet");
+}
+
 class RowReader final : public arrow::RecordBatchReader {
  public:
   RowReader(std::unique_ptr<BlockReader> reader, RowLayout layout,
@@ -378,6 +396,9 @@ class RowReader final : public arrow::RecordBatchReader {
         ARROW_RETURN_NOT_OK(CheckGroupSeparators(static_cast<arrow::StringArray&>(*text),
                                                  field_names_[index], first_row_index));
       }
+      ARROW_RETURN_NOT_OK(CheckCommaMeanings(static_cast<arrow::StringArray&>(*text),
+                                             rewriters[index].separator(), field_names_[index],
+                                             (*layout_.comma_meanings)[index]));
     }
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
     for (const std::string& index_name : block.omitted_index_names) {

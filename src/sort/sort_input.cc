@@ -183,7 +183,9 @@ void AddDeclarations(const BlockReader& reader, const InputOptions& options,
 }
 
 Status AddSplits(const InputFile& file, const std::vector<std::string>& key_names,
-                 uint64_t split_bytes, Declarations& declarations, SortInput& input) {
+                 uint64_t split_bytes, Declarations& declarations,
+                 const std::shared_ptr<std::vector<std::atomic<int>>>& comma_meanings,
+                 SortInput& input) {
   ARROW_ASSIGN_OR_RAISE(const auto reader, file.OpenReader(key_names));
   AddDeclarations(*reader, file.options(), *input.schema, declarations);
   std::vector<FileSplit> splits = reader->ListSplits(split_bytes);
@@ -196,7 +198,8 @@ Status AddSplits(const InputFile& file, const std::vector<std::string>& key_name
   const auto layout =
       std::make_shared<RowLayout>(RowLayout{.fields = input.schema->fields(),
                                             .listed_names = input.schema->field_names(),
-                                            .verbatim_indices = input.verbatim_indices});
+                                            .verbatim_indices = input.verbatim_indices,
+                                            .comma_meanings = comma_meanings});
   for (FileSplit& split : splits) {
     const uint64_t byte_count = split.byte_count;
     input.byte_count += byte_count;
@@ -221,9 +224,11 @@ Result<SortInput> OpenSortInput(std::vector<InputFile> files,
   SortInput input;
   ARROW_RETURN_NOT_OK(ChooseSchema(files, key_names, keeps_spelling, input));
   Declarations declarations(input.schema->num_fields());
+  const auto comma_meanings =
+      std::make_shared<std::vector<std::atomic<int>>>(input.schema->num_fields());
   for (const InputFile& file : files) {
-    ARROW_RETURN_NOT_OK(
-        AddFileName(AddSplits(file, key_names, split_bytes, declarations, input), file.path()));
+    ARROW_RETURN_NOT_OK(AddFileName(
+        AddSplits(file, key_names, split_bytes, declarations, comma_meanings, input), file.path()));
   }
   for (int index = 0; index < input.schema->num_fields(); ++index) {
     ARROW_RETURN_NOT_OK(ChooseDeclaration(index, declarations[index], input));

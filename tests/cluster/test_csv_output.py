@@ -129,3 +129,12 @@ def test_truncated_part_is_refused(tmp_path: Path) -> None:
     path.write_text(path.read_text().removesuffix("2\n"))
     arguments = ("sort", path, "--key=id", "--output", tmp_path / "sorted")
     assert "was written with" in run_buftree(*arguments, expected_exit_code=2).stderr
+
+
+def test_comma_with_two_meanings_is_not_written(tmp_path):
+    (tmp_path / "point.csv").write_text('id,amount\n1,"1,234"\n2,0.5\n')
+    (tmp_path / "comma.csv").write_text("id;amount\n3;1,234\n4;0,5\n")
+    paths = (tmp_path / "point.csv", tmp_path / "comma.csv")
+    arguments = ("sort", *paths, "--key=id", "--format=csv", "--output", tmp_path / "sorted")
+    assert "--normalize" in run_buftree(*arguments, expected_exit_code=2).stderr
+    run_buftree(*arguments, "--normalize")
