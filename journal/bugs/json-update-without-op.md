@@ -9,3 +9,6 @@
   reader requires it in every object: a file in which only the first object has it is the same mistake.
 - **Cost:** JSON inserts beside updates, and inserts into such a table in an atomic batch, must now say `insert`.
 - **Tests:** `test_update_without_op_replaces_no_record` and `test_each_row_beside_an_update_needs_op`.
+
+A second independent test found that `"op": null` became an insert if the objects were not on lines of their own, because the search
+for it counted lines. It now follows the braces. `test_null_op_is_invalid_between_any_objects` shows it.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <string_view>
 #include <utility>
 
@@ -172,13 +171,23 @@ Status CheckIsNotNested(const FileColumn& column, int64_t first_row_index) {
 std::optional<int64_t> FindExplicitNull(const FileBlock& block, const FileColumn& column) {
   if (column.values->null_count() == 0 || !column.other_kinds.empty()) return std::nullopt;
   const std::string quoted_name = '"' + column.name + '"';
+  // Objects need not be on lines of their own, so they are delimited by their braces.
+  const std::string_view text = block.json_lines;
   int64_t row = 0;
-  for (const auto characters : std::views::split(block.json_lines, '\n')) {
-    const std::string_view line = TrimSpace(std::string_view(characters));
-    if (line.empty() || row == block.row_count) continue;
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t begin = 0, index = 0; index < text.size() && row < block.row_count; ++index) {
+    if (text[index] == '"') is_in_string = !is_in_string;
+    if (is_in_string) {
+      if (text[index] == '\\') ++index;
+      continue;
+    }
+    if (text[index] == '{' && depth++ == 0) begin = index;
+    if (text[index] != '}' || --depth > 0) continue;
+    const std::string_view object_text = text.substr(begin, index + 1 - begin);
     // Arrow's parser does not tell the two apart.
-    if (column.values->IsNull(row) && line.contains(quoted_name)) {
-      const auto object = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (column.values->IsNull(row) && object_text.contains(quoted_name)) {
+      const auto object = nlohmann::json::parse(object_text, nullptr, /*allow_exceptions=*/false);
       if (object.is_discarded() || object.contains(column.name)) return row;
     }
     ++row;

@@ -167,6 +167,15 @@ def test_tables_take_their_columns_of_one_file(cluster, client, table, tmp_path,
     assert read_export(client, index).to_pydict() == {"tag": ["new", "old"], "shop": [1, 2]}
 
 
+@pytest.mark.parametrize("separator", ["\r", ""])
+def test_null_op_is_invalid_between_any_objects(cluster, client, table, tmp_path, separator):
+    rows = [{"shop": 3, "day": 1, "tag": '"}'}, {"op": "delete", "shop": 1, "day": 1}]
+    rows.append(rows[1] | {"op": None})
+    (tmp_path / "rows").write_text(separator.join(map(json.dumps, rows)) + "\n")
+    arguments = ("submit", _create_table(client, table), tmp_path / "rows")
+    assert "row 2, column 'op'" in cluster.run(*arguments, expected_exit_code=2).stderr
+
+
 def test_tables_share_standard_input(cluster, client, table):
     other = _create_table(client, f"{_create_table(client, table)}_other")
     command = [BINARY, "submit-atomic", f"{table}=-", f"{other}=-", "--cluster", cluster.directory]
