@@ -260,16 +260,19 @@ TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {
 
 TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefusedAfterItHasWaitedForAPlacement) {
   StartOnSmallDisks(12, 24 * kMiB, HotRangePolicy::kNone);
-  SimulatedClient index_client(*cluster_, history_, "index", "index");
-  cluster_->RunTask(index_client.CreateTable());
   ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
-  RunFor(seconds(20));
-  Batch batch = MakeLargeInserts(10'000, 18'000);
-  for (Operation& operation : MakeInserts(0, kKeyCount)) {
-    operation.further_table = "index";
-    batch.push_back(operation);
+  for (int try_count = 0; try_count < 3; ++try_count) {
+    RunFor(seconds(20));
+    const std::string index_name = "index" + std::to_string(try_count);
+    SimulatedClient index_client(*cluster_, history_, index_name, index_name);
+    cluster_->RunTask(index_client.CreateTable());
+    Batch batch = MakeLargeInserts(10'000, 16'500);
+    for (Operation& operation : MakeInserts(0, kKeyCount)) {
+      operation.further_table = index_name;
+      batch.push_back(operation);
+    }
+    ASSERT_FALSE(Submit(batch));
   }
-  ASSERT_FALSE(Submit(batch));
   ExpectService();
 }
 

@@ -27,7 +27,7 @@ class RestartLoopTest : public ClusterFixture {
 
   const ControlState& state() const { return proposer_.value().state(); }
 
-  // Each incarnation ends at its first write, or else `lifetime` after its registration.
+  // Each incarnation ends at its first write after its registration, or else after `lifetime`.
   Task<> RunRestartLoop(Duration lifetime, Duration restart_delay) {
     Process& node = GetNode(kFailedNode);
     while (is_looping_) {
@@ -35,11 +35,11 @@ class RestartLoopTest : public ClusterFixture {
       co_await Sleep(cluster_->runtime(), restart_delay);
       const uint64_t incarnation = state().nodes.at(kFailedNode).incarnation();
       cluster_->StartProcess(node);
-      if (!node.IsRunning()) continue;
-      node.disk.InterruptAfter(0, [&node] { node.runtime->Kill(); });
       while (node.IsRunning() && state().nodes.at(kFailedNode).incarnation() == incarnation) {
         co_await Sleep(cluster_->runtime(), milliseconds(1));
       }
+      ++registration_count_;
+      node.disk.InterruptAfter(0, [&node] { node.runtime->Kill(); });
       co_await Sleep(cluster_->runtime(), lifetime);
     }
     cluster_->KillProcess(node);
@@ -52,6 +52,7 @@ class RestartLoopTest : public ClusterFixture {
     }
     const uint64_t round = state().cluster.planned_round();
     RunFor(seconds(20));
+    EXPECT_GT(registration_count_, 5);
     EXPECT_FALSE(state().directory->HasReplicas(kFailedNode));
     EXPECT_FALSE(IsInHolderSet(state().nodes.at(kFailedNode)));
     EXPECT_GE(state().cluster.durable_round(), round);
@@ -60,6 +61,7 @@ class RestartLoopTest : public ClusterFixture {
 
   std::optional<ControlProposer> proposer_;
   bool is_looping_ = true;
+  int registration_count_ = 0;
 };
 
 // The lifetime after a registration, and the delay of a restart.
