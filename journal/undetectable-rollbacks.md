@@ -48,6 +48,18 @@ A commit writes only to etcd. A copy from between the upload and the commit thus
 
 The fix is to acknowledge a batch only once the backup's mark includes it. The old journal rejected a sync of the commit's position because it "saves no batch", but the backup does save it.
 
+A prototype of six lines made the coordinator request a backup after each commit, and answer once the mark had passed it. The table has the acknowledgements' p99 in the flood of `simulate_scale`,
+in simulated seconds, from one short run each. The simulated disks serve requests in order of arrival.
+
+| Nodes, operations/s per node, disks | Today | Waiting, with a backup at most every 250 ms | Waiting, with a backup at once |
+|---|---|---|---|
+| 8, 20,000, 64 MiB/s | 0.07 | 0.33 | 0.08 |
+| 64, 5,000, 64 MiB/s | 0.13 | | 0.18 |
+| 8, 20,000, 4 MiB/s, which is saturated | 1.31, and 19 batches completed | | 1.91, and 14 completed |
+
+It was not kept, and **is left to try**. Every commit of the cluster would wait for the disks of the same R + 1 nodes, and for their snapshots, which these runs were too small to show. The prototype was also
+incomplete: a gateway must not report a batch as saved from its own view, nor deliver its results or export it, before the mark.
+
 The halt itself is needed: an empty etcd looks like that of a new cluster, and the backups of a missing host cannot be known.
 
 ## Sequence numbers after `--allow-missing-hosts`

@@ -23,4 +23,4 @@
 
 - **Cost.** Three restarts within one flush interval, followed by a replay that outlasts the repair delay, start a repair that stops when the node has caught up.
   A takeover starts the count again.
-- **Tests.** `RestartPeriodTest` and `RestartLoopTest`.
+- **Tests.** `RestartPeriodTest` and `RestartLoopTest`. Their first version passed without the fix, because it failed the writes from the start of the process, which then never registered.
