@@ -197,7 +197,13 @@ void Layout::SetStriping(const wire::Striping& striping) {
   }
   if (striping.stripe_count() != 0) replacements.push_back(striping);
   if (first < last && (last - 1)->range().upper() > range.upper) {
-    replacements.emplace_back(*(last - 1)).mutable_range()->set_lower(range.upper);
+    if (range.upper.size() >= kTableIdBytes) {
+      replacements.emplace_back(*(last - 1)).mutable_range()->set_lower(range.upper);
+    } else if (striping.stripe_count() != 0) {
+      // Stored changes may end at a part of the next table's id, such as 00 00 01 for table 255.
+      // No key lies between that and the table's end.
+      replacements.back().mutable_range()->set_upper((last - 1)->range().upper());
+    }
   }
   stripings_.insert_range(stripings_.erase(first, last), replacements);
 }

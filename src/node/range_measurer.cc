@@ -7,11 +7,24 @@
 #include <utility>
 #include <vector>
 
+#include "block/stored_key.h"
+
 namespace buftree {
 namespace {
 
 // Each search for a split key runs on the event loop.
 constexpr size_t kMaxCutRanges = 8;
+
+// Returns a key with a whole table id or stripe prefix, from which its table can be read.
+std::optional<std::string> FindShardBound(const BufferTree& tree, const KeyRange& range,
+                                          uint64_t byte_count) {
+  std::optional<std::string> key = tree.FindSplitKey(range, byte_count);
+  if (!key) return std::nullopt;
+  std::string padded_key = *key + std::string(kStripePrefixBytes, '\0');
+  padded_key.resize(
+      std::max(key->size(), IsStripedKey(padded_key) ? kStripePrefixBytes : kTableIdBytes));
+  return padded_key < range.upper ? std::optional(padded_key) : std::nullopt;
+}
 
 }  // namespace
 
@@ -41,8 +54,8 @@ Task<> RangeMeasurer::AddSplitKeys(KeyRange range, uint32_t part_count,
   // Lets other calls run between the searches.
   co_await Sleep(runtime_, Duration(1));
   const uint32_t lower_count = part_count / 2;
-  const std::optional<std::string> key = local_.tree().FindSplitKey(
-      range, local_.tree().EstimateBytes(range) / part_count * lower_count);
+  const std::optional<std::string> key = FindShardBound(
+      local_.tree(), range, local_.tree().EstimateBytes(range) / part_count * lower_count);
   if (!key) co_return;
   const KeyRange lower_part{range.lower, *key};
   co_await AddSplitKeys(lower_part, lower_count, measurement);
@@ -55,7 +68,7 @@ std::optional<KeyRange> RangeMeasurer::CutRange(std::span<const KeyRange> ranges
                                                 uint64_t byte_count) const {
   std::optional<KeyRange> best_part;
   for (const KeyRange& range : ranges | std::views::take(kMaxCutRanges)) {
-    std::optional<std::string> key = local_.tree().FindSplitKey(range, byte_count);
+    std::optional<std::string> key = FindShardBound(local_.tree(), range, byte_count);
     // A long key lies inside a prefix, such as one merchant, whose new records all follow the cut.
     // The part before it would shrink while the other grows.
     if (key && (!best_part || key->size() < best_part->upper.size())) {

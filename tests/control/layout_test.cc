@@ -45,6 +45,21 @@ Layout GenerateLayout(SeededRandom& random) {
   return layout;
 }
 
+TEST(LayoutTest, PartialTableIdLeavesNoStripingWithoutKeys) {
+  Layout layout;
+  wire::Striping striping;
+  striping.set_stripe_count(2);
+  for (const KeyRange& range : {kTable, KeyRange{kTable.lower + "m", kTable.upper.substr(0, 3)}}) {
+    striping.set_id(striping.id() + 1);
+    *striping.mutable_range() = ToWire(range);
+    layout.SetStriping(striping);
+  }
+  ASSERT_EQ(layout.stripings().size(), 2);
+  EXPECT_EQ(FromWire(layout.stripings()[1].range()), (KeyRange{kTable.lower + "m", kTable.upper}));
+  EXPECT_EQ(layout.GetStoredRanges(kTable),
+            layout.GetStoredRanges({kTable.lower, kTable.upper.substr(0, 3)}));
+}
+
 TEST(LayoutTest, RangeQueryReadsEachOfItsKeysOnceAndNoOther) {
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     SeededRandom random(seed);

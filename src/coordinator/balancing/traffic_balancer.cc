@@ -274,7 +274,8 @@ Task<> TrafficBalancer::UnstripeRanges() {
     // The unstriped keys are free only once the change that striped them has settled. Until then
     // the records go to a single stripe, which is unstriped later.
     const bool is_settled = state_.FindLayoutChange(striping->id()) == nullptr;
-    auto command = MakeLayoutChange(GetTableKeys(*stored_range), is_settled ? 0 : 1,
+    const KeyRange range = GetTableKeys(*stored_range).Intersect(FromWire(striping->range()));
+    auto command = MakeLayoutChange(range, is_settled ? 0 : 1,
                                     is_settled ? 0 : striping->hashed_bits(), 1, chooser);
     if (!command) continue;
     spdlog::info("unstriping part of striping {}", striping->id());

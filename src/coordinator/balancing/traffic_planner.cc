@@ -61,7 +61,10 @@ KeyRange TrimRange(KeyRange range, std::span<const KeySample> sorted_samples,
   }
   if (auto prefix = FindHotPrefix(sorted_samples | std::views::reverse, median_key, range.upper,
                                   max_neighbour_weight)) {
-    range.upper = std::min(range.upper, GetPrefixEnd(*std::move(prefix)));
+    std::string upper = GetPrefixEnd(*std::move(prefix));
+    // A carry into the table id shortens it.
+    upper.resize(std::max(upper.size(), kTableIdBytes));
+    range.upper = std::min(range.upper, upper);
   }
   return range;
 }

@@ -1,0 +1,56 @@
+// The end of table 255 is 00 00 01 00, and the shortest key above all of its keys is 00 00 01.
+
+#include <chrono>
+#include <cstdint>
+
+#include "simulation/placed_table_fixture.h"
+
+namespace buftree {
+namespace {
+
+class TableIdCarryTest : public PlacedTableFixture {
+ protected:
+  static constexpr uint32_t kTableId = 255;
+
+  void SetUp() override {
+    ClusterShape shape = MakeShape();
+    shape.coordinator.hot_range_policy = HotRangePolicy::kNone;
+    shape.coordinator.cooling_bytes_per_node = 64 * kKiB;
+    StartCluster(shape);
+    proposer_.emplace(*cluster_);
+    while (proposer_->state().cluster.last_table_id() < kTableId) {
+      ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
+      cluster_->RunTask(client_->CreateTable());
+    }
+    ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  }
+
+  // Releases up to 0.7.0 have stored such changes.
+  void StripeUpToPartialTableId() {
+    const KeyRange table = GetTableRange(kTableId);
+    ChangeLayoutAndSettle(
+        {table.lower + WorkloadGenerator::MakeKey(kKeyCount / 2), table.upper.substr(0, 3)},
+        /*stripe_count=*/2, {0, 1, 2, 3});
+  }
+};
+
+TEST_F(TableIdCarryTest, StripingInsideAnotherOneSettles) {
+  ChangeLayoutAndSettle(GetTableRange(kTableId), /*stripe_count=*/2, {0, 1, 2, 3});
+  StripeUpToPartialTableId();
+  EXPECT_EQ(GetStatus()["hot_ranges"].size(), 2);
+  SubmitMixedBatches(3);
+  ReadTable();
+}
+
+TEST_F(TableIdCarryTest, ColdStripingIsRemoved) {
+  StripeUpToPartialTableId();
+  for (int count = 0; !GetStatus()["hot_ranges"].empty(); ++count) {
+    ASSERT_LT(count, 100);
+    SubmitUntilSaved(MakeInserts(0, kKeyCount / 2));
+    RunFor(std::chrono::seconds(1));
+  }
+  ReadTable();
+}
+
+}  // namespace
+}  // namespace buftree
