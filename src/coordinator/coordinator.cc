@@ -185,7 +185,7 @@ class CoordinatorProcess final : public Coordinator {
   Task<> TimeRounds() {
     while (true) {
       const wire::LogPosition position = state_.GetPosition();
-      round_timer_.Update(state_.cluster, position.term(), runtime_.GetTime());
+      round_timer_.Update(state_, runtime_.GetTime());
       co_await replica_.changed().WaitUntil(
           [&] { return state_.cluster.index() != position.index(); });
     }
@@ -238,6 +238,9 @@ class CoordinatorProcess final : public Coordinator {
     std::vector<wire::LogPosition> unknown_positions;
     for (wire::ProcessReport& report : *request.body.mutable_reports()) {
       if (IsUnknownPosition(report.position())) unknown_positions.push_back(report.position());
+      if (report.role() == wire::ROLE_NODE && state_.IsUp(report.id())) {
+        round_timer_.RecordAppliedRound(report.id(), report.applied_round(), runtime_.GetTime());
+      }
       sequencer_.RecordReport(std::move(report));
     }
     for (const wire::LogPosition& position : unknown_positions) {

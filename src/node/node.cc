@@ -64,6 +64,12 @@ void AddPacingCounters(wire::ProcessReport& report, const PacingStatistics& paci
   AddCounter(report, "result_wait_microseconds", pacing.result_wait.count());
 }
 
+void AddFetchCounters(wire::ProcessReport& report, const std::string& prefix,
+                      const FetchLatency& latency) {
+  AddCounter(report, prefix + "_fetch_count", latency.fetch_count());
+  AddCounter(report, prefix + "_fetch_microseconds", latency.total_duration().count());
+}
+
 // Returns the id of the cluster that the data directory belongs to, or 0 if no file names one.
 Result<uint64_t> IdentifyCluster(const LocalReplica& local, const BackupFiles& backup_files,
                                  const SegmentLog& log) {
@@ -378,6 +384,8 @@ class NodeProcess final : public Node {
     const Time now = rpc_.runtime().GetTime();
     AddCounter(report, "round_busy_microseconds", applier_.round_timer().GetTotal(now).count());
     AddCounter(report, "tree_wait_microseconds", applier_.tree_wait_timer().GetTotal(now).count());
+    AddFetchCounters(report, "slice", applier_.fetch_latency());
+    AddFetchCounters(report, "relay", slice_server_.loader().fetch_latency());
     AddCounter(report, "waiting_query_count", tree.waiting_query_count);
     AddCounter(report, "answered_urgent_count", tree.answered_urgent_count);
     AddCounter(report, "stored_bytes", usage_.stored_bytes());

@@ -41,6 +41,7 @@ class RoundApplier {
   // The time in which a round was being applied, and the part of it in which the tree took no more.
   const BusyTimer& round_timer() const { return round_timer_; }
   const BusyTimer& tree_wait_timer() const { return tree_wait_timer_; }
+  const FetchLatency& fetch_latency() const { return fetch_latency_; }
 
  private:
   // The round that is being applied.

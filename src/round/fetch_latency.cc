@@ -5,6 +5,8 @@
 namespace buftree {
 
 void FetchLatency::RecordFetch(uint64_t round, Duration latency) {
+  ++fetch_count_;
+  total_duration_ += latency;
   if (round > round_) {
     round_ = round;
     max_latencies_ = {Duration::zero(), max_latencies_[0], max_latencies_[1]};

@@ -19,7 +19,13 @@ class FetchLatency {
   // count.
   CallTimeouts ExtendHedgeTimeout(CallTimeouts timeouts) const;
 
+  // Of all recorded fetches.
+  uint64_t fetch_count() const { return fetch_count_; }
+  Duration total_duration() const { return total_duration_; }
+
  private:
+  uint64_t fetch_count_ = 0;
+  Duration total_duration_{};
   uint64_t round_ = 0;
   // Of `round_` and of the two rounds before it.
   std::array<Duration, 3> max_latencies_{};

@@ -44,6 +44,8 @@ class SliceLoader {
   // Packed bytes that this node has decoded as a holder, and received as a relay.
   uint64_t decoded_bytes() const { return decoded_bytes_; }
   uint64_t relayed_bytes() const { return relayed_bytes_; }
+  // Of this node's fetches as a relay.
+  const FetchLatency& fetch_latency() const { return fetch_latency_; }
 
  private:
   using LoadFunction = Task<Status> (SliceLoader::*)(SliceStore&, const Round&, Load&);

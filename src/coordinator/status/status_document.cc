@@ -165,10 +165,27 @@ Json FindSlowestNode(const ControlState& state, const ProcessMonitor& monitor) {
   return slowest_node;
 }
 
-Json DescribeRoundTimes(const RoundTimer& round_timer) {
+Json DescribeRoundTimes(const RoundTimer::Histogram& histogram) {
   Json counts = Json::object();
-  for (const auto& [bound, count] : round_timer.histogram()) {
+  for (const auto& [bound, count] : histogram) {
     counts[std::to_string(bound / std::chrono::microseconds(1))] = count;
+  }
+  return counts;
+}
+
+Json DescribeAppliedTimes(const RoundTimer& round_timer) {
+  Json histograms = Json::object();
+  for (const auto& [percent, histogram] :
+       std::views::zip(RoundTimer::kAppliedPercents, round_timer.applied_histograms())) {
+    histograms[std::to_string(percent)] = DescribeRoundTimes(histogram);
+  }
+  return histograms;
+}
+
+Json DescribeLastNodes(const RoundTimer& round_timer) {
+  Json counts = Json::object();
+  for (const auto& [node, count] : round_timer.last_node_counts()) {
+    counts[std::to_string(node)] = count;
   }
   return counts;
 }
@@ -219,7 +236,9 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"term", state.GetPosition().term() >> 32},
       {"control_log_index", cluster.index()},
       {"control_backup_index", cluster.backup().position().index()},
-      {"round_counts_by_microseconds", DescribeRoundTimes(round_timer)},
+      {"round_counts_by_microseconds", DescribeRoundTimes(round_timer.histogram())},
+      {"round_counts_by_applied_percent", DescribeAppliedTimes(round_timer)},
+      {"round_counts_by_last_node", DescribeLastNodes(round_timer)},
       {"backlog_bytes", admission.backlog_bytes()},
       {"backlog_limit_bytes", admission.limit_bytes()},
       {"control_state_bytes", admission.control_state_bytes()},
