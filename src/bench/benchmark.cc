@@ -27,6 +27,11 @@ Result<Report> RunBenchmark(BenchmarkOptions options) {
     timeline.open(options.timeline_path);
     if (!timeline) return Status::Invalid("cannot create ", options.timeline_path.string());
   }
+  std::ofstream timings;
+  if (!options.timings_path.empty()) {
+    timings.open(options.timings_path);
+    if (!timings) return Status::Invalid("cannot create ", options.timings_path.string());
+  }
 
   CleanupGuard guard;
   ARROW_ASSIGN_OR_RAISE(const std::filesystem::path directory,
@@ -81,6 +86,11 @@ Result<Report> RunBenchmark(BenchmarkOptions options) {
     WriteTimeline(run, timeline);
     timeline.close();
     if (!timeline) status &= Status::IOError("cannot write ", options.timeline_path.string());
+  }
+  if (timings.is_open()) {
+    timings << MakeTimings(run).dump() << '\n';
+    timings.close();
+    if (!timings) status &= Status::IOError("cannot write ", options.timings_path.string());
   }
   if (!status.ok() && run.tally.CountMismatches() > 0) {
     return Status::IOError(status.message(), "; before that, ", run.tally.examples.front());

@@ -23,6 +23,8 @@ struct BenchmarkOptions {
   std::filesystem::path parent_directory;
   // If not empty, receives the timeline, also after an error.
   std::filesystem::path timeline_path;
+  // The same for this process's timings.
+  std::filesystem::path timings_path;
 };
 
 // Runs a flood. Removes an unnamed table, the temporary cluster and the temporary directory before

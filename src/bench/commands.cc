@@ -60,6 +60,7 @@ struct FloodArguments {
   std::optional<Duration> result_delay_bound;
   std::optional<double> measured_seconds;
   std::optional<double> warmup_seconds;
+  std::optional<double> step_seconds;
   std::optional<double> search_seconds;
   std::optional<double> max_drain_seconds;
   bool prints_json = false;
@@ -79,6 +80,7 @@ Result<BenchmarkOptions> ResolveArguments(const FloodArguments& arguments) {
   flood.measured_seconds = arguments.measured_seconds.value_or(3 * bound.count());
   const double unit_seconds = std::min(bound.count(), flood.measured_seconds / 3);
   flood.warmup_seconds = arguments.warmup_seconds.value_or(unit_seconds);
+  flood.step_seconds = arguments.step_seconds.value_or(2 * bound.count());
   flood.search_seconds = arguments.search_seconds.value_or(std::max(2 * unit_seconds, 15.0));
   flood.max_drain_seconds = arguments.max_drain_seconds.value_or(std::max(3 * bound.count(), 60.0));
   flood.pause_target = kPauseTargets.at(arguments.pause_target);
@@ -257,6 +259,17 @@ void AddMeasurementOptions(CLI::App& command, FloodArguments& arguments) {
                       "Operations per second over all nodes (default: the highest sustainable)")
           ->check(CLI::Range(1.0, 1e10));
   command
+      .add_option("--step-rates", benchmark.flood.step_rates,
+                  "Offer these comma-separated rates in turn before the warm-up")
+      ->delimiter(',')
+      ->check(CLI::Range(1.0, 1e10))
+      ->needs(rate);
+  command
+      .add_option("--step-seconds", arguments.step_seconds,
+                  "Length of each of those steps (default: 2 result delay bounds)")
+      ->check(CLI::Range(1.0, 1e7))
+      ->needs("--step-rates");
+  command
       .add_option("--seconds", arguments.measured_seconds,
                   "Length of the measurement (default: 3 result delay bounds)")
       ->check(CLI::Range(1.0, 1e7));
@@ -278,6 +291,10 @@ void AddMeasurementOptions(CLI::App& command, FloodArguments& arguments) {
   command.add_flag("--check-export", benchmark.flood.checks_export,
                    "Afterwards export the table to Parquet and check every row");
   command.add_option("--timeline", benchmark.timeline_path, "Write one JSON line per second")
+      ->type_name("FILE");
+  command
+      .add_option("--timings", benchmark.timings_path,
+                  "Write the times of this process's phases and requests as JSON")
       ->type_name("FILE");
   command.add_flag("--json", arguments.prints_json, "Print all figures as one JSON object");
 }

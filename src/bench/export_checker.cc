@@ -112,15 +112,21 @@ Result<CheckTally> CheckExportDirectory(const Workload& workload,
 }
 
 Result<CheckedExportPart> CheckExportEndpoints(const Workload& workload,
-                                               const TableExport& table_export) {
+                                               const TableExport& table_export,
+                                               std::vector<TimeWindow>& endpoint_windows) {
   const std::vector<std::string>& tickets = table_export.pin().tickets;
   std::vector<ExportChecker> parts(tickets.size(), ExportChecker(workload));
+  endpoint_windows.assign(tickets.size(), {});
   ARROW_RETURN_NOT_OK(RunInParallel(tickets.size(), kEndpointThreadCount, [&](size_t index) {
-    return table_export.ReadRows(tickets[index], [&](const auto& rows, const auto&) -> Status {
-      ARROW_ASSIGN_OR_RAISE(const std::vector<Record> records, ConvertColumnsToRecords(*rows));
-      parts[index].CheckRows(records);
-      return Status::OK();
-    });
+    const double begin = GetTime();
+    const Status status =
+        table_export.ReadRows(tickets[index], [&](const auto& rows, const auto&) -> Status {
+          ARROW_ASSIGN_OR_RAISE(const std::vector<Record> records, ConvertColumnsToRecords(*rows));
+          parts[index].CheckRows(records);
+          return Status::OK();
+        });
+    endpoint_windows[index] = {begin, GetTime()};
+    return status;
   }));
   ExportChecker checker(workload);
   for (const ExportChecker& part : parts) checker.Append(part.part());

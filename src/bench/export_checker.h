@@ -4,9 +4,11 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/status.h"
 #include "bench/check_tally.h"
+#include "bench/clock.h"
 #include "bench/workload.h"
 #include "client/table_export.h"
 
@@ -50,8 +52,10 @@ class ExportChecker {
 Result<CheckTally> CheckExportDirectory(const Workload& workload,
                                         const std::filesystem::path& directory);
 
-// Checks the rows of all endpoints of `table_export` as they arrive.
+// Checks the rows of all endpoints of `table_export` as they arrive. Sets `endpoint_windows` to the
+// time in which each was read.
 Result<CheckedExportPart> CheckExportEndpoints(const Workload& workload,
-                                               const TableExport& table_export);
+                                               const TableExport& table_export,
+                                               std::vector<TimeWindow>& endpoint_windows);
 
 }  // namespace buftree::bench

@@ -28,4 +28,7 @@ std::string FormatReport(const Report& report);
 // Writes one JSON object per line for each second of `run`, which may have ended with an error.
 void WriteTimeline(const FloodRun& run, std::ostream& output);
 
+// Returns this process's phases and requests in Unix time. `run` may have ended with an error.
+Report MakeTimings(const FloodRun& run);
+
 }  // namespace buftree::bench

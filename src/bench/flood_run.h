@@ -41,6 +41,9 @@ struct FloodOptions {
   double max_drain_seconds = 0;
   double search_seconds = 0;
   double warmup_seconds = 0;
+  // Offered in turn before the warm-up, each for step_seconds.
+  std::vector<double> step_rates;
+  double step_seconds = 0;
   double measured_seconds = 0;
   // Process 0 causes these during the measurement.
   PauseTarget pause_target = PauseTarget::kNone;
@@ -52,6 +55,20 @@ struct FloodOptions {
   bool checks_export = false;
   // Receives the export as Parquet files. Several processes check it in memory instead.
   std::filesystem::path export_directory;
+};
+
+struct RateStep {
+  TimeWindow window;
+  double rate = 0;
+};
+
+// What one process did itself, where the processes of a flood differ.
+struct OwnTimings {
+  // From the call that submitted each batch of the load until its acknowledgement.
+  std::vector<TimeWindow> load_batches;
+  std::vector<BatchTiming> flood_batches;
+  // The reading of each endpoint of an export that several processes check.
+  std::vector<TimeWindow> export_endpoints;
 };
 
 // Everything that one run observed.
@@ -69,6 +86,7 @@ struct FloodRun {
   bool is_drained = false;
   // Includes every warm-up that ended with a lower rate.
   TimeWindow search;
+  std::vector<RateStep> steps;
   TimeWindow warmup;
   TimeWindow measurement;
   // The second bound after an overload.
@@ -78,6 +96,7 @@ struct FloodRun {
   double unsubmitted_lateness_seconds = 0;
   TimeWindow table_export;
 
+  OwnTimings own_timings;
   std::vector<BatchTiming> batches;
   std::vector<ClusterSample> samples;
   ClusterSnapshot before_measurement;

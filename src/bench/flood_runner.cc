@@ -4,6 +4,7 @@
 #include <atomic>
 #include <format>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <ranges>
 #include <string>
@@ -67,6 +68,7 @@ class FloodRunner {
     if (!table_state_.is_loaded) ARROW_RETURN_NOT_OK(LoadTable());
     if (group_.IsLeader()) WaitUntilDrained();
     ARROW_RETURN_NOT_OK(StartFlood());
+    ARROW_RETURN_NOT_OK(OfferStepRates());
     ARROW_RETURN_NOT_OK(FindRateAndWarmUp());
     ARROW_RETURN_NOT_OK(Measure());
     if (options_.tests_overload) ARROW_RETURN_NOT_OK(RecoverFromOverload());
@@ -81,7 +83,8 @@ class FloodRunner {
 
   void StoreObservations() {
     if (driver_) run_.tally.Merge(driver_->GetTally());
-    run_.batches.append_range(log_.CopyTimings());
+    run_.own_timings.flood_batches = log_.CopyTimings();
+    run_.batches.append_range(run_.own_timings.flood_batches);
     if (monitor_ != nullptr) run_.samples = monitor_->CopySamples();
     run_.after_run = GetSnapshot();
   }
@@ -114,8 +117,11 @@ class FloodRunner {
     double record_count = 0;
     for (const LoadPlan& plan : workload_.PlanLoad(kLoadBatchSize, options_.share)) {
       // Session::Finish() returns the first error among the outcomes.
-      ARROW_RETURN_NOT_OK(
-          session->SubmitBatch(options_.table, MakeLoadSource(plan), [](const auto&) {}));
+      const auto record_time = [this, begin = GetTime()](const auto& outcome) {
+        const std::scoped_lock lock(load_mutex_);
+        if (outcome.ok()) run_.own_timings.load_batches.push_back({begin, GetTime()});
+      };
+      ARROW_RETURN_NOT_OK(session->SubmitBatch(options_.table, MakeLoadSource(plan), record_time));
       record_count += CountRows(plan) * options_.share.count;
       progress.SetProgress(
           record_count / options_.workload.record_count,
@@ -172,8 +178,8 @@ class FloodRunner {
     ARROW_RETURN_NOT_OK(group_.WaitForCommonTime("start"));
     // The processes submit in turn.
     if (options_.rate) {
-      std::this_thread::sleep_for(
-          Seconds(options_.share.index * options_.batch_size / *options_.rate));
+      const double rate = options_.step_rates.empty() ? *options_.rate : options_.step_rates[0];
+      std::this_thread::sleep_for(Seconds(options_.share.index * options_.batch_size / rate));
     }
     return Status::OK();
   }
@@ -218,6 +224,17 @@ class FloodRunner {
   static TimeWindow StartWindow(double seconds) {
     const double now = GetTime();
     return {now, now + seconds};
+  }
+
+  Status OfferStepRates() {
+    for (const double rate : options_.step_rates) {
+      PhaseProgress phase("step");
+      const TimeWindow window = StartWindow(options_.step_seconds);
+      run_.steps.push_back({window, rate});
+      SetRate(rate);
+      while (GetTime() < window.end) ARROW_RETURN_NOT_OK(WaitForTick(phase, window));
+    }
+    return Status::OK();
   }
 
   Result<double> SearchRate() {
@@ -424,7 +441,8 @@ class FloodRunner {
     ARROW_ASSIGN_OR_RAISE(
         const CheckedExportPart part,
         CheckExportEndpoints(workload_,
-                             *TableExport::Attach(client_, {"", share.sequence, share.tickets})));
+                             *TableExport::Attach(client_, {"", share.sequence, share.tickets}),
+                             run_.own_timings.export_endpoints));
     ARROW_ASSIGN_OR_RAISE(const auto parts, group_.Gather("export", part));
     run_.table_export.end = GetTime();
     ExportChecker checker(workload_);
@@ -464,6 +482,8 @@ class FloodRunner {
   TableState table_state_;
   Workload workload_;
   BatchLog log_;
+  // Guards run_.own_timings.load_batches.
+  std::mutex load_mutex_;
   std::unique_ptr<FloodDriver> driver_;
   uint64_t acknowledged_operation_count_ = 0;
   std::atomic<bool> is_bursting_ = false;
@@ -493,7 +513,8 @@ Status RunFlood(const Client& client, ProcessGroup& group, const FloodOptions& o
   const nlohmann::json settings = {options.share.count,    options.workload.hot_mode,
                                    options.batch_size,     options.rate,
                                    options.warmup_seconds, options.measured_seconds,
-                                   options.checks_export,  options.tests_overload};
+                                   options.checks_export,  options.tests_overload,
+                                   options.step_rates,     options.step_seconds};
   ARROW_RETURN_NOT_OK(group.Join(settings));
   ARROW_ASSIGN_OR_RAISE(state, group.Broadcast("table", state));
   run.options.workload = state.workload;

@@ -26,6 +26,7 @@ std::string_view GetPhaseName(const FloodRun& run, double time) {
   if (has_begun(run.measurement)) return time < run.measurement.end ? "measure" : "last_results";
   if (has_begun(run.warmup)) return "warmup";
   if (has_begun(run.search)) return "search";
+  if (!run.steps.empty() && has_begun(run.steps.front().window)) return "step";
   return has_begun(run.drain) ? "drain" : "load";
 }
 

@@ -227,5 +227,22 @@ TEST(FloodReportTest, TimelineHoldsEveryOperationOnce) {
   EXPECT_EQ(completed_count, 498'000);
 }
 
+TEST(FloodReportTest, TimingsAreInUnixTimeAndOmitWhatHasNotEnded) {
+  FloodRun run;
+  run.unix_time_offset = 1000;
+  run.load = {1, 3};
+  run.table_export.begin = 9;
+  run.steps = {{.window = {4, 6}, .rate = 50}};
+  run.own_timings = {.load_batches = {{1, 1.5}},
+                     .flood_batches = {{.scheduled_time = 4, .acknowledged_time = 4.2504}},
+                     .export_endpoints = {{9, 10}, {}}};
+  const auto timings = nlohmann::json::parse(MakeTimings(run).dump());
+  EXPECT_EQ(timings.at("phases").dump(), R"({"load":[1001.0,1003.0]})");
+  EXPECT_EQ(timings.at("steps").dump(), R"([{"rate":50.0,"window":[1004.0,1006.0]}])");
+  EXPECT_EQ(timings.at("load_batches").dump(), "[[1001.0,1001.5]]");
+  EXPECT_EQ(timings.at("flood_batches").dump(), "[[1004.0,1004.25,null]]");
+  EXPECT_EQ(timings.at("export_endpoints").dump(), "[[1009.0,1010.0]]");
+}
+
 }  // namespace
 }  // namespace buftree::bench
