@@ -43,6 +43,22 @@ Frame BuildFrame(Envelope::Kind kind, Envelope envelope, std::vector<Bytes> payl
   return {envelope.SerializeAsString(), std::move(payloads)};
 }
 
+Status CheckFrameLimits(const Frame& frame, std::string_view kind, std::string_view method) {
+  if (IsWithinFrameLimits(frame)) return Status::OK();
+  return Status::Invalid("the ", kind, " of ", method, " has ", CountFrameBytes(frame),
+                         " bytes in ", frame.payloads.size(), " payloads; the limits are ",
+                         kMaxFrameBytes, " and ", kMaxFramePayloadCount);
+}
+
+Frame BuildErrorResponse(uint64_t call_id, const Status& error) {
+  Envelope response;
+  response.set_call_id(call_id);
+  response.set_error_code(static_cast<uint32_t>(error.code()));
+  response.set_error_message(error.message());
+  response.set_body(FormatReason(GetReason(error)));
+  return BuildFrame(Envelope::KIND_RESPONSE, std::move(response));
+}
+
 bool IsLarge(const Frame& frame) { return SelectChannel(frame) == Channel::kBulk; }
 
 }  // namespace
@@ -81,7 +97,7 @@ Task<Result<Rpc::RawMessage>> Rpc::CallAnyRaw(std::vector<std::string> peers,
           newest == attempts_.end() ? Time::min() : CheckHedge(newest->second, loop_lag);
       if (hedge_time == Time::min()) {
         if (!group->call_ids.empty()) ++counters_.hedge_count;
-        newest_id = StartAttempt(*next_peer++, request, group);
+        BUFTREE_CO_ASSIGN(newest_id, StartAttempt(*next_peer++, request, group));
         continue;
       }
       wake_time = std::min(wake_time, hedge_time);
@@ -98,8 +114,8 @@ Task<Result<Rpc::RawMessage>> Rpc::CallAnyRaw(std::vector<std::string> peers,
   co_return std::move(group->result);
 }
 
-uint64_t Rpc::StartAttempt(const std::string& peer, const RawMessage& request,
-                           const std::shared_ptr<CallGroup>& group) {
+Result<uint64_t> Rpc::StartAttempt(const std::string& peer, const RawMessage& request,
+                                   const std::shared_ptr<CallGroup>& group) {
   const uint64_t call_id = next_call_id_++;
   Envelope envelope;
   envelope.set_call_id(call_id);
@@ -108,6 +124,7 @@ uint64_t Rpc::StartAttempt(const std::string& peer, const RawMessage& request,
   if (!cross_cluster_methods_.contains(group->method)) envelope.set_cluster_id(cluster_id_);
   envelope.set_timeout(GetAttemptTimeout(group->timeouts).count());
   Frame frame = BuildFrame(Envelope::KIND_REQUEST, std::move(envelope), request.payloads);
+  ARROW_RETURN_NOT_OK(CheckFrameLimits(frame, "request", group->method));
   Attempt& attempt = attempts_[call_id] = {peer, group, runtime_.GetTime()};
   if (!IsLarge(frame)) attempt.small_request = frame;
   group->call_ids.push_back(call_id);
@@ -317,17 +334,16 @@ Task<> Rpc::HandleRequest(std::string peer, Envelope envelope, std::vector<Bytes
   }
   if (!held_requests_.HasRequest(call_id)) co_return;
 
-  Envelope response;
-  response.set_call_id(call_id);
-  if (result.ok()) {
+  Frame frame;
+  Status status = result.status();
+  if (status.ok()) {
+    Envelope response;
+    response.set_call_id(call_id);
     response.set_body(std::move(result->body));
-  } else {
-    response.set_error_code(static_cast<uint32_t>(result.status().code()));
-    response.set_error_message(result.status().message());
-    response.set_body(FormatReason(GetReason(result.status())));
+    frame = BuildFrame(Envelope::KIND_RESPONSE, std::move(response), std::move(result->payloads));
+    status = CheckFrameLimits(frame, "response", envelope.method());
   }
-  Frame frame = BuildFrame(Envelope::KIND_RESPONSE, std::move(response),
-                           result.ok() ? std::move(result->payloads) : std::vector<Bytes>());
+  if (!status.ok()) frame = BuildErrorResponse(call_id, status);
   held_requests_.FinishRequest(call_id, IsLarge(frame));
   transport_.Send(peer, std::move(frame));
 }

@@ -87,7 +87,8 @@ class Rpc {
   }
 
   // Tries `peers` in order, suspected ones last, and returns the first success or the last error.
-  // Cancels the attempts that are still pending then.
+  // Cancels the attempts that are still pending then. A request or response that exceeds the limits
+  // of a frame is Invalid.
   template <typename Request>
   Task<Reply<Request>> CallAny(std::vector<std::string> peers, Request request,
                                CallTimeouts timeouts, std::vector<Bytes> payloads = {}) {
@@ -171,8 +172,8 @@ class Rpc {
 
   Task<Result<RawMessage>> CallAnyRaw(std::vector<std::string> peers, std::string_view method,
                                       RawMessage request, CallTimeouts timeouts);
-  uint64_t StartAttempt(const std::string& peer, const RawMessage& request,
-                        const std::shared_ptr<CallGroup>& group);
+  Result<uint64_t> StartAttempt(const std::string& peer, const RawMessage& request,
+                                const std::shared_ptr<CallGroup>& group);
   // Probes the attempt's peer, or fails the attempt, if that is due. Returns the next such time.
   Time CheckAttempt(uint64_t call_id, bool has_substitute);
   // Returns Time::min() if the next peer should be tried, and otherwise when to check again.

@@ -44,7 +44,7 @@ struct Process {
   Task<Reply<Fetch>> ServeFetch(Message<Fetch> request) {
     callers.push_back(request.caller);
     co_await Sleep(runtime, delay);
-    co_return Message<Fetch>{.payloads = {MakeBytes(transport->GetAddress())}};
+    co_return Message<Fetch>{.payloads = {MakeBytes(transport->GetAddress() + padding)}};
   }
 
   SimulatedRuntime runtime;
@@ -52,6 +52,7 @@ struct Process {
   Rpc rpc{runtime, *transport};
   TaskScope scope{runtime};
   Duration delay{};
+  std::string padding;
   std::vector<Caller> callers;
 };
 
@@ -96,6 +97,15 @@ TEST_F(RpcTest, BusyPeerIsAwaitedAndProbedOnceForAllCalls) {
   EXPECT_EQ(servers_[0].callers.size(), 100);
   EXPECT_EQ(client_.rpc.GetCounters().hedge_count, 0);
   EXPECT_LE(client_.rpc.GetCounters().probe_count, 25);
+}
+
+TEST_F(RpcTest, OversizedRequestOrResponseFailsAtOnce) {
+  servers_[1].padding.assign(kMaxFrameBytes, ' ');
+  client_.scope.Spawn(RunCall({"0"}, kTimeouts, {MakeBytes(servers_[1].padding)}));
+  StartCall({"1"});
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(answers_, Answers(2, "error"));
+  EXPECT_TRUE(servers_[0].callers.empty());
 }
 
 TEST_F(RpcTest, PausedPeerIsSubstitutedUntilItResumes) {

@@ -1,7 +1,9 @@
 // Urgent requests, and the stamps of queries that wait for damaged keys.
 
 #include <chrono>
+#include <set>
 #include <string>
+#include <vector>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -64,6 +66,63 @@ TEST_F(TreeUrgentTest, SuspendedStreamIsLeftToTheSweep) {
   const std::optional<ResultChunk> chunk = tree.TakeResults();
   ASSERT_TRUE(chunk.has_value());
   EXPECT_TRUE(chunk->holds_queries);
+}
+
+// Each of the descending ranges returns the same records.
+class TreeUrgentOutputTest : public TreeUrgentTest {
+ protected:
+  static constexpr uint64_t kStreamId = 7;
+  static constexpr size_t kRangeCount = 200;
+  static constexpr size_t kRangeRecordCount = 300;
+
+  TreeUrgentOutputTest() {
+    harness_.takes_results = false;
+    harness_.tree().SetPushdowns(
+        {{kStreamId, std::make_shared<Pushdown>(Pushdown{.is_descending = true})}});
+    std::string packed;
+    const std::string value = EncodeRangeValue({MakeKey(kRangeRecordCount), kNoLimit});
+    for (size_t index = 0; index < kRangeCount; ++index) {
+      AppendEntry({MakeKey(0), value, harness_.next_stamp++, EntryKind::kRange}, packed);
+    }
+    EXPECT_TRUE(harness_.tree().AddUrgentQueries({1, 1, kStreamId}, packed));
+  }
+
+  // Takes a chunk of urgent results and of the sweep's every 50 ms, until all rows have arrived.
+  void TakeRows() {
+    for (int step = 0; step < 10'000 && rows_.size() < kRangeCount * kRangeRecordCount; ++step) {
+      harness_.simulator.RunFor(std::chrono::milliseconds(50));
+      if (const std::optional<ResultChunk> chunk = harness_.tree().TakeResults()) AddRows(*chunk);
+      if (const std::optional<UrgentResults> results = harness_.tree().TakeUrgentResults()) {
+        AddRows(results->rows);
+        if (results->answered_id) answered_ids_.push_back(*results->answered_id);
+      }
+    }
+    EXPECT_EQ(rows_.size(), kRangeCount * kRangeRecordCount);
+  }
+
+  void AddRows(const ResultChunk& chunk) {
+    EXPECT_LT(chunk.packed.size(), 64 * kKiB);
+    for (const Entry entry : EntryRange(chunk.packed)) {
+      EXPECT_TRUE(rows_.emplace(entry.stamp, entry.key).second);
+    }
+  }
+
+  std::set<std::pair<Stamp, std::string>> rows_;
+  std::vector<uint64_t> answered_ids_;
+};
+
+TEST_F(TreeUrgentOutputTest, OverlappingRangesAreAnsweredInChunks) {
+  TakeRows();
+  EXPECT_THAT(answered_ids_, ElementsAre(1));
+}
+
+TEST_F(TreeUrgentOutputTest, LongOutputIsLeftToTheSweepForAnotherRequest) {
+  harness_.simulator.RunFor(seconds(1));
+  std::string packed;
+  AppendEntry({MakeKey(1) + 'x', {}, harness_.next_stamp, EntryKind::kLookup}, packed);
+  ASSERT_TRUE(harness_.tree().AddUrgentQueries({2, 1, kStreamId + 1}, packed));
+  TakeRows();
+  EXPECT_THAT(answered_ids_, ElementsAre(2));
 }
 
 TEST(TreeUrgentHotKeyTest, LookupPassesAnyNumberOfLaterVersions) {

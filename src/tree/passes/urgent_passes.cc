@@ -33,6 +33,8 @@ constexpr Seconds kOverrunTolerance = std::chrono::seconds(1);
 constexpr Seconds kPassCost = std::chrono::milliseconds(250);
 constexpr size_t kMaxPassRangeCount = 8;
 constexpr size_t kMaxPassEntryCount = size_t{1} << 15;
+// A pass whose rows have taken this long leaves the rest to the sweep if another job is waiting.
+constexpr Duration kContendedOutputTimeout = std::chrono::seconds(1);
 
 StoredQuery ParseQuery(const std::string& packed) {
   return StoredQuery::FromEntry(ReadEntry(packed.data()));
@@ -45,15 +47,28 @@ KeyRange GetQueriedRange(const StoredQuery& query) {
 
 constexpr auto kGetKey = [](const std::string& query) { return ReadEntry(query.data()).key; };
 
-struct PassOutput {
-  std::string rows;
-  std::string deferred_queries;
+}  // namespace
+
+// A join that has read its versions. Overlapping ranges with a pushdown share those, so their rows
+// can take any multiple of the bytes that were read.
+struct UrgentPasses::Pass {
+  // Reads the versions for as much of `packed` as one pass may. Blocks.
+  Pass(std::string_view packed, QueryBatch batch, RangeSnapshot snapshot, StampInterval stamps,
+       const TreeLimits& limits);
+
+  // Returns the next chunk of rows, which is empty only if the pass has finished. Blocks.
+  std::string TakeRows();
+
+  std::optional<QueryJoin> join;
   ReadContext reads;
+  bool has_seen_all_versions = false;
+  bool is_finished = false;
+  // The unanswered parts of the queries.
+  std::string deferred_queries;
 };
 
-// Answers as much of `packed` as one pass may, and defers the rest. Blocks.
-PassOutput JoinQueries(std::string_view packed, QueryBatch batch, RangeSnapshot snapshot,
-                       StampInterval stamps, const TreeLimits& limits) {
+UrgentPasses::Pass::Pass(std::string_view packed, QueryBatch batch, RangeSnapshot snapshot,
+                         StampInterval stamps, const TreeLimits& limits) {
   batch.sources.push_back(BuildResidentExtents(packed, limits.run_block_bytes));
   ReadPlan plan = PlanReads(batch, Run(), limits).ValueOrDie();
   std::vector<ExtentList> sources = snapshot.TakeSources(limits);
@@ -64,27 +79,32 @@ PassOutput JoinQueries(std::string_view packed, QueryBatch batch, RangeSnapshot 
   versions.context().sparse_reader = std::move(sparse_reader);
   versions.context().needed_ranges = std::move(plan.needed_ranges);
   versions.context().priority = IoPriority::kLog;
-  QueryJoin join(std::move(batch), 0, stamps, limits);
+  join.emplace(std::move(batch), 0, stamps, limits);
   // A deferred query starts again at its key's newest version, so the first key has no limit.
   const auto is_within_limit = [&](size_t count) {
     return count < kMaxPassEntryCount || versions.entry().key == versions.context().range.lower;
   };
   for (size_t count = 0;
-       versions.IsValid() && is_within_limit(count) && join.MatchVersion(versions); ++count) {
-    join.SkipVersions(versions);
+       versions.IsValid() && is_within_limit(count) && join->MatchVersion(versions); ++count) {
+    join->SkipVersions(versions);
   }
-  const bool has_seen_all_versions = !versions.IsValid() && versions.status().ok();
-  PassOutput output{.reads = std::move(versions.context())};
-  for (bool is_finished = false; !is_finished;) {
-    is_finished = join.FinishQueries(has_seen_all_versions);
-    const QueryJoin::Output part = join.TakeOutput();
-    for (const std::string& rows : std::views::values(part.rows_by_stream)) output.rows += rows;
-    output.deferred_queries += part.deferred_queries;
-  }
-  return output;
+  has_seen_all_versions = !versions.IsValid() && versions.status().ok();
+  reads = std::move(versions.context());
 }
 
-}  // namespace
+std::string UrgentPasses::Pass::TakeRows() {
+  std::string rows;
+  while (!is_finished && rows.empty()) {
+    is_finished = join->FinishQueries(has_seen_all_versions);
+    const QueryJoin::Output part = join->TakeOutput();
+    for (const std::string& packed : std::views::values(part.rows_by_stream)) rows += packed;
+    deferred_queries += part.deferred_queries;
+    for (const std::string& packed : std::views::values(part.suspended_by_stream)) {
+      deferred_queries += packed;
+    }
+  }
+  return rows;
+}
 
 UrgentPasses::UrgentPasses(TreeContext& context, VersionStore& store, QueryBuffer& sweep_queries)
     : context_(context),
@@ -225,6 +245,7 @@ void UrgentPasses::DiscardQueries() {
   jobs_.clear();
   results_.clear();
   result_bytes_ = 0;
+  changed_.NotifyAll();
 }
 
 std::optional<uint64_t> UrgentPasses::GetOldestRound() const {
@@ -258,7 +279,7 @@ void UrgentPasses::LeaveFilteredJobsToSweep() {
 }
 
 std::shared_ptr<UrgentPasses::Job> UrgentPasses::ChooseJob() const {
-  if (result_bytes_ >= context_.limits.result_bytes / 4) return nullptr;
+  if (!HasOutputSpace()) return nullptr;
   const bool runs_paced_jobs = GetTokens() > kBucketCapacity / 2;
   std::shared_ptr<Job> chosen;
   for (const auto& job : jobs_) {
@@ -314,12 +335,17 @@ Task<> UrgentPasses::RunPass(std::shared_ptr<Job> job) {
   }
   const uint64_t drop_count = store_.GetDropCount();
   RangeSnapshot snapshot = store_.TakeReaderSnapshot(range, stamps.first);
-  PassOutput output = co_await Offload(context_.runtime, [&] {
-    return JoinQueries(packed, std::move(batch), std::move(snapshot), stamps, context_.limits);
+  const Stamp min_stamp = batch.min_stamp;
+  std::unique_ptr<Pass> pass;
+  std::string rows = co_await Offload(context_.runtime, [&] {
+    pass = std::make_unique<Pass>(packed, std::move(batch), std::move(snapshot), stamps,
+                                  context_.limits);
+    return pass->TakeRows();
   });
 
-  const ReadContext& reads = output.reads;
+  const ReadContext& reads = pass->reads;
   if (!reads.status.ok()) store_.AddDamage(reads.damaged_range, reads.status, drop_count);
+  const bool is_given_up = !co_await FinishPass(job, min_stamp, *pass, rows);
   const Time end_time = context_.runtime.GetTime();
   const TreeOptions& options = context_.options;
   const bool has_caps = options.disk_requests_per_second != 0 || options.disk_bytes_per_second != 0;
@@ -332,13 +358,38 @@ Task<> UrgentPasses::RunPass(std::shared_ptr<Job> job) {
   job->spent_cost += cost;
   if (!std::ranges::contains(jobs_, job)) co_return;
 
-  for (const Entry entry : EntryRange(output.deferred_queries)) {
+  for (const Entry entry : EntryRange(pass->deferred_queries)) {
     const auto position =
         std::ranges::lower_bound(job->queries, entry.key, std::greater(), kGetKey);
     AppendEntry(entry, *job->queries.emplace(position));
   }
   if (job->queries.empty()) std::erase(jobs_, job);
-  PublishResults(job->request, std::move(output.rows), job->queries.empty());
+  PublishResults(job->request, std::move(rows), job->queries.empty());
+  if (is_given_up && !job->queries.empty()) LeaveToSweep(job);
+}
+
+Task<bool> UrgentPasses::FinishPass(std::shared_ptr<Job> job, Stamp stamp, Pass& pass,
+                                    std::string& rows) {
+  const Time deadline = context_.runtime.GetTime() + kContendedOutputTimeout;
+  const uint64_t stream_id = job->request.stream_id;
+  const auto is_filtered = [&] {
+    return filter_.ChooseAction(stream_id, stamp) != QuerySuspensionPolicy::Action::kAnswer;
+  };
+  bool is_given_up = false;
+  while (!pass.is_finished && std::ranges::contains(jobs_, job)) {
+    PublishResults(job->request, std::move(rows), /*is_last=*/false);
+    // A filtered pass only finishes the rows of its current window.
+    co_await changed_.WaitUntil([&] { return HasOutputSpace() || is_filtered(); });
+    is_given_up |= is_filtered() || (jobs_.size() > 1 && context_.runtime.GetTime() > deadline);
+    rows = co_await Offload(context_.runtime, [&] {
+      if (is_given_up) {
+        pass.join->SetFilter(std::make_shared<QuerySuspensionPolicy>(
+            QuerySuspensionPolicy{.suspended_streams = {stream_id}}));
+      }
+      return pass.TakeRows();
+    });
+  }
+  co_return !is_given_up;
 }
 
 void UrgentPasses::LeaveToSweep(const std::shared_ptr<Job>& job) {

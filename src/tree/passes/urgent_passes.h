@@ -56,6 +56,8 @@ class UrgentPasses {
     RangeSet dropped_ranges;
   };
 
+  struct Pass;
+
   struct PendingResults {
     UrgentResults results;
     uint64_t round;
@@ -70,6 +72,8 @@ class UrgentPasses {
   Seconds GetTokens() const;
   Seconds GetUnspentCost(bool is_paced) const;
 
+  bool HasOutputSpace() const { return result_bytes_ < context_.limits.result_bytes / 4; }
+
   Task<> RunJobs();
   // REQUIRES: no pass is running.
   void LeaveFilteredJobsToSweep();
@@ -78,6 +82,10 @@ class UrgentPasses {
   // Returns no queries if the first one starts in blocked keys.
   std::pair<std::string, KeyRange> TakePassQueries(Job& job) const;
   Task<> RunPass(std::shared_ptr<Job> job);
+  // Publishes `rows` and the pass's further chunks as there is space for them, and leaves the last
+  // chunk in `rows`. Returns false if it has deferred the remaining queries for the sweep. `stamp`
+  // is that of one of them.
+  Task<bool> FinishPass(std::shared_ptr<Job> job, Stamp stamp, Pass& pass, std::string& rows);
   void LeaveToSweep(const std::shared_ptr<Job>& job);
   void PublishResults(const UrgentRequest& request, std::string rows, bool is_last);
 
