@@ -38,7 +38,7 @@ enum class EntryKind : uint8_t {
   kLimitedResult,  // As kResult, with the range's 8-byte limit appended to the value.
   kDeleteRange,    // The key is the lower bound; see RangeTombstone.
   kUpdate,         // The value is a ValuePatch for the key's previous version, if that is a record.
-  kRangePiece = UINT8_MAX,  // As kRange, for a part of a query. Never stored or sent.
+  kRangePiece = UINT8_MAX,  // A part of a kRange; see EncodePieceValue. Never stored or sent.
 };
 constexpr EntryKind kMaxEntryKind = EntryKind::kUpdate;
 

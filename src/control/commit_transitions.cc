@@ -101,6 +101,7 @@ uint64_t AppendBatch(ControlState& state, uint64_t upload_id, const wire::Commit
   batch.set_layout_id(cluster.last_layout_id());
   batch.set_commit_time(cluster.time());
   batch.set_has_open_results(command.has_queries());
+  batch.set_query_count(command.query_count());
   batch.set_owner(command.owner());
   if (state.entry_version >= 3 && command.has_queries()) {
     batch.set_commit_index(state.cluster.index());

@@ -169,6 +169,11 @@ std::vector<NodeId> ControlState::GetGroupMembers(NodeId node) const {
   return members;
 }
 
+std::string_view ControlState::GetPushdown(const wire::Subscription& subscription) const {
+  const auto entry = pushdowns.find(subscription.stream_id());
+  return entry != pushdowns.end() ? entry->second.pushdown() : subscription.pushdown();
+}
+
 bool ControlState::IsFenced(uint64_t request_id) const {
   const wire::GatewayRecord* gateway = FindGateway(request_id);
   if (const wire::MovedStream* stream = FindMovedStream(request_id)) {

@@ -79,6 +79,9 @@ struct ControlState {
   const wire::GatewayRecord* FindGateway(uint64_t request_id) const;
   std::shared_ptr<const Round> FindRound(uint64_t number) const;
 
+  // Returns the serialized Pushdown of the subscription's stream; empty if it takes all rows.
+  std::string_view GetPushdown(const wire::Subscription& subscription) const;
+
   bool IsUp(NodeId node) const;
   bool IsDown(NodeId node) const;
   // Returns whether `node` is neither down nor draining.
@@ -158,6 +161,8 @@ struct ControlState {
   std::map<uint32_t, wire::TokenOwners> token_owners;
   // By sequence number: those with updates that are not durable, or with open results.
   std::map<uint64_t, wire::BatchRecord> batches;
+  // By stream id.
+  std::map<uint64_t, wire::StreamPushdown> pushdowns;
   // The sets that subscriptions name, and some that they no longer do.
   RangePool range_pool;
   std::map<uint64_t, wire::ExportRecord> exports;

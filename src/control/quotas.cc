@@ -16,9 +16,10 @@ constexpr uint64_t kMinSchemaQuotaBytes = kMiB;
 // The limit is higher if the coordinators have the memory.
 constexpr uint64_t kBaseOpenResultLimit = 100'000;
 constexpr uint64_t kMaxExports = 4096;
-// Among very many tokens, each can still run an export and a few sessions.
+// Among very many tokens, each can still run an export, a few sessions and a pushdown.
 constexpr uint64_t kMinExportsPerOwner = 4;
 constexpr uint64_t kMinSessionBytesPerOwner = 16 * kKiB;
+constexpr uint64_t kMinPushdownBytesPerOwner = 36 * kKiB;
 
 constexpr uint64_t kSessionBytes = 448;
 // A name is in the record, the key and the index.
@@ -57,7 +58,9 @@ Quotas GetQuotas(const ControlState& state, uint64_t owner) {
                 .session_bytes = session_bytes - session_bytes / 4,
                 .open_batch_bytes = get_share(batch_bytes / 10 * 3),
                 .subscription_count = get_share(batch_bytes / 4) / kSubscriptionBytes,
-                .export_count = std::max(get_share(kMaxExports), kMinExportsPerOwner)};
+                .export_count = std::max(get_share(kMaxExports), kMinExportsPerOwner),
+                // A node's parsed copy takes several times as much.
+                .pushdown_bytes = std::max(get_share(base_bytes / 8), kMinPushdownBytesPerOwner)};
   // With one owner there is nobody to isolate, so Admission delays its batches instead.
   if (owner == 0) {
     quotas.open_batch_bytes = std::numeric_limits<uint64_t>::max();

@@ -40,6 +40,7 @@ struct Quotas {
   uint64_t open_batch_bytes = 0;
   uint64_t subscription_count = 0;
   uint64_t export_count = 0;
+  uint64_t pushdown_bytes = 0;
 };
 
 Quotas GetQuotas(const ControlState& state, uint64_t owner);
@@ -90,10 +91,12 @@ void CountTokens(ControlState& state);
 constexpr uint64_t kBatchBytes = 400;
 constexpr uint64_t kSegmentBytes = 72;
 constexpr uint64_t kSubscriptionBytes = 320;
-// Returns the number of subscriptions that one with `pushdown` counts as in the quota.
+// Returns the number of subscriptions that one with its own copy of `pushdown` counts as.
 inline uint64_t GetSubscriptionWeight(std::string_view pushdown) {
   return 1 + (pushdown.size() / kSubscriptionBytes);
 }
+// Returns the heap bytes of a StreamPushdown.
+inline uint64_t EstimatePushdownBytes(std::string_view pushdown) { return 160 + pushdown.size(); }
 // A listed range of an urgent batch, with its copies in range pools.
 constexpr uint64_t kQueriedRangeBytes = 400;
 constexpr uint64_t kSavedBatchBytes = 32;

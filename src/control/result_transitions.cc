@@ -78,7 +78,7 @@ Status CheckSubscriptionQuota(const ControlState& state, const wire::Subscribe& 
   const uint64_t previous_count = state.usage.GetUsage(command.owner()).subscription_count;
   uint64_t count = previous_count;
   for (const uint64_t sequence : std::set(command.sequences().begin(), command.sequences().end())) {
-    count += GetSubscriptionWeight(command.pushdown());
+    count += state.entry_version >= 7 ? 1 : GetSubscriptionWeight(command.pushdown());
     for (const wire::Subscription& subscription : state.batches.at(sequence).subscriptions()) {
       if (subscription.owner() == command.owner() && IsReplaced(state, subscription, command)) {
         count -= GetSubscriptionWeight(subscription.pushdown());
@@ -89,6 +89,28 @@ Status CheckSubscriptionQuota(const ControlState& state, const wire::Subscribe& 
   if (count <= std::max(quota, previous_count)) return Status::OK();
   return MakeRefusal("the request needs ", count, " result subscriptions, but the quota is ", quota,
                      "; confirm some results first");
+}
+
+// Stores the command's pushdown, unless its stream has one.
+Status AddPushdown(ControlState& state, const wire::Subscribe& command) {
+  if (command.pushdown().empty() || state.pushdowns.contains(command.stream_id())) {
+    return Status::OK();
+  }
+  uint64_t byte_count = EstimatePushdownBytes(command.pushdown());
+  for (const auto& [stream_id, record] : state.pushdowns) {
+    if (record.owner() == command.owner() && !state.IsFenced(stream_id)) {
+      byte_count += EstimatePushdownBytes(record.pushdown());
+    }
+  }
+  if (const uint64_t quota = GetQuotas(state, command.owner()).pushdown_bytes; byte_count > quota) {
+    return MakeRefusal("the filters and aggregates of the open result streams need ", byte_count,
+                       " bytes, but the quota is ", quota, "; read more batches on one stream");
+  }
+  wire::StreamPushdown& record = state.pushdowns[command.stream_id()];
+  record.set_stream_id(command.stream_id());
+  record.set_owner(command.owner());
+  record.set_pushdown(command.pushdown());
+  return Status::OK();
 }
 
 void RemoveUnusedRangeSets(ControlState& state) {
@@ -192,7 +214,8 @@ Status CheckSubscribe(const ControlState& state, const wire::Subscribe& command)
 Status Subscribe(ControlState& state, const wire::Subscribe& command) {
   ARROW_RETURN_NOT_OK(CheckSubscribe(state, command));
   if (state.entry_version >= 3) ARROW_RETURN_NOT_OK(CheckSubscriptionQuota(state, command));
-  for (const uint64_t sequence : command.sequences()) {
+  if (state.entry_version >= 7) ARROW_RETURN_NOT_OK(AddPushdown(state, command));
+  for (const uint64_t sequence : std::set(command.sequences().begin(), command.sequences().end())) {
     wire::BatchRecord& batch = state.batches.at(sequence);
     EraseSubscriptions(state, batch, [&](const wire::Subscription& subscription) {
       return IsReplaced(state, subscription, command);
@@ -201,9 +224,10 @@ Status Subscribe(ControlState& state, const wire::Subscribe& command) {
     wire::Subscription& subscription = *batch.add_subscriptions();
     subscription.set_stream_id(command.stream_id());
     subscription.set_owner(command.owner());
-    subscription.set_pushdown(command.pushdown());
+    if (state.entry_version < 7) subscription.set_pushdown(command.pushdown());
     if (state.entry_version >= 3) subscription.set_creation_time(state.cluster.time());
     state.usage.AddBatch(batch);
+    CountWork(Work::kScannedSegments, batch.subscriptions_size());
     subscription.set_pending_set(state.range_pool.AddSet(GetQueriedRanges(state, batch)));
     state.changes.rewritten_sequences.insert(sequence);
     state.UpdateBatchIndexes(sequence);
@@ -343,6 +367,7 @@ void CompleteSubscriptions(ControlState& state, const wire::RecordProgress& prog
   }
   for (const uint64_t sequence : changed_sequences) PublishSubscriptionChange(state, sequence);
   if (state.range_pool.HasGrown()) RemoveUnusedRangeSets(state);
+  std::erase_if(state.pushdowns, [&](const auto& entry) { return state.IsFenced(entry.first); });
 }
 
 void ExpireResults(ControlState& state, uint64_t result_retention) {

@@ -136,6 +136,7 @@ std::string ControlState::SerializeSnapshot() const {
   }
   CopyRecords(token_owners | std::views::values, snapshot.mutable_token_owners());
   CopyRecords(batches | std::views::values, snapshot.mutable_batches());
+  CopyRecords(pushdowns | std::views::values, snapshot.mutable_pushdowns());
   CopyRecords(exports | std::views::values, snapshot.mutable_exports());
   CopyRecords(history, snapshot.mutable_history());
   CopyRecords(dropped_tables, snapshot.mutable_dropped_tables());
@@ -174,6 +175,7 @@ Result<ControlState> ControlState::ParseSnapshot(std::string_view serialized) {
   }
   for (const auto& [name, table] : state.tables) state.table_names_by_id[table.id()] = name;
   MoveRecords(snapshot.mutable_sessions(), state.sessions, &wire::SessionRecord::name);
+  MoveRecords(snapshot.mutable_pushdowns(), state.pushdowns, &wire::StreamPushdown::stream_id);
   MoveRecords(snapshot.mutable_exports(), state.exports, &wire::ExportRecord::id);
   MoveRecords(snapshot.mutable_outcomes(), state.outcomes, &wire::Outcome::request_id);
   MoveRecords(snapshot.mutable_token_owners(), state.token_owners, &wire::TokenOwners::gateway);

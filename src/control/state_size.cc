@@ -25,7 +25,11 @@ StateSize EstimateStateSize(const ControlState& state) {
       round_bytes += round->directory->EstimateAddedBytes();
     }
   }
-  StateSize size{round_bytes, round_bytes};
+  uint64_t common_bytes = round_bytes;
+  for (const wire::StreamPushdown& record : std::views::values(state.pushdowns)) {
+    common_bytes += EstimatePushdownBytes(record.pushdown());
+  }
+  StateSize size{common_bytes, common_bytes};
   // By node id, and by gateway incarnation.
   std::map<NodeId, uint64_t> node_bytes;
   std::map<uint64_t, uint64_t> gateway_bytes;

@@ -23,12 +23,24 @@ constexpr Duration kMinExportIdleTimeout = std::chrono::minutes(10);
 constexpr Duration kReadOnlyExportLifetime = std::chrono::days(1);
 constexpr Duration kReadWriteExportLifetime = std::chrono::days(14);
 
-Status CheckExportQuota(const ControlState& state, uint64_t owner) {
+// At the quota, ends the owner's least recently used evictable pin.
+Status MakeSpaceForExport(ControlState& state, uint64_t owner) {
   const uint64_t quota = GetQuotas(state, owner).export_count;
   const uint64_t count = std::ranges::count_if(
       std::views::values(state.exports),
       [&](const wire::ExportRecord& pin) { return pin.owner() == owner && !IsNamedSnapshot(pin); });
   if (count < quota) return Status::OK();
+  auto evictable_pins =
+      std::views::values(state.exports) | std::views::filter([&](const auto& pin) {
+        return pin.owner() == owner && pin.is_evictable();
+      });
+  if (const auto oldest =
+          std::ranges::min_element(evictable_pins, {}, &wire::ExportRecord::use_time);
+      oldest != evictable_pins.end()) {
+    const uint64_t id = (*oldest).id();
+    state.exports.erase(id);
+    return Status::OK();
+  }
   return MakeRefusal("the quota of ", quota, " open exports is used up; call end_export first");
 }
 
@@ -198,7 +210,7 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
               command.has_sequence() ? std::optional(command.sequence()) : std::nullopt);
   if (!pin.ok()) return MakeOutcome(pin.status());
   if (state.entry_version >= 3) {
-    if (const Status status = CheckExportQuota(state, command.owner()); !status.ok()) {
+    if (const Status status = MakeSpaceForExport(state, command.owner()); !status.ok()) {
       return MakeOutcome(status);
     }
     const Duration lifetime =
@@ -211,6 +223,7 @@ wire::Outcome BeginExport(ControlState& state, uint64_t export_id,
   pin->set_id(export_id);
   pin->set_idle_timeout(command.idle_timeout());
   pin->set_owner(command.owner());
+  pin->set_is_evictable(command.is_evictable());
   state.exports[export_id] = *pin;
   return outcome;
 }

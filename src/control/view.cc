@@ -50,6 +50,10 @@ void ApplyRecords(ControlState& view, wire::ViewEntry& entry) {
   for (const wire::TokenOwners& list : entry.token_owners())
     view.token_owners[list.gateway()] = list;
   for (const uint32_t id : entry.removed_token_gateways()) view.token_owners.erase(id);
+  for (wire::StreamPushdown& record : *entry.mutable_added_pushdowns()) {
+    view.pushdowns[record.stream_id()].Swap(&record);
+  }
+  for (const uint64_t id : entry.removed_pushdown_ids()) view.pushdowns.erase(id);
   if (!entry.has_layouts()) return;
   view.settled_layout = {};
   for (const wire::Striping& striping : entry.layouts().settled_stripings()) {
@@ -131,6 +135,7 @@ wire::BatchRecord MakeViewRecord(const wire::BatchRecord& batch) {
   record.set_upload_id(batch.upload_id());
   record.set_first_stamp(batch.first_stamp());
   record.set_operation_count(batch.operation_count());
+  record.set_query_count(batch.query_count());
   record.set_commit_time(batch.commit_time());
   record.set_layout_id(batch.layout_id());
   record.set_has_open_results(batch.has_open_results());
@@ -159,6 +164,7 @@ ControlState MakeView(const ControlState& state,
   view.tables = state.tables;
   view.token_owners = state.token_owners;
   view.exports = state.exports;
+  view.pushdowns = state.pushdowns;
   view.rounds = state.rounds;
   view.directory = state.directory;
   view.settled_layout = state.settled_layout;

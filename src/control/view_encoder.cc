@@ -105,6 +105,15 @@ void ViewEncoder::AddRecords(const ControlState& state, wire::ViewEntry& entry) 
        CompareRecords(state.token_owners, token_owners_, *entry.mutable_token_owners())) {
     entry.add_removed_token_gateways(id);
   }
+  // A pushdown never changes.
+  for (const auto& [stream_id, record] : state.pushdowns) {
+    if (pushdown_ids_.insert(stream_id).second) *entry.add_added_pushdowns() = record;
+  }
+  std::erase_if(pushdown_ids_, [&](uint64_t stream_id) {
+    if (state.pushdowns.contains(stream_id)) return false;
+    entry.add_removed_pushdown_ids(stream_id);
+    return true;
+  });
   wire::ViewEntry::Layouts& layouts = *entry.mutable_layouts();
   const std::vector<wire::Striping>& stripings = state.settled_layout.stripings();
   layouts.mutable_settled_stripings()->Assign(stripings.begin(), stripings.end());

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -45,6 +46,7 @@ class ViewEncoder {
   // By id, and without their schemas.
   Records<uint32_t> tables_;
   std::string layouts_;
+  std::set<uint64_t> pushdown_ids_;
   std::shared_ptr<const Directory> directory_;
 };
 

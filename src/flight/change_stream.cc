@@ -65,8 +65,8 @@ Task<Status> StreamChanges(ServerContext& context, GrpcCall& call, uint64_t owne
   if (range.IsEmpty()) co_return Status::OK();
 
   const Budget::Reservation buffer = co_await context.comparisons.Reserve(owner, kBufferedBytes);
-  const auto read_chunk = [&context](uint64_t id, KeyRange keys) {
-    return context.CallGateway(&Gateway::ReadExport, id, std::move(keys));
+  const auto read_chunk = [&context, pair_id = ++context.last_pair_id](uint64_t id, KeyRange keys) {
+    return context.CallGateway(&Gateway::ReadPairedExport, id, std::move(keys), pair_id);
   };
   ChangeReader reader(read_chunk, base.pin.export_id, export_id, range);
   while (!range.IsEmpty()) {

@@ -22,6 +22,8 @@ namespace {
 
 // Covers a chunk and its record batch.
 constexpr size_t kChunkReservationBytes = 2 * kMiB;
+// Of the selection_fields in all endpoints of one export.
+constexpr size_t kMaxRepeatedFieldBytes = 2 * kMiB;
 constexpr uint64_t kMaxIdleSeconds = uint64_t{7} * 24 * 3600;
 
 // What the tickets of one export have in common.
@@ -32,21 +34,20 @@ struct TicketScope {
                    {"lower", arrow::util::base64_encode(range.lower)},
                    {"upper", arrow::util::base64_encode(range.upper)}};
     if (!snapshot_id.empty()) ticket["snapshot"] = snapshot_id;
-    if (column_names) ticket["columns"] = *column_names;
     if (base) ticket.update({{"since", base->name}, {"since_sequence", base->pin.sequence}});
     if (!base_snapshot_id.empty()) ticket["since_snapshot"] = base_snapshot_id;
-    if (!filters.is_null()) ticket["filters"] = filters;
-    return FormatJson(ticket);
+    std::string text = FormatJson(ticket);
+    return text.insert(text.size() - 1, selection_fields);
   }
 
   uint64_t export_id = 0;
   // Empty in the tickets of versions before 0.3.0.
   std::string snapshot_id;
-  ColumnNames column_names;
   std::optional<BaseSnapshot> base;
   // Only in the first ticket of an endpoint, for the export's manifest.
   std::string base_snapshot_id;
-  Json filters;
+  // The text of the fields "columns" and "filters", each after a comma. Parsed JSON is far larger.
+  std::string selection_fields;
 };
 
 Result<std::string> ParseBound(const JsonRequest& ticket, const char* name) {
@@ -65,10 +66,24 @@ Result<ColumnNames> ParseColumnNames(const JsonRequest& request) {
   return std::ranges::to<std::vector>(std::set(names->begin(), names->end()));
 }
 
-Result<Pushdown> CompileFilters(const TableSchema& table, const TicketScope& scope) {
-  ARROW_ASSIGN_OR_RAISE(CompiledRequest request,
-                        CompileRequest(table, {{"filters", scope.filters}}));
+// Omits repeated filters, for the same reason.
+Json GetFilters(const JsonRequest& request) {
+  Json filters = request.object().value("filters", Json());
+  if (!filters.is_array()) return filters;
+  std::set<std::string> texts;
+  std::erase_if(filters.get_ref<Json::array_t&>(),
+                [&](const Json& filter) { return !texts.insert(FormatJson(filter)).second; });
+  return filters;
+}
+
+Result<Pushdown> CompileFilters(const TableSchema& table, const Json& filters) {
+  ARROW_ASSIGN_OR_RAISE(CompiledRequest request, CompileRequest(table, {{"filters", filters}}));
   return std::move(request.pushdown);
+}
+
+std::string FormatSelectionFields(const ColumnNames& column_names, const Json& filters) {
+  return (column_names ? R"(,"columns":)" + FormatJson(*column_names) : "") +
+         (filters.is_null() ? "" : R"(,"filters":)" + FormatJson(filters));
 }
 
 // Removes the records of one message from the front of `packed`. `next_range` follows `packed`.
@@ -99,7 +114,7 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
                                          const JsonRequest& request,
                                          const arrow::flight::FlightDescriptor& descriptor) {
   TicketScope scope{.export_id = pin.id, .snapshot_id = pin.snapshot_id};
-  BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(request));
+  BUFTREE_CO_ASSIGN(const ColumnNames column_names, ParseColumnNames(request));
   BUFTREE_CO_ASSIGN(scope.base, FindBaseSnapshot(pin.table, request));
   if (scope.base && scope.base->pin.sequence > pin.sequence) {
     co_return Status::Invalid("snapshot '", scope.base->name, "' is of sequence ",
@@ -111,9 +126,10 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
         co_await context.CallGateway(&Gateway::GetSnapshotId, scope.base->pin.export_id));
   }
   BUFTREE_CO_ASSIGN(const TableSchema table, TableSchema::Parse(pin.table.schema));
-  BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(table, scope.column_names));
-  scope.filters = request.object().value("filters", Json());
-  BUFTREE_CO_RETURN_NOT_OK(CompileFilters(table, scope).status());
+  BUFTREE_CO_ASSIGN(const auto selection, ColumnSelection::Make(table, column_names));
+  const Json filters = GetFilters(request);
+  BUFTREE_CO_RETURN_NOT_OK(CompileFilters(table, filters).status());
+  scope.selection_fields = FormatSelectionFields(column_names, filters);
   KeyRange keys = GetTableRange(pin.table.id);
   if (request.Has("range")) {
     BUFTREE_CO_ASSIGN(const std::string bounds, request.GetObject("range"));
@@ -127,9 +143,14 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
                     co_await context.CallGateway(&Gateway::DivideExport, pin.id, ranges));
   if (parts.empty()) parts.push_back({keys});
   std::vector<arrow::flight::FlightEndpoint> endpoints;
-  for (const ExportEndpoint& part : parts) {
-    endpoints.emplace_back().ticket.ticket = scope.FormatTicket(part.range);
-    endpoints.back().app_metadata = FormatJson({{"stored_bytes", part.stored_bytes}});
+  const size_t group_size =
+      1 + (parts.size() * scope.selection_fields.size() / kMaxRepeatedFieldBytes);
+  for (const auto group : parts | std::views::chunk(group_size)) {
+    uint64_t stored_bytes = 0;
+    for (const ExportEndpoint& part : group) stored_bytes += part.stored_bytes;
+    endpoints.emplace_back().ticket.ticket =
+        scope.FormatTicket({group.front().range.lower, group.back().range.upper});
+    endpoints.back().app_metadata = FormatJson({{"stored_bytes", stored_bytes}});
   }
   const auto schema = scope.base ? GetChangeSchema(table) : selection.output().GetArrowSchema();
   BUFTREE_CO_ASSIGN(const auto info, arrow::flight::FlightInfo::Make(
@@ -143,12 +164,23 @@ Task<Result<std::string>> DescribeExport(ServerContext& context, const ExportInf
   co_return info.SerializeToString();
 }
 
+// Takes the columns and filters from `ticket`, and releases it before it waits for the client.
 Task<Status> StreamRecords(ServerContext& context, GrpcCall& call, uint64_t owner, TableInfo table,
-                           TicketScope scope, KeyRange range) {
-  BUFTREE_CO_ASSIGN(const auto output, context.schemas.GetOutputSchema(
-                                           owner, std::move(table.schema), scope.column_names));
+                           TicketScope scope, KeyRange range, JsonRequest ticket,
+                           Budget::Reservation ticket_memory) {
+  BUFTREE_CO_ASSIGN(ColumnNames column_names, ParseColumnNames(ticket));
+  BUFTREE_CO_ASSIGN(const auto output,
+                    context.schemas.GetOutputSchema(owner, std::move(table.schema), column_names));
   const ColumnSelection& selection = output->columns;
-  BUFTREE_CO_ASSIGN(const Pushdown filters, CompileFilters(selection.table(), scope));
+  Json filter_list = GetFilters(ticket);
+  BUFTREE_CO_ASSIGN(const Pushdown filters, CompileFilters(selection.table(), filter_list));
+  scope.selection_fields =
+      FormatSelectionFields(std::exchange(column_names, {}), std::exchange(filter_list, {}));
+  ticket.Clear();
+  BUFTREE_CO_ASSIGN(const Budget::Reservation selection_memory,
+                    context.schemas.ReserveTicketMemory(
+                        owner, scope.selection_fields.capacity() + filters.CountBytes()));
+  ticket_memory = {};
   BUFTREE_CO_ASSIGN(auto message, SerializeSchema(*selection.output().GetArrowSchema()));
   BUFTREE_CO_RETURN_NOT_OK(co_await call.WriteMessage(std::move(message)));
 
@@ -203,9 +235,12 @@ Task<Result<std::string>> BeginExport(ServerContext& context, uint64_t owner,
   if (idle_seconds > kMaxIdleSeconds) {
     co_return Status::Invalid("the idle timeout is ", idle_seconds, " s; the limit is 7 days");
   }
-  BUFTREE_CO_ASSIGN(const ExportInfo pin,
-                    co_await context.CallGateway(&Gateway::BeginExport, name, sequence,
-                                                 std::chrono::seconds(idle_seconds), owner));
+  // A generic Flight client sends a path, and does not know `end_export`.
+  auto begin_export = descriptor.path.size() == 1
+                          ? context.CallGateway(&Gateway::BeginEvictableExport, name, owner)
+                          : context.CallGateway(&Gateway::BeginExport, name, sequence,
+                                                std::chrono::seconds(idle_seconds), owner);
+  BUFTREE_CO_ASSIGN(const ExportInfo pin, co_await begin_export);
   // Only the pin tells which table of that name the selection refers to.
   Result<std::string> info = co_await DescribeExport(context, pin, request, descriptor);
   if (!info.ok()) std::ignore = co_await context.CallGateway(&Gateway::EndExport, pin.id);
@@ -236,18 +271,16 @@ Task<Status> ServeExport(ServerContext& context, GrpcCall& call, uint64_t owner,
                               ", to a copy of this cluster that has taken other batches, or to "
                               "another sequence number");
   }
-  BUFTREE_CO_ASSIGN(scope.column_names, ParseColumnNames(ticket));
   BUFTREE_CO_ASSIGN(scope.base, FindBaseSnapshot(table, ticket));
-  scope.filters = ticket.object().value("filters", Json());
-  ticket.Clear();
-  ticket_memory = {};
   if (scope.base) {
+    ticket.Clear();
+    ticket_memory = {};
     co_return co_await StreamChanges(context, call, owner, std::move(table), *scope.base, export_id,
                                      std::move(range),
                                      std::bind_front(&TicketScope::FormatTicket, &scope));
   }
   co_return co_await StreamRecords(context, call, owner, std::move(table), std::move(scope),
-                                   std::move(range));
+                                   std::move(range), std::move(ticket), std::move(ticket_memory));
 }
 
 Task<Status> ServeTable(ServerContext& context, GrpcCall& call, uint64_t owner, JsonRequest ticket,
@@ -260,12 +293,11 @@ Task<Status> ServeTable(ServerContext& context, GrpcCall& call, uint64_t owner, 
                                                                  std::chrono::seconds(0), owner));
   Status status = CheckIsExpectedTable(pin.table, table_id);
   if (status.ok()) {
-    ticket.Clear();
-    ticket_memory = {};
     pin.ranges = std::vector<KeyRange>();
     const KeyRange range = GetTableRange(pin.table.id);
     const TicketScope scope{.export_id = pin.id, .snapshot_id = pin.snapshot_id};
-    status = co_await StreamRecords(context, call, owner, std::move(pin.table), scope, range);
+    status = co_await StreamRecords(context, call, owner, std::move(pin.table), scope, range,
+                                    std::move(ticket), std::move(ticket_memory));
   }
   // A pin that this fails to end expires.
   std::ignore = co_await context.CallGateway(&Gateway::EndExport, pin.id);

@@ -28,12 +28,18 @@ class MessageSizeLimiter {
   void AddRow(const Entry& entry) { byte_count_ += GetRowBytes(entry); }
   void AddBytes(size_t byte_count) { byte_count_ += byte_count; }
   bool IsFull() const { return byte_count_ >= kFullBytes; }
+  // A row of aggregates can exceed a record, and then needs a message of its own.
+  bool HasSpaceFor(const Entry& entry) const {
+    return byte_count_ == 0 || byte_count_ + GetRowBytes(entry) <= kMaxBytes;
+  }
   // Returns an upper bound on what the row takes in a record batch.
   size_t GetRowBytes(const Entry& entry) const {
     return row_bytes_ + entry.key.size() + entry.value.size();
   }
 
  private:
+  static constexpr size_t kMaxBytes = 15 * kMiB / 4;
+
   size_t row_bytes_ = 0;
   size_t byte_count_ = 0;
 };

@@ -91,6 +91,7 @@ Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
     while (!chunk.empty() && !limiter.IsFull()) {
       PrefetchLaterEntries(chunk.data());
       Entry entry = ReadEntry(chunk.data());
+      if (!limiter.HasSpaceFor(entry)) break;
       chunk.remove_prefix(GetPackedSize(entry));
       const BatchStamps* batch = FindBatch(entry.stamp);
       if (batch == nullptr) continue;
@@ -107,7 +108,8 @@ Result<std::shared_ptr<arrow::RecordBatch>> ResultEncoder::TakeRows(
       records.values.push_back(entry.value);
     }
     chunks.front() = chunk;
-    if (chunk.empty()) chunks = chunks.subspan(1);
+    if (!chunk.empty()) break;
+    chunks = chunks.subspan(1);
   }
 
   const auto row_count = std::ssize(sequences);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
+#include <ranges>
 #include <utility>
 
 #include <arrow/record_batch.h>
@@ -71,15 +73,45 @@ class ResultStream {
     BUFTREE_CO_ASSIGN(ResultEvents events,
                       co_await context_.CallGateway(&Gateway::ReadResults, stream_id_, timeout));
     for (const BatchStamps& batch : events.subscribed) encoder_.OpenBatch(batch);
-    if (combiner_ != nullptr) BUFTREE_CO_RETURN_NOT_OK(co_await FinishAggregates(events));
     co_return events;
   }
 
-  // Replaces the rows by final ones, and repeats the batches that still lack some.
-  Task<Status> FinishAggregates(ResultEvents& events) {
+  // Runs `work` on a worker, and queues heartbeats while it takes long.
+  Task<Status> RunWithHeartbeats(std::function<Status()> work) {
+    const auto lifetime = std::make_shared<std::monostate>();
+    ScheduleHeartbeats(lifetime);
+    co_return co_await context_.RunOnWorker(owner_, std::move(work));
+  }
+
+  void ScheduleHeartbeats(const std::weak_ptr<void>& lifetime) {
+    // The work may start a whole kHeartbeatInterval after the last message.
+    context_.runtime.Schedule(kHeartbeatInterval / 2, [this, lifetime] {
+      if (lifetime.expired()) return;
+      if (auto message = SerializeRows(encoder_.GetEmptyResult(), "");
+          message.ok() && !call_.HasQueuedOutput()) {
+        call_.QueueMessage(*std::move(message));
+      }
+      ScheduleHeartbeats(lifetime);
+    });
+  }
+
+  // Sends the final aggregates that `events` provide, and repeats the batches that still lack some.
+  Task<Status> SendAggregates(ResultEvents& events) {
+    BUFTREE_CO_RETURN_NOT_OK(
+        co_await RunWithHeartbeats([&] { return AddAggregateEvents(*combiner_, events); }));
+    if (!events.rows.empty()) BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(events.rows));
+    while (combiner_->HasResults()) {
+      Budget::Reservation memory =
+          co_await ReserveRows(kMessagePackedBytes + combiner_->GetMaxResultBytes());
+      std::string packed;
+      BUFTREE_CO_RETURN_NOT_OK(co_await RunWithHeartbeats(
+          [&] { return combiner_->TakeResults(kMessagePackedBytes, packed); }));
+      std::vector<Bytes> rows;
+      rows.push_back(MakeBytes(std::move(packed)));
+      BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(rows, std::move(memory)));
+    }
     BUFTREE_CO_ASSIGN(const std::vector<uint64_t> incomplete_sequences,
-                      co_await context_.RunOnWorker(
-                          owner_, [&] { return CombineAggregates(*combiner_, events); }));
+                      FinishAggregateEvents(*combiner_, events));
     for (const uint64_t sequence : incomplete_sequences) {
       spdlog::info("repeating the queries of sequence {} to complete their aggregates", sequence);
       const Status status = co_await context_.CallGateway(&Gateway::SubscribeToResults, stream_id_,
@@ -93,8 +125,13 @@ class ResultStream {
   }
 
   Task<Status> SendEvents(ResultEvents events) {
-    if (!events.rows.empty()) BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(events));
-    const bool needs_message = events.rows.empty() || EndsBatches(events);
+    has_sent_rows_ = false;
+    if (combiner_ != nullptr) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await SendAggregates(events));
+    } else if (!events.rows.empty()) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(events.rows));
+    }
+    const bool needs_message = !has_sent_rows_ || EndsBatches(events);
     Json metadata;
     if (!events.completed_sequences.empty()) metadata["complete"] = events.completed_sequences;
     if (!events.expired_sequences.empty()) metadata["expired"] = events.expired_sequences;
@@ -115,29 +152,53 @@ class ResultStream {
     }
   }
 
-  // Encodes all rows before it waits for the client, and leaves null elements in events.rows.
-  Task<Status> SendRows(ResultEvents& events) {
-    // Covers the packed rows and their record batches.
-    Budget::Reservation memory = co_await context_.outgoing.Reserve(
-        owner_, 2 * std::max(CountBytes(events.rows), kMessagePackedBytes));
-    BUFTREE_CO_ASSIGN(auto messages, co_await context_.RunOnWorker(
-                                         owner_, [&] { return EncodeMessages(events.rows); }));
-    std::ranges::fill(events.rows, nullptr);
-    size_t byte_count = 0;
-    for (std::vector<Bytes>& message : messages)
-      byte_count += call_.QueueMessage(std::move(message));
-    memory.Shrink(byte_count);
-    co_return co_await call_.FlushOutput(std::move(memory));
+  // The reservation covers the packed rows and about as many bytes of their record batches.
+  Task<Budget::Reservation> ReserveRows(size_t packed_bytes) {
+    return context_.outgoing.Reserve(owner_, 2 * std::max(packed_bytes, kMessagePackedBytes));
   }
 
-  Result<std::vector<std::vector<Bytes>>> EncodeMessages(const std::vector<Bytes>& rows) const {
-    std::vector<std::string_view> chunks;
-    chunks.reserve(rows.size());
-    for (const Bytes& packed : rows) chunks.push_back(ViewBytes(packed));
+  Task<Status> SendRows(std::vector<Bytes>& rows) {
+    co_return co_await SendRows(rows, co_await ReserveRows(CountBytes(rows)));
+  }
+
+  // Empties `rows` before it waits for the client, since other streams may wait for their release.
+  // A null in an added column takes no packed bytes, so the record batches may need many steps.
+  Task<Status> SendRows(std::vector<Bytes>& rows, Budget::Reservation memory) {
+    const size_t step_bytes = std::max(CountBytes(rows), kMessagePackedBytes);
+    std::vector<std::string_view> chunks(std::from_range, std::views::transform(rows, ViewBytes));
+    std::span remaining(chunks);
+    std::string copied_rows;
+    while (true) {
+      BUFTREE_CO_ASSIGN(auto messages, co_await context_.RunOnWorker(owner_, [&] {
+        return EncodeMessages(remaining, step_bytes);
+      }));
+      if (!rows.empty() && !remaining.empty()) {
+        for (const std::string_view chunk : remaining) copied_rows += chunk;
+        chunks = {copied_rows};
+        remaining = chunks;
+      }
+      rows.clear();
+      size_t byte_count = copied_rows.size();
+      for (std::vector<Bytes>& message : messages) {
+        byte_count += call_.QueueMessage(std::move(message));
+      }
+      has_sent_rows_ = true;
+      if (remaining.empty()) {
+        memory.Shrink(byte_count);
+        co_return co_await call_.FlushOutput(std::move(memory));
+      }
+      BUFTREE_CO_RETURN_NOT_OK(co_await call_.WaitForOutput(memory));
+    }
+  }
+
+  // Removes rows from the front of `chunks` until their messages have `byte_limit` bytes.
+  Result<std::vector<std::vector<Bytes>>> EncodeMessages(std::span<std::string_view>& chunks,
+                                                         size_t byte_limit) const {
     std::vector<std::vector<Bytes>> messages;
-    for (std::span remaining(chunks); !remaining.empty();) {
-      ARROW_ASSIGN_OR_RAISE(const auto batch, encoder_.TakeRows(remaining));
+    for (size_t byte_count = 0; !chunks.empty() && byte_count < byte_limit;) {
+      ARROW_ASSIGN_OR_RAISE(const auto batch, encoder_.TakeRows(chunks));
       ARROW_ASSIGN_OR_RAISE(messages.emplace_back(), SerializeRows(*batch, {}));
+      byte_count += CountBytes(messages.back());
     }
     return messages;
   }
@@ -156,6 +217,8 @@ class ResultStream {
   ResultEncoder encoder_;
   // Null without aggregates.
   const std::unique_ptr<PartialCombiner> combiner_;
+  // For the current events.
+  bool has_sent_rows_ = false;
 };
 
 Task<Result<TableInfo>> FindTable(ServerContext& context, const JsonRequest& ticket,
@@ -224,6 +287,8 @@ Task<Status> ServeResults(ServerContext& context, GrpcCall& call, uint64_t owner
   if (request.pushdown.HasAggregates()) {
     BUFTREE_CO_ASSIGN(auto empty_result, MakeEmptyResult(request.aggregate_fields));
     encoder = ResultEncoder(std::move(empty_result));
+    // The nodes apply them.
+    request.pushdown.conditions = std::vector<Condition>();
     combiner = std::make_unique<PartialCombiner>(
         std::make_shared<Pushdown>(std::move(request.pushdown)),
         arrow::Schema(request.aggregate_fields).field_names(), context.partial_aggregates);

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kBytesPerColumn = kKiB;
 constexpr size_t kNameCopyCount = 4;
 constexpr size_t kUnreservedSelectionBytes = 64 * kKiB;
+constexpr size_t kUnreservedTicketBytes = 16 * kKiB;
 
 // Returns the value of `key` that a call holds, or else the result of `make_value`.
 template <typename Key, typename Value, typename MakeValue>
@@ -54,6 +55,15 @@ Result<std::shared_ptr<const OutputSchema>> SchemaCache::GetOutputSchema(uint64_
                               MakeEmptyResult(columns.output().GetArrowSchema()->fields()));
         return OutputSchema{std::move(columns), std::move(empty_result), std::move(memory)};
       });
+}
+
+Result<Budget::Reservation> SchemaCache::ReserveTicketMemory(uint64_t owner, size_t byte_count) {
+  if (byte_count <= kUnreservedTicketBytes) return Budget::Reservation();
+  std::optional<Budget::Reservation> memory =
+      selections_.TryReserve(owner, byte_count - kUnreservedTicketBytes);
+  if (memory) return *std::move(memory);
+  return MakeRefusal("the gateway has no memory for another ticket whose columns and filters take ",
+                     byte_count, " bytes; retry, or read fewer endpoints at once");
 }
 
 Result<Budget::Reservation> SchemaCache::ReserveSelectionMemory(uint64_t owner,

@@ -44,6 +44,10 @@ class SchemaCache {
                                                               std::string serialized,
                                                               const ColumnNames& names);
 
+  // Reserves what one call keeps of its columns and filters, from the same memory. Returns a
+  // refusal if that is much, and other calls have taken the memory.
+  Result<Budget::Reservation> ReserveTicketMemory(uint64_t owner, size_t byte_count);
+
  private:
   using TablePointer = std::shared_ptr<const TableSchema>;
 

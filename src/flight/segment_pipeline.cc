@@ -182,6 +182,7 @@ BatchSummary SegmentPipeline::GetSummary() const {
   return {.operation_count = encoder_.GetOperationCount(),
           .digest = encoder_.ComputeDigest(),
           .has_queries = encoder_.HasQueries(),
+          .query_count = encoder_.GetQueryCount(),
           .touches_unreachable_ranges = touches_unreachable_ranges_};
 }
 

@@ -78,6 +78,8 @@ class ServerContext {
 
   // GetOwnerId of the caller of each open result stream, by the stream's id.
   std::map<uint64_t, uint64_t> stream_owners;
+  // For Gateway::ReadPairedExport.
+  uint64_t last_pair_id = 0;
 
  private:
   template <typename T, typename Resume>

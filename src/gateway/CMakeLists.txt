@@ -1,1 +1,1 @@
-add_buftree_module(gateway buftree_round)
+add_buftree_module(gateway buftree_pushdown buftree_round)

@@ -16,7 +16,7 @@ namespace buftree {
 // merges reset stamps and drop tombstones once the earlier pin has a frozen snapshot.
 class ChangeReader {
  public:
-  // Calls Gateway::ReadExport.
+  // Calls Gateway::ReadPairedExport.
   using ReadFunction = std::function<Task<Result<ExportChunk>>(uint64_t export_id, KeyRange range)>;
 
   ChangeReader(ReadFunction read, uint64_t earlier_id, uint64_t later_id, const KeyRange& range)

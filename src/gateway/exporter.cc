@@ -5,6 +5,7 @@
 #include <format>
 #include <limits>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/error_reason.h"
@@ -62,11 +63,13 @@ Result<std::pair<std::string, wire::LogPosition>> ParseLineage(const std::string
 
 Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
                                                std::optional<uint64_t> sequence,
-                                               Duration idle_timeout, uint64_t owner) {
+                                               Duration idle_timeout, uint64_t owner,
+                                               bool is_evictable) {
   wire::ClientRequest request;
   request.mutable_begin_export()->set_table_name(std::move(table_name));
   request.mutable_begin_export()->set_idle_timeout(idle_timeout.count());
   request.mutable_begin_export()->set_owner(owner);
+  request.mutable_begin_export()->set_is_evictable(is_evictable);
   if (sequence) request.mutable_begin_export()->set_sequence(*sequence);
   BUFTREE_CO_ASSIGN(const wire::Outcome outcome, co_await link_.Execute(std::move(request)));
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(outcome.request_id()));
@@ -101,7 +104,8 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
     co_return Status::Invalid(
         "export ", export_id,
         " has ended or expired, was released by an operator, has reached its "
-        "lifetime quota, or its table was dropped; or a salvage has lost its versions");
+        "lifetime quota, has given way to a later one, or its table was dropped; or a salvage has "
+        "lost its versions");
   }
   co_return pin->second;
 }
@@ -125,7 +129,8 @@ Task<Result<bool>> Exporter::CheckLineage(std::string table_name, uint64_t seque
   co_return pin->snapshot_id == parsed.first;
 }
 
-Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange range) {
+Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange range,
+                                               uint64_t pair_id) {
   const Time deadline = rpc_.runtime().GetTime() + ClusterLink::kUnavailableTimeout;
   while (true) {
     // Cluster time stands still in an outdated state, so the pin would never be renewed.
@@ -139,7 +144,7 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
     range = range.Intersect(GetTableRange(pin.table_id()));
     if (range.IsEmpty()) co_return ExportChunk{MakeBytes(""), range};
 
-    Result<ExportChunk> chunk = co_await ReadInterval(pin, range);
+    Result<ExportChunk> chunk = co_await ReadInterval(pin, range, pair_id);
     if (chunk.ok()) {
       // A replica serves the right versions only for as long as the pin lasts.
       BUFTREE_CO_RETURN_NOT_OK((co_await FindExport(export_id)).status());
@@ -174,7 +179,8 @@ Task<Status> Exporter::RefreshOutdatedState(Duration max_age) {
   co_return co_await link_.Refresh();
 }
 
-Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRange range) {
+Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRange range,
+                                                 uint64_t pair_id) {
   const uint32_t layout_id = state_.FindLayoutId(pin.end_stamp());
   const std::shared_ptr<const Layout> layout = state_.GetLayout(layout_id);
   const Layout::Interval interval = layout->SplitRange(range).front();
@@ -202,7 +208,7 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
     co_return co_await ReadUnstripedRange(snapshot, interval.range);
   }
 
-  BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin, interval));
+  BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin, interval, pair_id));
   Result<ExportChunk> chunk = co_await merge->merger.ReadChunk(snapshot, kChunkBytes);
   merge->idle_since = rpc_.runtime().GetTime();
   if (merge->merger.remaining_range().IsEmpty()) merges_.erase(merge);
@@ -231,9 +237,9 @@ Task<Result<ExportChunk>> Exporter::ReadUnstripedRange(Snapshot snapshot, KeyRan
 }
 
 Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
-    const wire::ExportRecord& pin, const Layout::Interval& interval) {
+    const wire::ExportRecord& pin, const Layout::Interval& interval, uint64_t pair_id) {
   const auto existing = std::ranges::find_if(merges_, [&](const Merge& merge) {
-    return merge.idle_since && merge.export_id == pin.id() &&
+    return merge.idle_since && merge.export_id == pin.id() && merge.pair_id == pair_id &&
            merge.striping_id == interval.striping->id() &&
            merge.merger.remaining_range() == interval.range;
   });
@@ -241,30 +247,46 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
     existing->idle_since.reset();
     return existing;
   }
+  const auto add_merge = [&](size_t memory_bytes) {
+    return merges_.insert(merges_.end(), {pin.id(), pin.owner(), interval.striping->id(), pair_id,
+                                          StripeMerger(rpc_, state_, interval, memory_bytes)});
+  };
+  if (pair_id != 0) {
+    // Readers that each held one merge while they waited for the other would block each other.
+    std::erase_if(merges_, [&](const Merge& merge) {
+      return merge.idle_since && merge.export_id == pin.id() && merge.pair_id == pair_id;
+    });
+    const auto partner = std::ranges::find(merges_, pair_id, &Merge::pair_id);
+    if (partner != merges_.end()) return add_merge(partner->merger.memory_bytes());
+  }
   const size_t capacity_bytes = link_.options().process.memory_bytes / kMergeMemoryDivisor;
-  const size_t memory_bytes =
-      std::min(kMergeBytesPerStripe * interval.striping->stripe_count(), capacity_bytes / 2);
+  const size_t merge_count = pair_id != 0 ? 2 : 1;
+  const size_t reserved_bytes = std::min(
+      merge_count * kMergeBytesPerStripe * interval.striping->stripe_count(), capacity_bytes / 2);
   const auto has_capacity = [&] {
-    size_t byte_count = memory_bytes;
-    for (const Merge& merge : merges_) byte_count += merge.merger.memory_bytes();
-    return byte_count <= capacity_bytes;
+    return CountMergeBytes(std::nullopt) + reserved_bytes <= capacity_bytes;
   };
   if (!has_capacity()) RemoveMerges(kContendedMergeLifetime);
   // Between two reads, a merge gives way to an owner that would still have less memory.
-  const size_t own_bytes = CountMergeBytes(pin.owner()) + memory_bytes;
+  const size_t own_bytes = CountMergeBytes(pin.owner()) + reserved_bytes;
   for (auto merge = merges_.begin(); merge != merges_.end() && !has_capacity();) {
     const bool is_evicted = merge->idle_since && CountMergeBytes(merge->owner) > own_bytes;
     merge = is_evicted ? merges_.erase(merge) : std::next(merge);
   }
   if (!has_capacity()) return MakeRefusal("the gateway is merging too many striped ranges");
-  return merges_.insert(merges_.end(), {pin.id(), pin.owner(), interval.striping->id(),
-                                        StripeMerger(rpc_, state_, interval, memory_bytes)});
+  return add_merge(reserved_bytes / merge_count);
 }
 
-size_t Exporter::CountMergeBytes(uint64_t owner) const {
+size_t Exporter::CountMergeBytes(std::optional<uint64_t> owner) const {
   size_t byte_count = 0;
+  std::set<uint64_t> pair_ids;
   for (const Merge& merge : merges_) {
-    if (merge.owner == owner) byte_count += merge.merger.memory_bytes();
+    if (owner && merge.owner != *owner) continue;
+    if (merge.pair_id == 0) {
+      byte_count += merge.merger.memory_bytes();
+    } else if (pair_ids.insert(merge.pair_id).second) {
+      byte_count += 2 * merge.merger.memory_bytes();
+    }
   }
   return byte_count;
 }

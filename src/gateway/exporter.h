@@ -24,14 +24,15 @@ class Exporter {
 
   // Fills in every field but `table`.
   Task<Result<ExportInfo>> BeginExport(std::string table_name, std::optional<uint64_t> sequence,
-                                       Duration idle_timeout, uint64_t owner);
+                                       Duration idle_timeout, uint64_t owner,
+                                       bool is_evictable = false);
   Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
                                                          std::vector<KeyRange> ranges);
   Task<Result<wire::ExportRecord>> FindExport(uint64_t export_id);
   Task<Result<std::string>> GetSnapshotId(uint64_t export_id);
   Task<Result<bool>> CheckLineage(std::string table_name, uint64_t sequence, std::string lineage,
                                   uint64_t owner);
-  Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range);
+  Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range, uint64_t pair_id);
   Task<Status> EndExport(uint64_t export_id);
 
  private:
@@ -40,6 +41,8 @@ class Exporter {
     uint64_t export_id = 0;
     uint64_t owner = 0;
     uint32_t striping_id = 0;
+    // If it is not 0, the merge holds the memory of a second one with this id too.
+    uint64_t pair_id = 0;
     StripeMerger merger;
     // Unset during a read.
     std::optional<Time> idle_since;
@@ -49,11 +52,13 @@ class Exporter {
   // is cut off makes the client continue through another one.
   Task<Status> RefreshOutdatedState(Duration max_age);
   // Makes one attempt to read from the first interval of `range` that is stored alike.
-  Task<Result<ExportChunk>> ReadInterval(wire::ExportRecord pin, KeyRange range);
+  Task<Result<ExportChunk>> ReadInterval(wire::ExportRecord pin, KeyRange range, uint64_t pair_id);
   Task<Result<ExportChunk>> ReadUnstripedRange(Snapshot snapshot, KeyRange range);
   Result<std::list<Merge>::iterator> AcquireMerge(const wire::ExportRecord& pin,
-                                                  const Layout::Interval& interval);
-  size_t CountMergeBytes(uint64_t owner) const;
+                                                  const Layout::Interval& interval,
+                                                  uint64_t pair_id);
+  // Counts those of all owners if `owner` is absent.
+  size_t CountMergeBytes(std::optional<uint64_t> owner) const;
   void RemoveMerges(Duration idle_time);
   Task<> RemoveIdleMerges();
 

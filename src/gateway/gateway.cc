@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/error_reason.h"
 #include "base/parse_number.h"
 #include "control/snapshot_transitions.h"
 #include "control/transitions.h"
@@ -34,6 +35,13 @@ Result<wire::SnapshotReference> MakeSnapshotReference(const std::string& table_n
   reference.set_table_name(table_name);
   reference.set_snapshot_name(snapshot_name);
   return reference;
+}
+
+// The coordinators do work for each element of a request.
+std::vector<uint64_t> RemoveDuplicates(std::vector<uint64_t> sequences) {
+  std::ranges::sort(sequences);
+  sequences.erase(std::ranges::unique(sequences).begin(), sequences.end());
+  return sequences;
 }
 
 class GatewayProcess final : public Gateway {
@@ -161,7 +169,11 @@ class GatewayProcess final : public Gateway {
     BUFTREE_CO_ASSIGN(const ControlState open,
                       co_await link_.FetchOpenBatches(std::vector(1, sequence)));
     BUFTREE_CO_RETURN_NOT_OK(CheckOpenResults(open, sequence));
-    co_return FindTable(open.FindBatch(sequence)->table_id());
+    // The coordinator's reply may be older or newer than this gateway's state.
+    const uint32_t table_id = open.FindBatch(sequence)->table_id();
+    if (table_id > state_.cluster.last_table_id())
+      BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
+    co_return FindTable(table_id);
   }
 
   Task<Result<uint64_t>> OpenResultStream(uint32_t table_id, uint64_t owner) override {
@@ -180,11 +192,18 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) override {
-    return router_.Subscribe(stream_id, std::move(sequences));
+    return router_.Subscribe(stream_id, RemoveDuplicates(std::move(sequences)));
   }
 
   Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout) override {
-    return router_.ReadResults(stream_id, timeout);
+    BUFTREE_CO_ASSIGN(ResultEvents events, co_await router_.ReadResults(stream_id, timeout));
+    for (const uint64_t sequence : events.completed_sequences) {
+      const wire::BatchRecord* batch = state_.FindBatch(sequence);
+      if (batch == nullptr) continue;
+      events.completed_queries[sequence] = {batch->query_count(),
+                                            state_.GetLayout(batch->layout_id())};
+    }
+    co_return events;
   }
 
   Task<> CloseResultStream(uint64_t stream_id) override {
@@ -193,6 +212,7 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Status> ConfirmResults(std::vector<uint64_t> sequences) override {
+    sequences = RemoveDuplicates(std::move(sequences));
     wire::ClientRequest request;
     request.mutable_confirm_results()->mutable_sequences()->Assign(sequences.begin(),
                                                                    sequences.end());
@@ -201,11 +221,11 @@ class GatewayProcess final : public Gateway {
 
   Task<Result<ExportInfo>> BeginExport(std::string table_name, std::optional<uint64_t> sequence,
                                        Duration idle_timeout, uint64_t owner) override {
-    BUFTREE_CO_RETURN_NOT_OK(CheckName("table", table_name));
-    BUFTREE_CO_ASSIGN(ExportInfo info, co_await exporter_.BeginExport(
-                                           std::move(table_name), sequence, idle_timeout, owner));
-    BUFTREE_CO_ASSIGN(info.table, co_await GetExportTable(info.id));
-    co_return info;
+    return PinTable(std::move(table_name), sequence, idle_timeout, owner, /*is_evictable=*/false);
+  }
+
+  Task<Result<ExportInfo>> BeginEvictableExport(std::string table_name, uint64_t owner) override {
+    return PinTable(std::move(table_name), std::nullopt, {}, owner, /*is_evictable=*/true);
   }
 
   Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
@@ -215,7 +235,7 @@ class GatewayProcess final : public Gateway {
 
   Task<Result<TableInfo>> GetExportTable(uint64_t export_id) override {
     BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await exporter_.FindExport(export_id));
-    TableInfo table = FindTable(pin.table_id());
+    BUFTREE_CO_ASSIGN(TableInfo table, FindTable(pin.table_id()));
     table.RevertSchemaTo(pin.sequence());
     co_return AddSnapshots(std::move(table));
   }
@@ -232,7 +252,12 @@ class GatewayProcess final : public Gateway {
   }
 
   Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) override {
-    return exporter_.ReadExport(export_id, std::move(range));
+    return exporter_.ReadExport(export_id, std::move(range), /*pair_id=*/0);
+  }
+
+  Task<Result<ExportChunk>> ReadPairedExport(uint64_t export_id, KeyRange range,
+                                             uint64_t pair_id) override {
+    return exporter_.ReadExport(export_id, std::move(range), pair_id);
   }
 
   Task<Status> EndExport(uint64_t export_id) override { return exporter_.EndExport(export_id); }
@@ -310,7 +335,8 @@ class GatewayProcess final : public Gateway {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
     std::map<uint64_t, uint64_t> owners;
     if (kind == OwnedKind::kResults) {
-      BUFTREE_CO_ASSIGN(const ControlState open, co_await link_.FetchOpenBatches(std::move(ids)));
+      BUFTREE_CO_ASSIGN(const ControlState open,
+                        co_await link_.FetchOpenBatches(RemoveDuplicates(std::move(ids))));
       for (const auto& [sequence, batch] : open.batches) owners[sequence] = batch.owner();
       co_return owners;
     }
@@ -328,6 +354,16 @@ class GatewayProcess final : public Gateway {
   Task<Result<std::string>> GetStatus() override { return link_.GetStatus(); }
 
  private:
+  Task<Result<ExportInfo>> PinTable(std::string table_name, std::optional<uint64_t> sequence,
+                                    Duration idle_timeout, uint64_t owner, bool is_evictable) {
+    BUFTREE_CO_RETURN_NOT_OK(CheckName("table", table_name));
+    BUFTREE_CO_ASSIGN(ExportInfo info,
+                      co_await exporter_.BeginExport(std::move(table_name), sequence, idle_timeout,
+                                                     owner, is_evictable));
+    BUFTREE_CO_ASSIGN(info.table, co_await GetExportTable(info.id));
+    co_return info;
+  }
+
   Task<Status> Execute(wire::ClientRequest request) {
     co_return (co_await link_.Execute(std::move(request))).status();
   }
@@ -347,7 +383,6 @@ class GatewayProcess final : public Gateway {
     return ToTableInfo(table->second);
   }
 
-  // REQUIRES: the table exists. Dropping a table ends its results and exports.
   TableInfo ToTableInfo(const wire::TableRecord& table) const {
     TableInfo info{table.id(), table.name(), table.schema(), state_.cluster.cluster_id()};
     for (const wire::AddedColumn& column : table.added_columns()) {
@@ -364,7 +399,13 @@ class GatewayProcess final : public Gateway {
     return table;
   }
 
-  TableInfo FindTable(uint32_t table_id) const { return ToTableInfo(*state_.FindTable(table_id)); }
+  Result<TableInfo> FindTable(uint32_t table_id) const {
+    const wire::TableRecord* table = state_.FindTable(table_id);
+    if (table != nullptr) return ToTableInfo(*table);
+    return AttachReason(ErrorReason::kNoResults,
+                        Status::Invalid("the table with id ", table_id,
+                                        " was dropped, which ends its results and exports"));
+  }
 
   Rpc rpc_;
   ClusterLink link_;

@@ -23,6 +23,8 @@
 
 namespace buftree {
 
+class Layout;
+
 constexpr uint64_t kMaxBatchOperations = 1'000'000'000;
 constexpr size_t kMaxBatchSegments = 20'000;
 // Of a table or a session.
@@ -100,6 +102,8 @@ struct BatchSummary {
   uint64_t digest = 0;
   // Whether the batch has a lookup or range row, even one that can return nothing.
   bool has_queries = false;
+  // The number of those rows. If it is 0, aggregates are not checked against it.
+  uint64_t query_count = 0;
   bool touches_unreachable_ranges = false;
   // See control/quotas.h.
   uint64_t owner = 0;
@@ -130,6 +134,13 @@ struct ResumableStream {
   bool is_resumed = false;
 };
 
+struct BatchQueries {
+  // BatchSummary::query_count.
+  uint64_t count = 0;
+  // Where they read their keys.
+  std::shared_ptr<const Layout> layout;
+};
+
 // Handle the fields in order.
 struct ResultEvents {
   // Each subscription is announced here before its first row.
@@ -139,6 +150,8 @@ struct ResultEvents {
   std::vector<Bytes> rows;
   // Every row of these batches has been returned.
   std::vector<uint64_t> completed_sequences;
+  // For each of `completed_sequences` that has not been confirmed since.
+  std::map<uint64_t, BatchQueries> completed_queries;
   // These batches were confirmed or expired before their results were complete.
   std::vector<uint64_t> expired_sequences;
   // Ends the stream.
@@ -266,6 +279,9 @@ class Gateway {
   virtual Task<Result<ExportInfo>> BeginExport(std::string table_name,
                                                std::optional<uint64_t> sequence,
                                                Duration idle_timeout, uint64_t owner) = 0;
+  // Pins the latest sequence number for a client that may never call EndExport. At the quota of
+  // `owner`, a new export ends the least recently used such pin.
+  virtual Task<Result<ExportInfo>> BeginEvictableExport(std::string table_name, uint64_t owner) = 0;
   // Cuts the nonempty `ranges` of the pinned table into endpoints of bounded size, in key order.
   virtual Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t export_id,
                                                                  std::vector<KeyRange> ranges) = 0;
@@ -280,6 +296,10 @@ class Gateway {
   // Reads about 1 MiB from the start of `range`, through any gateway. Continuing with
   // `remaining_range` reuses the replica's read-ahead.
   virtual Task<Result<ExportChunk>> ReadExport(uint64_t export_id, KeyRange range) = 0;
+  // The same for a reader that advances in two pins together, and gets memory for both or neither.
+  // `pair_id` identifies that reader, and is not 0.
+  virtual Task<Result<ExportChunk>> ReadPairedExport(uint64_t export_id, KeyRange range,
+                                                     uint64_t pair_id) = 0;
   virtual Task<Status> EndExport(uint64_t export_id) = 0;
 
   // Pins `sequence`, by default the latest one, until the snapshot or its table is dropped. Returns

@@ -185,7 +185,11 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
     stream->events.subscribed.push_back({sequence, batch.first_stamp(), batch.operation_count()});
     if (stream->open_sequences.erase(sequence) == 1) earlier_sequences.push_back(sequence);
   }
+  stream->pending_sequences.insert_range(sequences);
   const Status status = (co_await link_.Execute(std::move(request))).status();
+  for (const uint64_t sequence : sequences) {
+    stream->pending_sequences.erase(stream->pending_sequences.find(sequence));
+  }
   stream->open_sequences.insert_range(status.ok() ? sequences : earlier_sequences);
   stream->checked_revision.reset();
   changed_.NotifyAll();
@@ -199,6 +203,7 @@ void ResultRouter::CollectCompletions(uint64_t stream_id, Stream& stream) {
   const uint64_t revision = state.cluster.subscription_revision();
   if (std::exchange(stream.checked_revision, revision) == revision) return;
   std::erase_if(stream.open_sequences, [&](uint64_t sequence) {
+    if (stream.pending_sequences.contains(sequence)) return false;
     const wire::Subscription* subscription = state.FindSubscription(sequence, stream_id);
     if (subscription == nullptr) {
       stream.events.expired_sequences.push_back(sequence);
@@ -301,7 +306,11 @@ Task<DeliveryOutcome> ResultRouter::AcceptRows(StreamRows rows, bool is_compress
   if (stream->attachment != Attachment::kAttached) co_return wire::DeliverResults::OUTCOME_FULL;
   for (Bytes& payload : rows.payloads) {
     Result<Bytes> packed = DecodePayload(std::move(payload), is_compressed);
-    if (!packed.ok()) co_return wire::DeliverResults::OUTCOME_UNREACHABLE;
+    if (!packed.ok()) {
+      // The node would send the same payload again.
+      stream->link_error = packed.status();
+      co_return wire::DeliverResults::OUTCOME_UNREACHABLE;
+    }
     stream->queued_bytes += (*packed)->size();
     if (rows.is_urgent) urgent_bytes += (*packed)->size();
     if (is_oversized) packed = CountUntilReleased(*packed, GetOversizedBytes(*stream));

@@ -54,6 +54,9 @@ class ResultRouter {
     size_t urgent_bytes = 0;
     // Subscribed in the control log, and not yet reported as complete or expired.
     std::set<uint64_t> open_sequences;
+    // Those of the running calls of Subscribe. They do not complete meanwhile, because the reader
+    // would then discard the rows of the new subscription, and still get its completion.
+    std::multiset<uint64_t> pending_sequences;
     // The subscription revision at which `open_sequences` was last compared with the control state.
     std::optional<uint64_t> checked_revision;
     bool is_closed = false;

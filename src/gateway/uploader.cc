@@ -182,6 +182,7 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
   commit.set_operation_count(summary.operation_count);
   commit.set_digest(summary.digest);
   commit.set_has_queries(summary.has_queries);
+  commit.set_query_count(summary.query_count);
   commit.set_owner(summary.owner);
   upload.urgency.ClassifyBatch(link_.state(), summary.result_deadline, commit);
   if (summary.touches_unreachable_ranges) commit.clear_avoided_ranges();

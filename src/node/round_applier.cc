@@ -15,6 +15,7 @@
 #include "round/entry_transfer.h"
 #include "round/relay_choice.h"
 #include "round/stored_entries.h"
+#include "tree/queries/stored_query.h"
 
 namespace buftree {
 namespace {
@@ -51,11 +52,13 @@ class QueryClipper {
         const KeyRange range{std::string(query.key), std::string(value.upper)};
         for (const KeyRange& piece : ResolveRangeQuery(range, layout_, ranges)) {
           if (piece.upper <= next_lower_) continue;
-          const std::string piece_value = EncodeRangeValue({piece.upper, value.limit});
           const std::string& lower = std::max(piece.lower, next_lower_);
           const bool is_whole =
               lower == range.lower && piece.upper == range.upper && !IsStripedKey(lower);
           const EntryKind kind = is_whole ? EntryKind::kRange : EntryKind::kRangePiece;
+          const std::string piece_value =
+              is_whole ? std::string(query.value)
+                       : tree::EncodePieceValue({piece.upper, value.limit}, range);
           if (!append_entry({lower, piece_value, query.stamp, kind})) return output;
           next_lower_ = piece.upper;
         }
@@ -438,8 +441,9 @@ const RangeSet& RoundApplier::GetAnswerableRanges(Progress& progress,
 }
 
 void RoundApplier::AddPushdown(const wire::Subscription& subscription) {
-  if (subscription.pushdown().empty() || pushdowns_.contains(subscription.stream_id())) return;
-  pushdowns_[subscription.stream_id()] = Pushdown::Parse(subscription.pushdown());
+  const std::string_view pushdown = state_.GetPushdown(subscription);
+  if (pushdown.empty() || pushdowns_.contains(subscription.stream_id())) return;
+  pushdowns_[subscription.stream_id()] = Pushdown::Parse(pushdown);
   local_.tree().SetPushdowns(pushdowns_);
 }
 

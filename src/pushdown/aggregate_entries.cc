@@ -1,5 +1,7 @@
 #include "pushdown/aggregate_entries.h"
 
+#include <algorithm>
+
 #include "pushdown/raw_bytes.h"
 
 namespace buftree {
@@ -12,6 +14,26 @@ std::vector<AggregateState> MakeAggregateStates(const Pushdown& pushdown) {
     states[index].sum = ExactSum(pushdown.aggregated_columns[column_index.value_or(0)]);
   }
   return states;
+}
+
+size_t GetAggregateRowBytes(const Pushdown& pushdown, std::span<const AggregateState> states) {
+  // Covers the widest sum, or the length of a string, and the null bit.
+  constexpr size_t kAggregateBytes = 33;
+  size_t byte_count = kAggregateBytes * states.size();
+  for (size_t index = 0; index < states.size(); ++index) {
+    const auto& [function, column_index] = pushdown.aggregates[index];
+    if (!IsExtreme(function)) continue;
+    byte_count += std::max<size_t>(pushdown.aggregated_columns[column_index.value_or(0)].width,
+                                   states[index].extreme_cell.size());
+  }
+  return byte_count;
+}
+
+std::string StartInterval(AggregateTag tag, std::string_view lower, std::string_view upper) {
+  std::string value = StartValue(tag);
+  AppendString(lower, value);
+  AppendString(upper, value);
+  return value;
 }
 
 std::optional<uint32_t> AppendAggregateRow(const Pushdown& pushdown,

@@ -31,9 +31,14 @@ enum class AggregateTag : uint8_t {
   // A record in a part of a range with a limit: that limit as uint64, then each aggregated cell as
   // a string. The entry has the record's key.
   kRecord,
-  // A part of a range with a limit has no records.
-  kNoRecords,
+  // The stored keys of a part of a range with a limit, as two strings. It follows the records.
+  kRecordInterval,
+  // The stored keys of a range before it was cut, as two strings. It precedes each of its parts.
+  kBounds,
 };
+
+// A row of aggregates must fit in a gRPC message of 4 MiB.
+constexpr size_t kMaxAggregateRowBytes = (4 * kMiB) - (64 * kKiB);
 
 struct AggregateState {
   // Of the cells that are not null, or of the distinct ones for count_distinct.
@@ -47,6 +52,10 @@ inline bool IsAdditive(AggregateFunction function) {
   return function == AggregateFunction::kCount || function == AggregateFunction::kSum;
 }
 
+inline bool IsExtreme(AggregateFunction function) {
+  return function == AggregateFunction::kMin || function == AggregateFunction::kMax;
+}
+
 // Returns whether a min or max prefers `cell` to `other`. Either may be null.
 inline bool IsMoreExtreme(AggregateFunction function, std::string_view cell,
                           std::string_view other) {
@@ -57,6 +66,9 @@ inline bool IsMoreExtreme(AggregateFunction function, std::string_view cell,
 // Returns the states of no rows.
 std::vector<AggregateState> MakeAggregateStates(const Pushdown& pushdown);
 
+// Returns an upper bound on what AppendAggregateRow appends.
+size_t GetAggregateRowBytes(const Pushdown& pushdown, std::span<const AggregateState> states);
+
 // Appends an encoded value whose columns are the aggregates. If a sum overflows, returns its index,
 // and the output is unspecified.
 std::optional<uint32_t> AppendAggregateRow(const Pushdown& pushdown,
@@ -64,6 +76,8 @@ std::optional<uint32_t> AppendAggregateRow(const Pushdown& pushdown,
                                            std::string& output);
 
 inline std::string StartValue(AggregateTag tag) { return std::string(1, static_cast<char>(tag)); }
+
+std::string StartInterval(AggregateTag tag, std::string_view lower, std::string_view upper);
 
 inline void AppendResult(Stamp stamp, std::string_view value, std::string& packed) {
   AppendEntry({"", value, stamp, EntryKind::kResult}, packed);

@@ -4,10 +4,8 @@
 #include <cmath>
 #include <optional>
 #include <ranges>
-#include <tuple>
 #include <utility>
 
-#include "pushdown/aggregate_entries.h"
 #include "pushdown/raw_bytes.h"
 #include "pushdown/window_aggregator.h"
 
@@ -18,6 +16,9 @@ namespace {
 constexpr size_t kOverheadBytes = 96;
 // A combiner may use this part of the limit, whatever the others use.
 constexpr size_t kGuaranteeDivisor = 128;
+// For count_distinct, a combiner takes as much memory again as it has used, and at least this.
+constexpr size_t kMinCounterBytes = 2 * kMiB;
+constexpr int kMaxStalledPassCount = 8;
 
 struct Interval {
   std::string_view lower;
@@ -26,8 +27,8 @@ struct Interval {
 };
 
 // Returns disjoint intervals with the same union as `intervals`, if there are such.
-std::optional<std::vector<const Interval*>> FindExactCover(std::vector<Interval>& intervals) {
-  std::ranges::sort(intervals, {}, &Interval::lower);
+// REQUIRES: their lower keys ascend.
+std::optional<std::vector<const Interval*>> FindExactCover(const std::vector<Interval>& intervals) {
   std::vector<const Interval*> cover;
   for (auto next = intervals.begin(); next != intervals.end();) {
     // The last interval of a chain from `lower` to each key, in one connected part of the union.
@@ -46,32 +47,71 @@ std::optional<std::vector<const Interval*>> FindExactCover(std::vector<Interval>
   return cover;
 }
 
+// Returns the kRecord entries of `packed` that are within their range's limit, without repetitions.
+std::vector<const char*> SelectRecords(std::string_view packed, bool is_descending) {
+  std::vector<const char*> records;
+  uint64_t limit = 0;
+  for (size_t offset = 0; offset < packed.size();) {
+    const Entry entry = ReadEntry(packed.data() + offset);
+    if (std::string_view value = entry.value;
+        TakeRaw<AggregateTag>(value) == AggregateTag::kRecord) {
+      limit = TakeRaw<uint64_t>(value);
+      records.push_back(packed.data() + offset);
+    }
+    offset += GetPackedSize(entry);
+  }
+  const auto get_key = [](const char* record) { return ReadEntry(record).key; };
+  std::ranges::stable_sort(records, {}, get_key);
+  records.erase(std::ranges::unique(records, {}, get_key).begin(), records.end());
+  if (limit < records.size()) {
+    if (is_descending)
+      records.erase(records.begin(), records.end() - static_cast<ptrdiff_t>(limit));
+    records.resize(limit);
+  }
+  return records;
+}
+
 // The entries of one query. It refers to their bytes.
 class QueryParts {
  public:
   QueryParts(const Pushdown& pushdown, std::string_view packed)
       : pushdown_(pushdown),
+        packed_(packed),
         states_(MakeAggregateStates(pushdown)),
         rows_(pushdown.aggregated_columns.size()) {
     for (const Entry entry : EntryRange(packed)) {
       std::string_view value = entry.value;
       const auto tag = TakeRaw<AggregateTag>(value);
-      if (tag == AggregateTag::kInterval) {
+      if (tag == AggregateTag::kInterval || tag == AggregateTag::kRecordInterval) {
+        has_limit_ = tag == AggregateTag::kRecordInterval;
         intervals_.push_back({TakeString(value), TakeString(value), value});
       } else if (tag == AggregateTag::kExtremeCell) {
         const auto index = TakeRaw<uint32_t>(value);
         std::string_view& cell = states_.at(index).extreme_cell;
         if (IsMoreExtreme(pushdown.aggregates[index].function, value, cell)) cell = value;
-      } else if (tag == AggregateTag::kRecord) {
-        limit_ = TakeRaw<uint64_t>(value);
-        cells_by_key_.emplace(entry.key, value);
+      } else if (tag == AggregateTag::kBounds) {
+        bounds_ = {std::string(TakeString(value)), std::string(TakeString(value))};
       }
     }
+    std::ranges::sort(intervals_, {}, &Interval::lower);
   }
 
-  // Returns nothing if the intervals have no exact cover.
-  std::optional<std::vector<AggregateState>> CombineStates(const DistinctCounter& counter) {
-    if (!cells_by_key_.empty()) return AggregateRecords();
+  // Returns whether the intervals include all keys of the query.
+  bool CoversQuery(const ExpectedQueries& expected) const {
+    // An interval without bounds is a whole query whose row was too large for an entry.
+    if (!bounds_) return !intervals_.empty();
+    RangeSet covered_ranges;
+    for (const Interval& interval : intervals_) {
+      covered_ranges.Add({std::string(interval.lower), std::string(interval.upper)});
+    }
+    return expected.get_stored_ranges(*bounds_).Subtract(covered_ranges).IsEmpty();
+  }
+
+  // Returns nothing if the intervals have no exact cover. `get_distinct_count` takes the index of
+  // an aggregate.
+  std::optional<std::vector<AggregateState>> CombineStates(
+      const std::function<uint32_t(size_t)>& get_distinct_count) {
+    if (has_limit_) return AggregateRecords();
     const auto cover = FindExactCover(intervals_);
     if (!cover) return std::nullopt;
     for (const Interval* interval : *cover) {
@@ -83,38 +123,43 @@ class QueryParts {
       }
     }
     for (size_t index = 0; index < states_.size(); ++index) {
-      states_[index].count += static_cast<int64_t>(counter.GetDistinctCount(index));
+      const size_t first_index = pushdown_.FindFirstEqualAggregate(index);
+      states_[index].extreme_cell = states_[first_index].extreme_cell;
+      if (pushdown_.aggregates[index].function == AggregateFunction::kCountDistinct) {
+        states_[index].count = get_distinct_count(first_index);
+      }
     }
     return std::move(states_);
   }
 
  private:
   std::vector<AggregateState> AggregateRecords() {
-    for (std::string_view cells : std::views::values(cells_by_key_)) {
+    for (const char* record : SelectRecords(packed_, pushdown_.is_descending)) {
+      std::string_view cells =
+          ReadEntry(record).value.substr(sizeof(AggregateTag) + sizeof(uint64_t));
       rows_.AddRow({}, "", [&](size_t, std::string& output) { output += TakeString(cells); });
     }
-    const auto count = static_cast<uint32_t>(std::min<uint64_t>(limit_, rows_.GetRowCount()));
-    const uint32_t begin = pushdown_.is_descending ? rows_.GetRowCount() - count : 0;
     constexpr Stamp kAnyReader = 1;
     WindowAggregator aggregator(pushdown_, rows_, kAnyReader, kAnyReader);
-    aggregator.MoveToWindow({begin, begin + count, kAnyReader});
+    aggregator.MoveToWindow({0, rows_.GetRowCount(), kAnyReader});
     return {std::from_range, aggregator.states()};
   }
 
   const Pushdown& pushdown_;
+  const std::string_view packed_;
   std::vector<AggregateState> states_;
+  // By ascending lower key.
   std::vector<Interval> intervals_;
-  // Of a range with a limit.
-  uint64_t limit_ = 0;
-  std::map<std::string_view, std::string_view> cells_by_key_;
+  std::optional<KeyRange> bounds_;
+  bool has_limit_ = false;
   RowBuffer rows_;
 };
 
 struct QueryBounds {
   uint64_t op_index = 0;
   // The hull of its parts, in stored keys. It is empty for a range with a limit.
-  std::string lower;
-  std::string upper;
+  std::string_view lower;
+  std::string_view upper;
 };
 
 QueryBounds GetQueryBounds(uint64_t op_index, std::string_view packed) {
@@ -227,13 +272,40 @@ Status PartialCombiner::AddEntry(const Entry& entry, std::string& output) {
       return MakeOverflowError(names_.at(TakeRaw<uint32_t>(value)), batch->sequence, op_index);
     }
     batch->is_answered[op_index] = true;
+    ++batch->answered_count;
     DiscardQuery(*batch, op_index);
     AppendResult(entry.stamp, value, output);
   } else if (PartialQuery* query = GetPartialQuery(entry.stamp)) {
-    AppendEntry(entry, query->entries);
-    AddUsedBytes(static_cast<ptrdiff_t>(GetPackedSize(entry)));
+    AddPartialEntry(entry, tag, *query);
   }
   return Status::OK();
+}
+
+void PartialCombiner::AddPartialEntry(const Entry& entry, AggregateTag tag, PartialQuery& query) {
+  if (tag == AggregateTag::kBounds && std::exchange(query.has_bounds, true)) return;
+  AppendEntry(entry, query.entries);
+  AddUsedBytes(static_cast<ptrdiff_t>(GetPackedSize(entry)));
+  query.has_records |= tag == AggregateTag::kRecord;
+  // Each part has up to `limit` records.
+  if (tag == AggregateTag::kRecordInterval && query.entries.size() > 2 * query.trimmed_bytes) {
+    TrimRecords(query);
+  }
+}
+
+void PartialCombiner::TrimRecords(PartialQuery& query) {
+  if (!query.has_records) return;
+  std::string entries;
+  entries.reserve(query.entries.size());
+  for (const Entry entry : EntryRange(query.entries)) {
+    if (AggregateTag(entry.value.front()) != AggregateTag::kRecord) AppendEntry(entry, entries);
+  }
+  for (const char* record : SelectRecords(query.entries, pushdown_->is_descending)) {
+    AppendEntry(ReadEntry(record), entries);
+  }
+  AddUsedBytes(std::ssize(entries) - std::ssize(query.entries));
+  query.trimmed_bytes = entries.size();
+  query.entries = std::move(entries);
+  query.entries.shrink_to_fit();
 }
 
 void PartialCombiner::AddSharedCells(std::string_view value) {
@@ -267,7 +339,10 @@ Status PartialCombiner::EvictQueries() {
   for (Batch& batch : batches_ | std::views::values | std::views::reverse) {
     while (is_over_limit() && !batch.partial_queries.empty()) {
       const uint64_t op_index = batch.partial_queries.rbegin()->first;
-      if (partial_query_count_ > 1) {
+      PartialQuery& query = batch.partial_queries.rbegin()->second;
+      if (query.has_records && query.entries.size() > query.trimmed_bytes * 9 / 8) {
+        TrimRecords(query);
+      } else if (partial_query_count_ > 1) {
         batch.evicted_index = op_index;
         DiscardQuery(batch, op_index);
       } else if (used_bytes_ <= memory_.limit_bytes) {
@@ -283,36 +358,100 @@ Status PartialCombiner::EvictQueries() {
   return Status::OK();
 }
 
-Result<bool> PartialCombiner::FinishBatch(uint64_t sequence, std::string& output) {
+void PartialCombiner::EndBatch(uint64_t sequence, ExpectedQueries expected) {
   const auto entry = FindBatch(sequence);
-  if (entry == batches_.end()) return true;
-  auto& [first_stamp, batch] = *entry;
-  bool is_complete = std::exchange(batch.evicted_index, UINT64_MAX) == UINT64_MAX;
+  if (entry == batches_.end()) return;
+  Batch& batch = entry->second;
+  batch.expected_count = expected.count;
+  if (batch.partial_queries.empty()) return;
+  EndedBatch& ended = ended_batches_.emplace_back(entry, std::move(expected));
   std::vector<QueryBounds> queries;
   queries.reserve(batch.partial_queries.size());
   for (const auto& [op_index, query] : batch.partial_queries) {
     queries.push_back(GetQueryBounds(op_index, query.entries));
   }
   SortQueries(queries);
-  DistinctCounter counter(pushdown_->aggregates.size());
-  for (const uint64_t op_index : queries | std::views::transform(&QueryBounds::op_index)) {
-    const PartialQuery& query = batch.partial_queries.at(op_index);
-    counter.MoveToQuery(query.cell_windows);
-    QueryParts parts(*pushdown_, query.entries);
-    if (const auto states = parts.CombineStates(counter)) {
-      std::string value;
-      if (const auto overflow_index = AppendAggregateRow(*pushdown_, *states, value)) {
-        return MakeOverflowError(names_[*overflow_index], sequence, op_index);
-      }
-      batch.is_answered[op_index] = true;
-      AppendResult(first_stamp + op_index, value, output);
-    } else {
-      is_complete = false;
-    }
-    DiscardQuery(batch, op_index);
+  ended.op_indices.assign_range(queries | std::views::transform(&QueryBounds::op_index));
+  std::vector<std::span<const CellWindow>> windows;
+  windows.reserve(queries.size());
+  for (const uint64_t op_index : ended.op_indices) {
+    windows.emplace_back(batch.partial_queries.at(op_index).cell_windows);
   }
-  if (is_complete) batches_.erase(entry);
-  return is_complete;
+  ended.distinct_counts.resize(pushdown_->aggregates.size());
+  for (uint32_t index = 0; index < ended.distinct_counts.size(); ++index) {
+    if (pushdown_->aggregates[index].function == AggregateFunction::kCountDistinct &&
+        pushdown_->FindFirstEqualAggregate(index) == index) {
+      ended.distinct_counts[index] =
+          CountDistinctCells(windows, index, std::max(used_bytes_, kMinCounterBytes));
+    }
+  }
+}
+
+size_t PartialCombiner::GetMaxResultBytes() const {
+  size_t byte_count = GetAggregateRowBytes(*pushdown_, MakeAggregateStates(*pushdown_));
+  for (const auto& [function, column_index] : pushdown_->aggregates) {
+    if (IsExtreme(function) && pushdown_->aggregated_columns[column_index.value_or(0)].width == 0) {
+      byte_count += kMaxEncodedValueBytes;
+    }
+  }
+  return std::min(byte_count, kMaxAggregateRowBytes);
+}
+
+Status PartialCombiner::TakeResults(size_t byte_limit, std::string& output) {
+  while (HasResults() && output.size() < byte_limit) {
+    EndedBatch& ended = ended_batches_.back();
+    ARROW_RETURN_NOT_OK(TakeLastResult(ended, output));
+    DiscardQuery(ended.batch->second, ended.op_indices.back());
+    ended.op_indices.pop_back();
+    if (ended.op_indices.empty()) ended_batches_.pop_back();
+  }
+  return Status::OK();
+}
+
+Status PartialCombiner::TakeLastResult(EndedBatch& ended, std::string& output) {
+  auto& [first_stamp, batch] = *ended.batch;
+  const uint64_t op_index = ended.op_indices.back();
+  const auto get_distinct_count = [&](size_t aggregate_index) {
+    return ended.distinct_counts[aggregate_index][ended.op_indices.size() - 1];
+  };
+  QueryParts parts(*pushdown_, batch.partial_queries.at(op_index).entries);
+  const auto states =
+      parts.CoversQuery(ended.expected) ? parts.CombineStates(get_distinct_count) : std::nullopt;
+  if (!states) {
+    batch.lacks_parts = true;
+    return Status::OK();
+  }
+  if (const size_t size = GetAggregateRowBytes(*pushdown_, *states); size > kMaxAggregateRowBytes) {
+    return Status::Invalid("the aggregates of op_index ", op_index, " of sequence ", batch.sequence,
+                           " take ", size, " bytes, but a row has at most ", kMaxAggregateRowBytes,
+                           "; read fewer min and max aggregates at once");
+  }
+  std::string value;
+  if (const auto overflow_index = AppendAggregateRow(*pushdown_, *states, value)) {
+    return MakeOverflowError(names_[*overflow_index], batch.sequence, op_index);
+  }
+  batch.is_answered[op_index] = true;
+  ++batch.answered_count;
+  AppendResult(first_stamp + op_index, value, output);
+  return Status::OK();
+}
+
+Result<bool> PartialCombiner::FinishBatch(uint64_t sequence) {
+  const auto entry = FindBatch(sequence);
+  if (entry == batches_.end()) return true;
+  Batch& batch = entry->second;
+  const bool lacks_parts = std::exchange(batch.lacks_parts, false);
+  if (std::exchange(batch.evicted_index, UINT64_MAX) != UINT64_MAX) return false;
+  if (!lacks_parts && batch.answered_count >= batch.expected_count) {
+    batches_.erase(entry);
+    return true;
+  }
+  if (std::exchange(batch.previous_answered_count, batch.answered_count) != batch.answered_count) {
+    batch.stalled_pass_count = 0;
+  }
+  if (++batch.stalled_pass_count < kMaxStalledPassCount) return false;
+  return MakeRefusal("the nodes have answered some queries of sequence ", sequence,
+                     " incompletely or not at all, ", kMaxStalledPassCount, " times in a row");
 }
 
 }  // namespace buftree

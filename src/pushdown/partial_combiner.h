@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -10,8 +11,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/key_range.h"
 #include "base/status.h"
 #include "block/entry.h"
+#include "pushdown/aggregate_entries.h"
 #include "pushdown/pushdown.h"
 #include "pushdown/shared_cells.h"
 
@@ -21,6 +24,14 @@ namespace buftree {
 struct CombinerMemory {
   size_t limit_bytes = 0;
   std::atomic<size_t> used_bytes = 0;
+};
+
+// What the entries of a complete batch must answer.
+struct ExpectedQueries {
+  // 0 if it is unknown, as for a batch that was saved before control log version 7.
+  uint64_t count = 0;
+  // Returns the stored keys that a range reads, given the keys of one of its kBounds entries.
+  std::function<RangeSet(const KeyRange& bounds)> get_stored_ranges;
 };
 
 // Turns the entries that nodes deliver for a stream with aggregates into exactly one kResult entry
@@ -44,10 +55,22 @@ class PartialCombiner {
   // memory.
   Status AddEntries(std::string_view packed, std::string& output);
 
-  // Appends the results of the other queries of a batch whose entries have all been added, and
-  // closes it. Returns false instead if it must be subscribed again: some queries have no exact
-  // cover by disjoint intervals, or were evicted from memory. No result is returned twice.
-  Result<bool> FinishBatch(uint64_t sequence, std::string& output);
+  // Declares that all entries of a batch have been added. Until FinishBatch has been called for it,
+  // only EndBatch and the methods below may be.
+  void EndBatch(uint64_t sequence, ExpectedQueries expected);
+
+  // Returns whether the ended batches have queries of several parts for TakeResults.
+  bool HasResults() const { return !ended_batches_.empty(); }
+  // Returns an upper bound on the size of one result.
+  size_t GetMaxResultBytes() const;
+  // Appends their results until `output` has `byte_limit` bytes. Returns Invalid if a sum
+  // overflows, or if a row exceeds kMaxAggregateRowBytes. No result is returned twice.
+  Status TakeResults(size_t byte_limit, std::string& output);
+
+  // Closes an ended batch. Returns false instead if it must be subscribed again: a query has no
+  // entries, has no exact cover of its keys by disjoint intervals, or was evicted from memory.
+  // Returns a refusal if several such repetitions have added no result. REQUIRES: !HasResults().
+  Result<bool> FinishBatch(uint64_t sequence);
 
  private:
   // What has arrived for a query that has several parts.
@@ -56,6 +79,10 @@ class PartialCombiner {
 
     std::string entries;
     std::vector<CellWindow> cell_windows;
+    // The size of `entries` after the last call of TrimRecords.
+    size_t trimmed_bytes = 0;
+    bool has_records = false;
+    bool has_bounds = false;
   };
 
   struct Batch {
@@ -66,9 +93,26 @@ class PartialCombiner {
     std::map<uint64_t, PartialQuery> partial_queries;
     // The queries from this op_index on have been evicted.
     uint64_t evicted_index = UINT64_MAX;
+    uint64_t answered_count = 0;
+    // ExpectedQueries::count.
+    uint64_t expected_count = 0;
+    // Whether TakeResults has met a query without an exact cover.
+    bool lacks_parts = false;
+    // `answered_count` at the last call of FinishBatch, and the successive calls with that count.
+    uint64_t previous_answered_count = 0;
+    int stalled_pass_count = 0;
   };
   // By first stamp.
   using BatchMap = std::map<Stamp, Batch>;
+
+  struct EndedBatch {
+    BatchMap::iterator batch;
+    ExpectedQueries expected;
+    // Of the partial queries. TakeResults removes them from the back.
+    std::vector<uint64_t> op_indices;
+    // By aggregate, then as `op_indices`. Empty except for the first of equal count_distinct.
+    std::vector<std::vector<uint32_t>> distinct_counts;
+  };
 
   BatchMap::iterator FindBatch(uint64_t sequence);
   // Returns null and 0 unless the stamp belongs to an unanswered query of an open batch.
@@ -77,6 +121,11 @@ class PartialCombiner {
   PartialQuery* GetPartialQuery(Stamp stamp);
   Status AddEntry(const Entry& entry, std::string& output);
   void AddSharedCells(std::string_view value);
+  void AddPartialEntry(const Entry& entry, AggregateTag tag, PartialQuery& query);
+  // Removes the records that are beyond the query's limit or repeated.
+  void TrimRecords(PartialQuery& query);
+  // Appends the result of the last query in `ended`, if its parts are complete.
+  Status TakeLastResult(EndedBatch& ended, std::string& output);
   void DiscardQuery(Batch& batch, uint64_t op_index);
   Status EvictQueries();
   void AddUsedBytes(ptrdiff_t byte_count);
@@ -88,6 +137,8 @@ class PartialCombiner {
   size_t used_bytes_ = 0;
   size_t partial_query_count_ = 0;
   BatchMap batches_;
+  // None is without `op_indices`.
+  std::vector<EndedBatch> ended_batches_;
 };
 
 }  // namespace buftree

@@ -195,6 +195,24 @@ bool Pushdown::Accepts(std::string_view key, std::string_view value, std::string
   });
 }
 
+size_t Pushdown::FindFirstEqualAggregate(size_t index) const {
+  return std::ranges::find(aggregates, aggregates[index]) - aggregates.begin();
+}
+
+size_t Pushdown::CountBytes() const {
+  const auto count_column_bytes = [](const ColumnReader& column) {
+    return sizeof(Condition) + (column.skipped_widths.capacity() * sizeof(uint32_t));
+  };
+  size_t byte_count = aggregates.capacity() * sizeof(Aggregate);
+  for (const ColumnReader& column : aggregated_columns) byte_count += count_column_bytes(column);
+  for (const Condition& condition : conditions) {
+    byte_count += count_column_bytes(condition.column) +
+                  (condition.operands.capacity() * sizeof(std::string));
+    for (const std::string& operand : condition.operands) byte_count += operand.size();
+  }
+  return byte_count;
+}
+
 size_t Pushdown::GetValuePrefixBytes() const {
   size_t byte_count = HasAggregates() ? 0 : SIZE_MAX;
   const auto add_column = [&](const ColumnReader& column) {

@@ -20,7 +20,7 @@
 namespace buftree {
 
 constexpr char kCellMarker = 1;
-// Every subscription in the control state has a copy of its stream's pushdown.
+// Every process has the pushdown of each subscribed stream in its control state.
 constexpr size_t kMaxPushdownBytes = 16 * kKiB;
 constexpr size_t kMaxAggregateCount = 64;
 
@@ -68,6 +68,8 @@ struct Aggregate {
   AggregateFunction function = AggregateFunction::kCount;
   // In Pushdown::aggregated_columns. Absent for a count of rows.
   std::optional<uint32_t> column_index;
+
+  bool operator==(const Aggregate&) const = default;
 };
 
 // What the nodes compute for the queries of one result stream.
@@ -80,6 +82,11 @@ struct Pushdown {
   // Returns whether all conditions hold. Overwrites `scratch`.
   bool Accepts(std::string_view key, std::string_view value, std::string& scratch) const;
   bool HasAggregates() const { return !aggregates.empty(); }
+  // Returns the index of the first aggregate that equals the one at `index`. Only that one has
+  // memory and entries for its min, max or count_distinct.
+  size_t FindFirstEqualAggregate(size_t index) const;
+  // Returns an estimate of the heap bytes.
+  size_t CountBytes() const;
   // Returns how many leading bytes of a value the results depend on; SIZE_MAX for all.
   size_t GetValuePrefixBytes() const;
 

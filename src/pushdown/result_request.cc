@@ -261,8 +261,17 @@ Result<CompiledRequest> CompileRequest(const TableSchema& table, const Json& req
   const Status size_error = Status::Invalid("the filters and aggregates exceed ", kMaxPushdownBytes,
                                             " bytes when encoded; use shorter lists or values");
   if (operand_count > kMaxPushdownBytes) return size_error;
-  for (const Json& filter : filters)
+  // A condition on a late column of a wide table is far larger than its filter.
+  size_t width_count = 0;
+  for (std::vector<Condition>& conditions = output.pushdown.conditions;
+       const Json& filter : filters) {
+    const size_t condition_count = conditions.size();
     ARROW_RETURN_NOT_OK(AddCondition(table, filter, output.pushdown));
+    if (conditions.size() > condition_count) {
+      width_count += conditions.back().column.skipped_widths.size();
+    }
+    if (width_count > kMaxPushdownBytes) return size_error;
+  }
 
   ARROW_ASSIGN_OR_RAISE(const Json aggregates,
                         GetObjects(request, "aggregates", {"name", "function", "column"}));

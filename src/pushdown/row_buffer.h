@@ -46,6 +46,7 @@ class RowBuffer {
     return bytes_.size() + (readers_.size() * sizeof(Readers)) +
            (offsets_.size() * sizeof(uint32_t));
   }
+  const std::vector<Readers>& readers() const { return readers_; }
   const Readers& GetReaders(size_t row) const { return readers_[row]; }
   std::string_view GetKey(size_t row) const { return GetField(row * field_count_); }
   std::string_view GetCell(size_t row, size_t column_index) const {

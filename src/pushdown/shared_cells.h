@@ -2,18 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "pushdown/row_buffer.h"
-#include "pushdown/window_cursor.h"
 
 // count_distinct of queries that have several parts. A node sends the cells of overlapping parts
 // once, and the gateway slides over them again, because a set per query would be quadratic.
@@ -41,35 +36,11 @@ struct CellWindow {
   RowWindow window;
 };
 
-// Counts the distinct cells of one query after another. Each costs only its difference from the
-// previous one.
-class DistinctCounter {
- public:
-  explicit DistinctCounter(size_t aggregate_count) : row_counts_(aggregate_count) {}
-
-  // The windows may have the same records. REQUIRES: no two have the same `cells`.
-  void MoveToQuery(std::span<const CellWindow> windows);
-  size_t GetDistinctCount(size_t aggregate_index) const {
-    return row_counts_[aggregate_index].size();
-  }
-
- private:
-  struct Source {
-    explicit Source(const SharedCells& cells);
-
-    RowBuffer rows{1};
-    std::optional<WindowCursor> cursor;
-    uint64_t query_number = 0;
-  };
-
-  void MoveSource(const SharedCells& cells, Source& source, const RowWindow& window);
-
-  // By aggregate and cell: the rows in the windows.
-  std::vector<absl::flat_hash_map<std::string, uint32_t>> row_counts_;
-  std::map<std::shared_ptr<const SharedCells>, Source> sources_;
-  // Those that the current query uses.
-  std::vector<std::shared_ptr<const SharedCells>> used_cells_;
-  uint64_t query_number_ = 0;
-};
+// Returns the number of distinct cells of one aggregate in the windows of each query. A query costs
+// only its difference from the previous one. Its windows may have the same records. The hash table
+// takes about `memory_bytes`: more cells are counted in several passes, each for some hash values.
+// REQUIRES: no two windows of a query have the same `cells`.
+std::vector<uint32_t> CountDistinctCells(std::span<const std::span<const CellWindow>> queries,
+                                         uint32_t aggregate_index, size_t memory_bytes);
 
 }  // namespace buftree

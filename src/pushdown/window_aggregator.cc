@@ -13,10 +13,6 @@
 namespace buftree {
 namespace {
 
-bool IsExtreme(AggregateFunction function) {
-  return function == AggregateFunction::kMin || function == AggregateFunction::kMax;
-}
-
 // Gives equal cells equal ids, and nulls UINT32_MAX. `get_key` takes a cell without its marker.
 // Returns the number of ids.
 template <typename GetKey>
@@ -55,7 +51,10 @@ std::string_view WindowAggregator::GetCell(size_t aggregate_index, uint32_t row)
 
 void WindowAggregator::BuildIndex(size_t aggregate_index) {
   const AggregateFunction function = pushdown_.aggregates[aggregate_index].function;
-  auto& [cell_ids, row_counts, extreme_rows] = indexes_[aggregate_index];
+  auto& [first_equal_index, cell_ids, row_counts, first_rows, extreme_rows] =
+      indexes_[aggregate_index];
+  first_equal_index = pushdown_.FindFirstEqualAggregate(aggregate_index);
+  if (IsRepeated(aggregate_index)) return;
   const uint32_t row_count = rows_.GetRowCount();
   if (function == AggregateFunction::kCountDistinct) {
     const uint32_t column_index = pushdown_.aggregates[aggregate_index].column_index.value_or(0);
@@ -63,6 +62,11 @@ void WindowAggregator::BuildIndex(size_t aggregate_index) {
     const auto get_word = [](std::string_view bytes) { return TakeRaw<uint64_t>(bytes); };
     row_counts.resize(is_word ? NumberCells(rows_, column_index, get_word, cell_ids)
                               : NumberCells(rows_, column_index, std::identity(), cell_ids));
+    max_id_count_ = std::max(max_id_count_, row_counts.size());
+    first_rows.reserve(row_counts.size());
+    for (uint32_t row = 0; row < row_count; ++row) {
+      if (cell_ids[row] == first_rows.size()) first_rows.push_back(row);
+    }
   } else if (IsExtreme(function)) {
     extreme_rows.resize(size_t{2} * row_count);
     for (size_t node = extreme_rows.size(); node-- > 1;) {
@@ -100,6 +104,7 @@ void WindowAggregator::AddRows(uint32_t begin, uint32_t end, int sign) {
   for (size_t index = 0; index < states_.size(); ++index) {
     const AggregateFunction function = pushdown_.aggregates[index].function;
     AggregateState& state = states_[index];
+    if (IsRepeated(index)) continue;
     if (IsAdditive(function)) {
       for (uint32_t row = begin; row < end; ++row) {
         const std::string_view cell = GetCell(index, row);
@@ -108,7 +113,8 @@ void WindowAggregator::AddRows(uint32_t begin, uint32_t end, int sign) {
         if (function == AggregateFunction::kSum) state.sum.AddCell(cell, sign);
       }
     } else if (function == AggregateFunction::kCountDistinct) {
-      auto& [cell_ids, row_counts, extreme_rows] = indexes_[index];
+      const std::vector<uint32_t>& cell_ids = indexes_[index].cell_ids;
+      std::vector<uint32_t>& row_counts = indexes_[index].row_counts;
       for (uint32_t row = begin; row < end; ++row) {
         if (!cursor_.IsVisible(row) || cell_ids[row] == kNone) continue;
         uint32_t& row_count = row_counts[cell_ids[row]];
@@ -136,18 +142,21 @@ void WindowAggregator::MoveToWindow(const RowWindow& window) {
   cursor_.MoveToWindow(window, std::bind_front(&WindowAggregator::AddRows, this),
                        std::bind_front(&WindowAggregator::UpdateExtremeRows, this));
   for (size_t index = 0; index < states_.size(); ++index) {
-    if (!IsExtreme(pushdown_.aggregates[index].function)) continue;
-    states_[index].extreme_cell = GetCell(index, FindExtremeRow(index));
+    if (IsRepeated(index)) {
+      states_[index] = states_[indexes_[index].first_equal_index];
+    } else if (IsExtreme(pushdown_.aggregates[index].function)) {
+      states_[index].extreme_cell = GetCell(index, FindExtremeRow(index));
+    }
   }
 }
 
 bool WindowAggregator::AppendFinalEntry(std::string& packed) const {
+  if (GetAggregateRowBytes(pushdown_, states_) >= kMaxEncodedValueBytes) return false;
   std::string value = StartValue(AggregateTag::kFinal);
   if (const auto overflow_index = AppendAggregateRow(pushdown_, states_, value)) {
     value = StartValue(AggregateTag::kOverflow);
     AppendRaw(*overflow_index, value);
   }
-  if (value.size() > kMaxEncodedValueBytes) return false;
   AppendResult(cursor_.window().stamp, value, packed);
   return true;
 }
@@ -156,17 +165,16 @@ void WindowAggregator::AppendPartialEntries(std::string_view lower, std::string_
                                             std::string& packed) {
   const RowWindow& window = cursor_.window();
   // A set is smaller than its rows, but the sets of many overlapping windows are not.
-  listed_row_count_ += window.end - window.begin;
-  const bool is_listed = listed_row_count_ <= size_t{rows_.GetRowCount()} * 5 / 4;
+  scanned_count_ += std::min<size_t>(window.end - window.begin, max_id_count_);
+  const bool is_listed = scanned_count_ <= size_t{rows_.GetRowCount()} * 5 / 4;
   if (!is_listed) shared_windows_.push_back(window);
-  std::string value = StartValue(AggregateTag::kInterval);
-  AppendString(lower, value);
-  AppendString(upper, value);
+  std::string value = StartInterval(AggregateTag::kInterval, lower, upper);
   for (uint32_t index = 0; index < states_.size(); ++index) {
     const AggregateFunction function = pushdown_.aggregates[index].function;
     const AggregateState& state = states_[index];
     if (IsAdditive(function)) AppendRaw(state.count, value);
     if (function == AggregateFunction::kSum) state.sum.Serialize(value);
+    if (IsRepeated(index)) continue;
     if (function == AggregateFunction::kCountDistinct && is_listed)
       AppendDistinctCells(index, packed);
     if (state.extreme_cell.empty()) continue;
@@ -179,14 +187,21 @@ void WindowAggregator::AppendPartialEntries(std::string_view lower, std::string_
 
 void WindowAggregator::AppendDistinctCells(uint32_t aggregate_index, std::string& packed) const {
   if (states_[aggregate_index].count == 0) return;
-  const auto& [cell_ids, row_counts, extreme_rows] = indexes_[aggregate_index];
-  absl::flat_hash_set<uint32_t> listed_ids(states_[aggregate_index].count);
+  const Index& index = indexes_[aggregate_index];
   RowBuffer cells(1);
-  for (uint32_t row = cursor_.window().begin; row < cursor_.window().end; ++row) {
-    if (cursor_.IsVisible(row) && cell_ids[row] != kNone &&
-        listed_ids.insert(cell_ids[row]).second) {
-      cells.AddRow({}, "",
-                   [&](size_t, std::string& output) { output += GetCell(aggregate_index, row); });
+  const auto add_cell = [&](uint32_t row) {
+    cells.AddRow({}, "",
+                 [&](size_t, std::string& output) { output += GetCell(aggregate_index, row); });
+  };
+  if (const RowWindow& rows = cursor_.window(); index.row_counts.size() <= rows.end - rows.begin) {
+    for (size_t id = 0; id < index.row_counts.size(); ++id) {
+      if (index.row_counts[id] != 0) add_cell(index.first_rows[id]);
+    }
+  } else {
+    absl::flat_hash_set<uint32_t> listed_ids(states_[aggregate_index].count);
+    for (uint32_t row = rows.begin; row < rows.end; ++row) {
+      const uint32_t id = index.cell_ids[row];
+      if (cursor_.IsVisible(row) && id != kNone && listed_ids.insert(id).second) add_cell(row);
     }
   }
   const RowWindow window{0, cells.GetRowCount(), cursor_.window().stamp};
@@ -196,7 +211,7 @@ void WindowAggregator::AppendDistinctCells(uint32_t aggregate_index, std::string
 void WindowAggregator::AppendSharedEntries(std::string& packed) {
   for (uint32_t index = 0; index < states_.size() && !shared_windows_.empty(); ++index) {
     const auto& [function, column_index] = pushdown_.aggregates[index];
-    if (function != AggregateFunction::kCountDistinct) continue;
+    if (function != AggregateFunction::kCountDistinct || IsRepeated(index)) continue;
     AppendSharedCells(index, rows_, column_index.value_or(0), shared_windows_, packed);
   }
   shared_windows_.clear();

@@ -49,13 +49,20 @@ class WindowAggregator {
 
   // What one aggregate needs besides its state.
   struct Index {
-    // For count_distinct: the id of each row's cell or kNone, and the window's rows for each id.
+    // Of Pushdown::FindFirstEqualAggregate. The other fields are empty if that is an earlier one.
+    size_t first_equal_index = 0;
+    // For count_distinct: the id of each row's cell or kNone, and for each id the window's rows and
+    // the first row.
     std::vector<uint32_t> cell_ids;
     std::vector<uint32_t> row_counts;
+    std::vector<uint32_t> first_rows;
     // For min and max: a segment tree of the most extreme visible row, or kNone.
     std::vector<uint32_t> extreme_rows;
   };
 
+  bool IsRepeated(size_t aggregate_index) const {
+    return indexes_[aggregate_index].first_equal_index != aggregate_index;
+  }
   std::string_view GetCell(size_t aggregate_index, uint32_t row) const;
   void BuildIndex(size_t aggregate_index);
   uint32_t SelectExtremeRow(size_t aggregate_index, uint32_t row, uint32_t other_row) const;
@@ -68,8 +75,11 @@ class WindowAggregator {
   const Pushdown& pushdown_;
   const RowBuffer& rows_;
   WindowCursor cursor_;
-  // The rows of the windows whose distinct cells were listed, and the other partial windows.
-  size_t listed_row_count_ = 0;
+  // The most distinct cells of one count_distinct in all rows.
+  size_t max_id_count_ = 0;
+  // The rows or ids that were scanned to list the distinct cells of partial windows, and the other
+  // partial windows.
+  size_t scanned_count_ = 0;
   std::vector<RowWindow> shared_windows_;
   std::vector<AggregateState> states_;
   std::vector<Index> indexes_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -17,13 +18,16 @@ class WindowCursor {
  public:
   // The windows have stamps in [min_stamp, max_stamp].
   WindowCursor(const RowBuffer& rows, Stamp min_stamp, Stamp max_stamp)
-      : is_visible_(rows.GetRowCount()) {
-    for (uint32_t row = 0; row < rows.GetRowCount(); ++row) {
-      const RowBuffer::Readers& readers = rows.GetReaders(row);
+      : WindowCursor(rows.readers(), min_stamp, max_stamp) {}
+  // The same for the RowBuffer::Readers of each row.
+  WindowCursor(std::ranges::sized_range auto&& row_readers, Stamp min_stamp, Stamp max_stamp)
+      : is_visible_(std::ranges::size(row_readers)) {
+    for (uint32_t row = 0; const RowBuffer::Readers readers : row_readers) {
       is_visible_[row] = readers.Contains(min_stamp) ? 1 : 0;
       for (const Stamp stamp : {readers.stamp, readers.max_reader_stamp}) {
         if (min_stamp <= stamp && stamp < max_stamp) changes_.emplace_back(stamp, row);
       }
+      ++row;
     }
     std::ranges::sort(changes_);
   }

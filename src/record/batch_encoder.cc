@@ -417,9 +417,8 @@ Result<int64_t> BatchEncoder::EncodeRows(const arrow::RecordBatch& rows, int64_t
   HashQueries(std::string_view(output.queries).substr(query_offset), *query_hash_);
   operation_count_ += row_count;
   table_row_count_ += row_count;
-  has_queries_ = has_queries_ || std::ranges::count_if(operations.kinds, [](OpKind kind) {
-                                   return IsQuery(kind);
-                                 }) > 0;
+  query_count_ +=
+      std::ranges::count_if(operations.kinds, [](OpKind kind) { return IsQuery(kind); });
   return begin_row + row_count;
 }
 

@@ -55,7 +55,8 @@ class BatchEncoder {
 
   uint64_t GetRangeDeletionCount() const { return range_deletion_count_; }
 
-  bool HasQueries() const { return has_queries_; }
+  bool HasQueries() const { return query_count_ > 0; }
+  uint64_t GetQueryCount() const { return query_count_; }
 
   // Depends on the operations only, and not on Arrow types or record batch boundaries.
   uint64_t ComputeDigest() const;
@@ -81,7 +82,7 @@ class BatchEncoder {
   Result<PatchEncoder> patch_encoder_;
   uint64_t operation_count_ = 0;
   uint64_t range_deletion_count_ = 0;
-  bool has_queries_ = false;
+  uint64_t query_count_ = 0;
   HashState update_hash_ = CreateHashState();
   HashState query_hash_ = CreateHashState();
 };

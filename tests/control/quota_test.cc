@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/work_counters.h"
 #include "control_log_fixture.h"
 
 namespace buftree {
@@ -221,6 +222,47 @@ TEST_F(QuotaTest, SubscriptionsCountAgainstTheSubscriber) {
   EXPECT_EQ(state_.usage.GetUsage(kWriter).open_batch_bytes, 0);
 }
 
+TEST_F(QuotaTest, APushdownIsStoredOncePerStream) {
+  constexpr int kBatchCount = 1000;
+  wire::ClientRequest request;
+  wire::Subscribe& command = *request.mutable_subscribe();
+  command.set_table_id(state_.tables.at(kTable).id());
+  command.set_pushdown(std::string(16 * kKiB, 'x'));
+  for (int index = 0; index < kBatchCount; ++index) {
+    command.add_sequences(SubmitBatch(0, {}, true).sequence());
+  }
+  const uint64_t stream_id = next_request_id_;
+  command.set_stream_id(stream_id);
+  ASSERT_EQ(GetStatus(ApplyRequest(request)), Status::OK());
+  EXPECT_LT(state_.SerializeSnapshot().size(), 256 * kKiB);
+  ReloadSnapshot();
+  EXPECT_EQ(state_.GetPushdown(*state_.FindSubscription(kBatchCount, stream_id)),
+            command.pushdown());
+
+  command.mutable_sequences()->Truncate(1);
+  EXPECT_THAT(RepeatUntilRefused([&](int) {
+                command.set_stream_id(next_request_id_);
+                return GetStatus(ApplyRequest(request));
+              }),
+              HasSubstr("bytes, but the quota is 1048576"));
+  // This fences the streams.
+  state_.gateways.at(0).set_next_request_id(next_request_id_);
+  AdvanceTime({});
+  EXPECT_TRUE(state_.pushdowns.empty());
+}
+
+TEST_F(QuotaTest, ARepeatedSequenceNumberIsSubscribedOnce) {
+  wire::ClientRequest request;
+  wire::Subscribe& command = *request.mutable_subscribe();
+  command.set_table_id(state_.tables.at(kTable).id());
+  command.set_stream_id(next_request_id_);
+  command.mutable_sequences()->Resize(1000, SubmitBatch(0, {}, true).sequence());
+  const uint64_t& work_count = thread_work_counts[std::to_underlying(Work::kScannedSegments)];
+  const uint64_t previous_count = work_count;
+  ASSERT_EQ(GetStatus(ApplyRequest(request)), Status::OK());
+  EXPECT_EQ(work_count - previous_count, 1);
+}
+
 TEST_F(QuotaTest, ExportsHaveACountAndALifetime) {
   SetTokens({kWriter, kReader});
   EXPECT_THAT(RepeatUntilRefused([&](int) { return GetStatus(BeginExport(kReader)); }),
@@ -235,6 +277,33 @@ TEST_F(QuotaTest, ExportsHaveACountAndALifetime) {
   EXPECT_EQ(state_.exports.size(), 1);
   AdvanceTime(days(13));
   EXPECT_TRUE(state_.exports.empty());
+}
+
+TEST_F(QuotaTest, TheLeastRecentlyUsedEvictableExportGivesWay) {
+  SetTokens({kWriter, kReader});
+  const auto begin_evictable_export = [&](uint64_t owner) {
+    wire::ClientRequest request;
+    request.mutable_begin_export()->set_table_name(kTable);
+    request.mutable_begin_export()->set_owner(owner);
+    request.mutable_begin_export()->set_is_evictable(true);
+    const uint64_t id = next_request_id_;
+    EXPECT_EQ(GetStatus(ApplyRequest(request)), Status::OK());
+    return id;
+  };
+  const uint64_t other_id = begin_evictable_export(kWriter);
+  const uint64_t used_id = begin_evictable_export(kReader);
+  const uint64_t unused_id = begin_evictable_export(kReader);
+  for (int count = 2; count < 1024; ++count) BeginExport(kReader);
+  AdvanceTime(minutes(2));
+  wire::ClientRequest renewal;
+  renewal.set_renew_export(used_id);
+  ApplyRequest(renewal);
+  EXPECT_EQ(GetStatus(BeginExport(kReader)), Status::OK());
+  EXPECT_FALSE(state_.exports.contains(unused_id));
+  EXPECT_TRUE(state_.exports.contains(used_id));
+  EXPECT_EQ(GetStatus(BeginExport(kReader)), Status::OK());
+  EXPECT_TRUE(IsRefusal(GetStatus(BeginExport(kReader))));
+  EXPECT_TRUE(state_.exports.contains(other_id));
 }
 
 TEST_F(QuotaTest, ATokenIsReleasedOnceNoLiveGatewayAcceptsIt) {

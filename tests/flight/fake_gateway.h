@@ -152,6 +152,10 @@ class FakeGateway final : public Gateway {
                          "1-1"};
   }
 
+  Task<Result<ExportInfo>> BeginEvictableExport(std::string table_name, uint64_t owner) override {
+    return BeginExport(std::move(table_name), std::nullopt, {}, owner);
+  }
+
   Task<Result<std::vector<ExportEndpoint>>> DivideExport(uint64_t /*export_id*/,
                                                          std::vector<KeyRange> ranges) override {
     std::vector<ExportEndpoint> endpoints;
@@ -180,6 +184,11 @@ class FakeGateway final : public Gateway {
     }
     co_return ExportChunk{MakeBytes(std::move(packed)),
                           {record == end ? range.upper : record->first, range.upper}};
+  }
+
+  Task<Result<ExportChunk>> ReadPairedExport(uint64_t export_id, KeyRange range,
+                                             uint64_t) override {
+    return ReadExport(export_id, std::move(range));
   }
 
   Task<Result<std::map<uint64_t, uint64_t>>> GetOwners(OwnedKind, std::vector<uint64_t>) override {

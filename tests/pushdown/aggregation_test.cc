@@ -126,6 +126,39 @@ TEST(WindowAggregatorTest, SlidingWindowsShareTheirWork) {
   EXPECT_LT(step_count - first_step_count, 6 * kRowCount);
 }
 
+TEST(DistinctCellsTest, CountsDoNotDependOnTheMemory) {
+  constexpr uint32_t kRowCount = 60'000;
+  std::mt19937 random(1);
+  RowBuffer rows(1);
+  for (uint32_t row = 0; row < kRowCount; ++row) {
+    AddRow({.stamp = random() % 20}, static_cast<int64_t>(random() % 9000), rows);
+  }
+  std::vector<RowWindow> windows;
+  std::vector<uint32_t> expected;
+  for (Stamp stamp = 0; stamp < 25; ++stamp) {
+    const auto [begin, end] =
+        std::minmax<uint32_t>({uint32_t(random() % kRowCount), uint32_t(random() % kRowCount)});
+    windows.push_back({begin, end, stamp});
+    std::set<std::string_view> cells;
+    for (uint32_t row = begin; row < end; ++row) {
+      if (rows.GetReaders(row).Contains(stamp)) cells.insert(rows.GetCell(row, 0));
+    }
+    expected.push_back(cells.size());
+  }
+  std::string packed;
+  AppendSharedCells(0, rows, 0, windows, packed);
+  std::vector<std::vector<CellWindow>> queries(windows.size());
+  for (const Entry entry : EntryRange(packed)) {
+    const auto cells =
+        std::make_shared<SharedCells>(SharedCells::Parse(entry.value.substr(1), windows));
+    for (const RowWindow& window : windows) queries[window.stamp].push_back({cells, window});
+  }
+  const std::vector<std::span<const CellWindow>> spans(std::from_range, queries);
+  for (const size_t memory_bytes : {64 * kKiB, 4 * kMiB}) {
+    EXPECT_EQ(CountDistinctCells(spans, 0, memory_bytes), expected);
+  }
+}
+
 // The record with the key 'a' + n has the number n.
 class PartialCombinerTest : public testing::Test {
  protected:
@@ -140,6 +173,8 @@ class PartialCombinerTest : public testing::Test {
     aggregator.MoveToWindow({uint32_t(lower - 'a'), uint32_t(upper - 'a'), stamp});
     std::string packed;
     if (!is_whole || !aggregator.AppendFinalEntry(packed)) {
+      const std::string bounds = StartInterval(AggregateTag::kBounds, "a", "k");
+      AppendResult(stamp, bounds, packed);
       aggregator.AppendPartialEntries({&lower, 1}, {&upper, 1}, packed);
       aggregator.AppendSharedEntries(packed);
     }
@@ -150,7 +185,13 @@ class PartialCombinerTest : public testing::Test {
     for (const std::string_view keys : intervals) ASSERT_TRUE(AddPart(keys[0], keys[1]).ok());
   }
 
-  bool FinishBatch() { return combiner_.FinishBatch(kSequence, output_).ValueOrDie(); }
+  Result<bool> TryFinishBatch(uint64_t query_count) {
+    combiner_.EndBatch(kSequence,
+                       {query_count, [](const KeyRange& keys) { return RangeSet(keys); }});
+    ARROW_RETURN_NOT_OK(combiner_.TakeResults(SIZE_MAX, output_));
+    return combiner_.FinishBatch(kSequence);
+  }
+  bool FinishBatch(uint64_t query_count = 1) { return TryFinishBatch(query_count).ValueOrDie(); }
 
   // Expects one row for each of `query_count` queries, which aggregates the keys from 'a' to 'j'.
   void ExpectRows(size_t query_count) {
@@ -194,6 +235,52 @@ TEST_F(PartialCombinerTest, OverlapWithoutAnExactCoverIsRepeated) {
   ExpectRows(1);
 }
 
+TEST_F(PartialCombinerTest, GapInTheKeysIsRepeated) {
+  AddParts({"ac", "dk"});
+  EXPECT_FALSE(FinishBatch());
+  AddParts({"ck"});
+  EXPECT_FALSE(FinishBatch());
+  AddParts({"aj"});
+  EXPECT_FALSE(FinishBatch());
+  ExpectRows(0);
+  AddParts({"aj", "jk"});
+  EXPECT_TRUE(FinishBatch());
+  ExpectRows(1);
+}
+
+TEST_F(PartialCombinerTest, QueryWithoutEntriesIsRepeated) {
+  ASSERT_TRUE(AddPart('a', 'k', 0, /*is_whole=*/true).ok());
+  EXPECT_FALSE(FinishBatch(2));
+  for (const uint64_t op_index : {0, 5}) ASSERT_TRUE(AddPart('a', 'k', op_index, true).ok());
+  EXPECT_TRUE(FinishBatch(2));
+  ExpectRows(2);
+}
+
+TEST_F(PartialCombinerTest, LastingGapFailsTheStream) {
+  Result<bool> is_complete = false;
+  for (int pass_count = 0; pass_count < 20 && is_complete.ok(); ++pass_count) {
+    ASSERT_FALSE(*is_complete);
+    AddParts({"aj"});
+    is_complete = TryFinishBatch(1);
+  }
+  EXPECT_TRUE(IsRefusal(is_complete.status()));
+  ExpectRows(0);
+}
+
+TEST_F(PartialCombinerTest, ResultsAreTakenInPieces) {
+  for (uint64_t op_index = 0; op_index < 20; ++op_index)
+    ASSERT_TRUE(AddPart('a', 'k', op_index).ok());
+  combiner_.EndBatch(kSequence, {20, [](const KeyRange& keys) { return RangeSet(keys); }});
+  while (combiner_.HasResults()) {
+    std::string piece;
+    ASSERT_TRUE(combiner_.TakeResults(100, piece).ok());
+    EXPECT_LE(piece.size(), 100 + combiner_.GetMaxResultBytes());
+    output_ += piece;
+  }
+  EXPECT_TRUE(*combiner_.FinishBatch(kSequence));
+  ExpectRows(20);
+}
+
 TEST_F(PartialCombinerTest, BatchBeyondTheMemoryTakesSeveralPasses) {
   int pass_count = 0;
   do {
@@ -204,7 +291,7 @@ TEST_F(PartialCombinerTest, BatchBeyondTheMemoryTakesSeveralPasses) {
         ASSERT_LE(memory_.used_bytes, memory_.limit_bytes);
       }
     }
-  } while (!FinishBatch());
+  } while (!FinishBatch(1000));
   EXPECT_GT(pass_count, 1);
   ExpectRows(1000);
 }

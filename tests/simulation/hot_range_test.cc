@@ -342,6 +342,40 @@ TEST_F(HotRangeTest, ExportsOfOneOwnerLeaveAStripeMergeToAnother) {
               testing::ElementsAre(true, true, false, true));
 }
 
+// Reads one chunk of each of two pins as three readers. Returns whether each read has rows.
+Task<Result<std::vector<bool>>> ReadPairedChunks(Gateway& gateway, std::string first_key) {
+  std::vector<bool> has_rows;
+  for (int pin_index = 0; pin_index < 2; ++pin_index) {
+    BUFTREE_CO_ASSIGN(const ExportInfo info, co_await gateway.BeginExport(
+                                                 SimulatedClient::kTableName, std::nullopt, {}, 0));
+    KeyRange range = GetTableRange(info.table.id);
+    range.lower += first_key;
+    for (uint64_t pair_id = 1; pair_id <= 3; ++pair_id) {
+      BUFTREE_CO_ASSIGN(const ExportChunk chunk,
+                        co_await gateway.ReadPairedExport(info.id, range, pair_id));
+      has_rows.push_back(chunk.packed->size() > 0);
+    }
+  }
+  co_return has_rows;
+}
+
+TEST_F(HotRangeTest, ReaderOfChangesGetsBothStripeMergesOrNeither) {
+  StartLoadedCluster(HotRangePolicy::kStripe);
+  SubmitAppends(40);
+  const std::string first_key = MakeHotKey(1000, next_time_);
+  Batch batch = MakeInserts(0, 400);
+  for (Operation& operation : batch) {
+    operation.key = MakeHotKey(1000, next_time_++);
+    operation.value += cluster_->random().GenerateString(4000);
+  }
+  SubmitUntilSaved(batch);
+  WaitForRepair();
+  const auto read_exports = [&](Gateway& gateway) { return ReadPairedChunks(gateway, first_key); };
+  EXPECT_THAT(*cluster_->RunTask(cluster_->CallGateway<std::vector<bool>>(
+                  cluster_->PickProcess(Role::kGateway), read_exports, kTimeout)),
+              testing::ElementsAre(true, true, false, true, true, false));
+}
+
 TEST_F(HotRangeTest, FixedRangeIsSpreadByEveryPolicy) {
   for (const auto policy :
        {HotRangePolicy::kMixed, HotRangePolicy::kStripe, HotRangePolicy::kScatter}) {

@@ -59,6 +59,17 @@ size_t CountFirstTableOperations(const SimulatedClient::Batch& batch) {
   return std::ranges::count(batch, "", &Operation::further_table);
 }
 
+// Replaces the rows of `events` by final aggregates. Returns the batches to subscribe again.
+Result<std::vector<uint64_t>> CombineAggregates(PartialCombiner& combiner, ResultEvents& events) {
+  ARROW_RETURN_NOT_OK(AddAggregateEvents(combiner, events));
+  while (combiner.HasResults()) {
+    std::string rows;
+    ARROW_RETURN_NOT_OK(combiner.TakeResults(kKiB, rows));
+    events.rows.push_back(MakeBytes(std::move(rows)));
+  }
+  return FinishAggregateEvents(combiner, events);
+}
+
 // Stores the operations in [begin_index, end_index), which belong to `table_id`.
 Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload, uint32_t table_id,
                              const SimulatedClient::Batch& batch, size_t begin_index,
@@ -78,6 +89,7 @@ Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload, uint32_
         AppendOperation(batch[index], index, prefix, packed);
         summary.digest += XXH3_64bits(packed.data() + offset, packed.size() - offset);
         summary.has_queries |= are_queries;
+        summary.query_count += are_queries ? 1 : 0;
       }
       if (packed.empty() || (packed.size() < upload.segment_bytes && index + 1 < end_index)) {
         continue;

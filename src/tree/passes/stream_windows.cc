@@ -15,13 +15,18 @@ constexpr size_t kOpenWindowOverheadBytes = 80;
 }  // namespace
 
 size_t StreamWindows::Window::CountBytes() const {
-  return sizeof(Window) + kOpenWindowOverheadBytes + lower.size() + (2 * upper.size());
+  return sizeof(Window) + kOpenWindowOverheadBytes + lower.size() + (2 * upper.size()) +
+         bounds.size();
 }
 
 StoredQuery StreamWindows::Window::GetQuery() const {
   StoredQuery result = query;
   result.key = lower;
   result.upper = upper;
+  if (std::string_view input = bounds; !input.empty()) {
+    result.whole_lower = TakeString(input);
+    result.whole_upper = TakeString(input);
+  }
   return result;
 }
 
@@ -37,12 +42,21 @@ uint64_t StreamWindows::GetLimit(const Window& window) const {
   return pushdown_.is_descending ? remaining_count : limit;
 }
 
+std::string StreamWindows::EncodeBounds(std::string_view lower, std::string_view upper) const {
+  std::string bounds;
+  if (!pushdown_.HasAggregates()) return bounds;
+  AppendString(lower, bounds);
+  AppendString(upper, bounds);
+  return bounds;
+}
+
 void StreamWindows::OpenWindow(const StoredQuery& query) {
   Window window{.lower = std::string(query.key),
                 .upper = query.is_range ? std::string(query.upper) : GetSuccessor(query.key),
                 .query = query,
                 .rows = {.begin = rows_.GetRowCount(), .stamp = query.stamp}};
-  window.query.key = window.query.upper = {};
+  if (!query.is_whole) window.bounds = EncodeBounds(query.whole_lower, query.whole_upper);
+  window.query.key = window.query.upper = window.query.whole_lower = window.query.whole_upper = {};
   min_stamp_ = std::min(min_stamp_, query.stamp);
   max_stamp_ = std::max(max_stamp_, query.stamp);
   open_bytes_ += window.CountBytes();
@@ -115,7 +129,10 @@ void StreamWindows::CutWindows(std::string_view key, Stamp last_stamp) {
       continue;
     }
     if (window.lower < resume_key) {
-      window.query.is_whole = false;
+      if (std::exchange(window.query.is_whole, false)) {
+        window.bounds = EncodeBounds(window.lower, window.upper);
+        open_bytes_ += window.bounds.size();
+      }
       Window part = window;
       part.upper = resume_key;
       AddClosedWindow(std::move(part));
@@ -171,15 +188,22 @@ void StreamWindows::AppendEntries(const Window& window, std::string& packed) {
   if (!aggregator_) return AppendRecords(window, packed);
   aggregator_->MoveToWindow(window.rows);
   if (window.query.is_whole && aggregator_->AppendFinalEntry(packed)) return;
+  const Stamp stamp = window.query.stamp;
+  if (!window.query.is_whole) {
+    AppendResult(stamp, StartValue(AggregateTag::kBounds) + window.bounds, packed);
+  }
+  if (GetLimit(window) == kNoLimit) {
+    return aggregator_->AppendPartialEntries(window.lower, window.upper, packed);
+  }
   // Only the gateway can tell which records of the parts are within the limit.
-  if (GetLimit(window) != kNoLimit) return AppendRecords(window, packed);
-  aggregator_->AppendPartialEntries(window.lower, window.upper, packed);
+  AppendRecords(window, packed);
+  AppendResult(stamp, StartInterval(AggregateTag::kRecordInterval, window.lower, window.upper),
+               packed);
 }
 
 void StreamWindows::AppendRecords(const Window& window, std::string& packed) const {
   const auto [begin, end, stamp] = window.rows;
   const uint64_t limit = GetLimit(window);
-  const size_t previous_size = packed.size();
   std::string value;
   for (uint32_t row = begin; row < end; ++row) {
     if (!rows_.GetReaders(row).Contains(stamp)) continue;
@@ -198,9 +222,6 @@ void StreamWindows::AppendRecords(const Window& window, std::string& packed) con
       }
     }
     AppendEntry({rows_.GetKey(row), value, stamp, kind}, packed);
-  }
-  if (pushdown_.HasAggregates() && packed.size() == previous_size) {
-    AppendResult(stamp, StartValue(AggregateTag::kNoRecords), packed);
   }
 }
 

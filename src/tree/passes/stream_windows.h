@@ -69,6 +69,8 @@ class StreamWindows {
 
     std::string lower;
     std::string upper;
+    // Of a part of a range with aggregates: StoredQuery::whole_lower and whole_upper, as strings.
+    std::string bounds;
     // Without its keys.
     StoredQuery query;
     RowWindow rows;
@@ -83,6 +85,8 @@ class StreamWindows {
            readers.max_reader_stamp >= min_stamp_;
   }
   uint64_t GetLimit(const Window& window) const;
+  // Returns Window::bounds.
+  std::string EncodeBounds(std::string_view lower, std::string_view upper) const;
   // Both return the following window.
   OpenWindows::iterator CloseWindow(OpenWindows::iterator entry);
   OpenWindows::iterator EraseWindow(OpenWindows::iterator entry);
