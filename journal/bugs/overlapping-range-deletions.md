@@ -9,4 +9,6 @@
 - **Cost.** `tree-manifest` has version 5.
 - **Tests.** `OverlappingTombstonesTest`, `RangeTombstonesTest.MatchesAModelAfterRandomEdits`, `TombstoneMatcherTest`. The query above now takes 0.1 s, and in the
   second case no node is declared down, and the longest lookup of another table takes 0.2 s (one run each, on 4 shared cores at a load average above 100).
-- **Left.** A row takes memory once for each of a node's key ranges that it touches, so a cluster of several nodes refuses `expire` rows well before 20,000.
+- **Left.** A row takes memory once for each of a node's key ranges that it touches, so a cluster of several nodes refuses `expire` rows well before 20,000
+  (`test_nodes_with_many_key_ranges_take_15000_expire_rows`). One tombstone over the hull of those ranges was considered, but every start and every move drops the keys between them,
+  which would cut it again without any admission. The parts would have to share one list of ranges in the tree, the readers and the manifest.

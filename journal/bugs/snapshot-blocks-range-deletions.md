@@ -6,4 +6,5 @@
 - **Fix.** Once the tombstones take half of their memory, a pin with one in its gap is frozen, whatever its size.
 - **Cost.** Such a snapshot may come to take as much disk space as its table.
 - **Left.** A snapshot is not frozen if it would not fit above the disk reserve, or if its keys already have 8. The refusal then lasts until a pin ends.
-- **Test.** The end of `OverlappingTombstonesTest`.
+- **Tests.** `test_memory_of_range_deletions_returns_beside_an_export`, and the end of `OverlappingTombstonesTest`. `test_range_deletions_are_refused_until_their_memory_returns`
+  had relied on the bug, and now holds the memory through `--history-retention`.

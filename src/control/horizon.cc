@@ -91,6 +91,22 @@ bool IsInGap(const ControlState& state, uint32_t table_id, uint64_t stamp) {
          });
 }
 
+bool CanExportAt(const ControlState& state, uint32_t table_id, uint64_t stamp) {
+  const wire::TableRecord* table = state.FindTable(table_id);
+  if (stamp >= std::max(GetCommonHorizon(state), table != nullptr ? table->min_read_stamp() : 0)) {
+    return true;
+  }
+  const auto is_pin = [&](const wire::ExportRecord& pin) {
+    return pin.table_id() == table_id && pin.end_stamp() == stamp && !pin.is_lost();
+  };
+  const auto is_copied = [&](const wire::LayoutChange& change) {
+    return change.first_stamp() == stamp && !change.uncopied_ranges().empty() &&
+           GetTableId(change.striping().range().lower()) == table_id;
+  };
+  return std::ranges::any_of(state.exports | std::views::values, is_pin) ||
+         std::ranges::any_of(state.layout_changes, is_copied);
+}
+
 void UpdateHorizons(ControlState& state, uint64_t previous_time) {
   wire::ClusterRecord& cluster = state.cluster;
   const uint64_t common_stamp =

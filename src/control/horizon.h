@@ -15,6 +15,9 @@ namespace buftree {
 uint64_t GetCommonHorizon(const ControlState& state);
 uint64_t GetTableHorizon(const ControlState& state, uint32_t table_id);
 bool IsInGap(const ControlState& state, uint32_t table_id, uint64_t stamp);
+// Returns whether every complete replica has the records that an export or the copy of a layout
+// change reads at `stamp`. At any other stamp, a replica may have later ones.
+bool CanExportAt(const ControlState& state, uint32_t table_id, uint64_t stamp);
 
 // Derives the horizons in `state.cluster` from the other records. `previous_time` is the cluster's
 // time at the previous call.

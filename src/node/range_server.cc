@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "control/horizon.h"
 #include "control/unfilled_ranges.h"
 
 namespace buftree {
@@ -97,6 +98,11 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
       request.last_layout_id() < local_.state().cluster.last_layout_id()) {
     co_return MakeRefusal("the reader does not know layout change ",
                           local_.state().cluster.last_layout_id(), " yet");
+  }
+  // The tree cannot tell: a backfill or a salvage brings only the versions that some pin needs.
+  if (!request.includes_history() &&
+      !CanExportAt(local_.state(), GetTableId(range.lower), request.end_stamp())) {
+    co_return MakeRefusal("no export pins stamp ", request.end_stamp(), " any more");
   }
   // A cursor outlasts the changes of other ranges.
   request.clear_last_layout_id();

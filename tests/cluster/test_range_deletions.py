@@ -2,6 +2,7 @@
 
 import random
 from decimal import Decimal
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -104,31 +105,64 @@ def test_invalid_row_deletes_nothing(client, table, operations, message):
     checked.check_export()
 
 
+def _try_range_deletions(client, rows):
+    """Returns whether the batch is saved."""
+    try:
+        client.submit("events", rows)
+    except buftree.RefusedError as error:
+        assert "no memory for further rows with op 'delete_range'" in str(error)  # noqa: PT017
+        return False
+    return True
+
+
+def _delete_thousand_ids(client, first_id):
+    ids = np.arange(first_id, first_id + 1000)
+    return _try_range_deletions(client, pa.table({"op": ["delete_range"] * len(ids), "id": ids}))
+
+
 def test_range_deletions_are_refused_until_their_memory_returns(private_cluster):
-    private_cluster.start(2, "--memory=64MiB", "--history-retention=1s")
-    with buftree.connect(private_cluster.directory) as client:
+    private_cluster.start(2, "--memory=64MiB", "--history-retention=1h", "--flush-interval=1s")
+    with buftree.connect(private_cluster.directory, retry_timeout=15) as client:
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
         client.submit("events", pa.table({"id": range(100_000)}))
         deleted_count = 0
+        while _delete_thousand_ids(client, deleted_count):
+            deleted_count += 1000
+            assert deleted_count < 50_000
+        client.submit("events", pa.table({"op": ["delete"], "id": [99_999]}))
+        client.purge_table("events")
+        wait_until(lambda: _delete_thousand_ids(client, deleted_count), client.get_status)
+        expected_ids = [*range(deleted_count + 1000, 99_999)]
+        assert read_export(client, "events")["id"].to_pylist() == expected_ids
 
-        def delete_ranges() -> bool:
-            nonlocal deleted_count
-            ids = np.arange(deleted_count, deleted_count + 1000)
-            rows = pa.table({"op": ["delete_range"] * len(ids), "id": ids})
-            try:
-                client.submit("events", rows)
-            except buftree.RefusedError as error:
-                assert "no memory for further rows with op 'delete_range'" in str(error)  # noqa: PT017
-                return False
-            deleted_count += len(ids)
-            return True
 
-        with client.open_export("events"):
-            while delete_ranges():
-                assert deleted_count < 50_000
-            client.submit("events", pa.table({"op": ["delete"], "id": [99_999]}))
-        wait_until(delete_ranges, client.get_status)
-        assert read_export(client, "events")["id"].to_pylist() == [*range(deleted_count, 99_999)]
+def test_memory_of_range_deletions_returns_beside_an_export(private_cluster):
+    private_cluster.start(2, "--memory=64MiB", "--history-retention=1s", "--flush-interval=1s")
+    with buftree.connect(private_cluster.directory) as client:
+        client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
+        client.submit("events", pa.table({"id": range(100_000)}))
+        with client.open_export("events") as export:
+            # The nodes have memory for fewer than 10,000.
+            for first_id in range(0, 20_000, 1000):
+                wait_until(partial(_delete_thousand_ids, client, first_id), client.get_status)
+            assert export.open_reader().read_all()["id"].to_pylist() == [*range(100_000)]
+        assert read_export(client, "events")["id"].to_pylist() == [*range(20_000, 100_000)]
+
+
+@pytest.mark.xfail(
+    reason="a row takes memory once for each key range of a node",
+    raises=AssertionError,
+    strict=True,
+)
+def test_nodes_with_many_key_ranges_take_15000_expire_rows(private_cluster):
+    private_cluster.start(4, "--memory=256MiB", "--history-retention=1h", "--flush-interval=1s")
+    with buftree.connect(private_cluster.directory, retry_timeout=15) as client:
+        client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
+        ids = np.random.default_rng(1).integers(0, 2**62, 1_000_000)
+        client.submit("events", pa.table({"id": ids}))
+        rows = pa.table({"op": ["expire"] * 1000, "end_id": [0] * 1000})
+        for _ in range(15):
+            assert _try_range_deletions(client, rows)
 
 
 def test_striped_range_returns_its_space_after_a_crash(private_cluster):

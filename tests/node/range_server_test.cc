@@ -56,6 +56,44 @@ TEST_F(RangeServerTest, LaterBackfillDoesNotContinueAnEarlierSnapshot) {
   EXPECT_EQ(CountEntries(/*min_round=*/2, /*max_call_count=*/1000), kRecordCount + 1);
 }
 
+// The tree's horizon is 0, as after a backfill beside a snapshot.
+class PinnedRangeServerTest : public RangeServerTest {
+ protected:
+  static constexpr Stamp kPinnedStamp = 3;
+  static constexpr Stamp kLostStamp = 4;
+  static constexpr Stamp kCommonHorizon = 8;
+
+  void PrepareState(ControlState& state) override {
+    state.cluster.set_common_horizon(kCommonHorizon);
+    for (const Stamp stamp : {kPinnedStamp, kLostStamp}) {
+      wire::ExportRecord& pin = state.exports[stamp];
+      pin.set_id(stamp);
+      pin.set_table_id(GetTableId(MakeKey(0)));
+      pin.set_end_stamp(stamp);
+      pin.set_is_lost(stamp == kLostStamp);
+    }
+  }
+};
+
+TEST_F(PinnedRangeServerTest, ExportOfAReleasedPinIsRefused) {
+  server_.emplace(rpc_, *local_);
+  AddRecords(0, 10, /*stamp=*/1);
+  FinishRound(1, kEndStamp);
+  for (Stamp stamp = 2; stamp <= kEndStamp; ++stamp) {
+    wire::ReadRange request;
+    *request.mutable_range() = ToWire(KeyRange{MakeKey(0), MakeKey(10)});
+    request.set_end_stamp(stamp);
+    request.set_credit_bytes(16 * kKiB);
+    const Status status =
+        simulator_.RunTask(scope_, rpc_.Call(kAddress, request, std::chrono::seconds(10))).status();
+    if (stamp == kPinnedStamp || stamp >= kCommonHorizon) {
+      EXPECT_EQ(status, Status::OK()) << stamp;
+    } else {
+      EXPECT_TRUE(IsRefusal(status)) << stamp;
+    }
+  }
+}
+
 class SlowRangeServerTest : public RangeServerTest {
  protected:
   SlowRangeServerTest() : RangeServerTest({.max_blocking_delay = std::chrono::seconds(10)}) {}

@@ -33,6 +33,7 @@ class ReplicaFixture : public testing::Test {
     record.set_state(wire::NODE_STATE_UP);
     record.set_incarnation(1);
     state.directory->EditShards({}, [](wire::Shard& shard) { shard.add_replicas()->set_node(0); });
+    PrepareState(state);
     ASSERT_EQ(control_.LoadSnapshot(state.SerializeSnapshot()), Status::OK());
     NodeOptions options;
     options.process.memory_bytes = 16 * kMiB;
@@ -40,6 +41,7 @@ class ReplicaFixture : public testing::Test {
     local_->AcceptRegistration(record);
   }
   void TearDown() override { runtime_.Kill(); }
+  virtual void PrepareState(ControlState& /*state*/) {}
 
   void AddRecords(uint64_t first_number, uint64_t end_number, Stamp stamp) {
     for (uint64_t number = first_number; number < end_number; ++number) {
