@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <ranges>
 
 #include <gtest/gtest.h>
@@ -48,12 +49,14 @@ TEST(TreeMovementTest, AppendsDoNotRewriteEarlierLeaves) {
   harness.ExpectScanMatchesModel({}, harness.next_stamp);
 }
 
+Task<> DelayCommit(Runtime* runtime) {
+  if (runtime != nullptr) co_await Sleep(*runtime, std::chrono::milliseconds(600));
+}
+
 TEST(TreeMovementTest, MergeThatOutrunsTheCommitsOnASmallDiskEnds) {
   TreeOptions options = MakeOptions(kMemoryBytes);
   std::optional<SimulatedRuntime> runtime;
-  options.commit_barrier = [&]() -> Task<> {
-    if (runtime) co_await Sleep(*runtime, std::chrono::milliseconds(600));
-  };
+  options.commit_barrier = [&] { return DelayCommit(runtime ? &*runtime : nullptr); };
   TreeHarness harness(1, options);
   harness.WriteRecords(0, 15000, kValueBytes);
   harness.Settle();
