@@ -153,7 +153,7 @@ TEST_F(TreePatchTest, ColumnOfTheOldestPatchIsReadOnce) {
   harness_.SendUpdates();
   harness_.simulator.RunFor(std::chrono::seconds(120));
   const uint64_t read_bytes = harness_.file_system.GetCounters().read_bytes;
-  harness_.ExpectScanMatchesModel({}, 100);
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
   // The patches take about 400 parts. Each of those reads a few blocks ahead.
   EXPECT_LT(harness_.file_system.GetCounters().read_bytes - read_bytes,
             20 * harness_.tree().EstimateBytes({}));
