@@ -93,7 +93,9 @@ def test_nulls_of_a_wide_added_column_arrive_in_pieces(private_cluster, small_cl
 def test_aggregates_of_long_ranges_fit_the_gateway(small_client):
     row_count = 1_500_000
     ids = np.arange(row_count)
-    _load_table(small_client, id=ids, category=ids % 100)
+    # All rows' cells of this column would exceed the gateway's memory for partial aggregates.
+    categories = pa.array([f"category number {index:04}" for index in range(100)])
+    _load_table(small_client, id=ids, category=categories.take(ids % 100))
 
     def aggregate(ranges, column, function, **options):
         aggregates = {"value": (column, function)}
