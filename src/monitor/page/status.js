@@ -3,6 +3,7 @@
 const POLL_INTERVAL_MS = 2000;
 // Rates are averages over this many intervals, because counters arrive about once per second.
 const RATE_INTERVAL_COUNT = 5;
+const RATE_WINDOW_SECONDS = (RATE_INTERVAL_COUNT * POLL_INTERVAL_MS) / 1000;
 const CHART_POINT_COUNT = 150;
 const CHART_HEIGHT = 40;
 const MAX_ROW_COUNT = 32;
@@ -24,6 +25,7 @@ let isPolling = false;
 const formatCount = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
 const formatRate = (value) => `${formatCount(value < 100 ? value : Math.round(value))}/s`;
 const formatPercent = (value) => `${Math.round(100 * value)}%`;
+const formatShare = (percent) => `${percent}%`;
 const formatByteRate = (value) => `${formatBytes(value)}/s`;
 const formatMicroseconds = (value) => (value < 1e6 ? `${formatCount(value / 1e3)} ms` : `${formatCount(value / 1e6)} s`);
 const formatOptional = (value, format) => (value == null || Number.isNaN(value) ? "–" : format(value));
@@ -111,9 +113,7 @@ function describeHotRange(range) {
 
 function describeBusiestRange(range) {
   return {
-    table: range.table,
-    trafficShare: `${range.traffic_percent}%`,
-    queryShare: `${range.query_percent}%`,
+    ...range,
     stripedRange: range.hot_range_id ?? "none",
     nodeList: range.nodes.join(", "),
   };
@@ -233,8 +233,8 @@ const HOT_RANGE_COLUMNS = [
 
 const BUSIEST_RANGE_COLUMNS = [
   ["Table", "table"],
-  ["Traffic", "trafficShare"],
-  ["Of it queries", "queryShare"],
+  ["Traffic", "traffic_percent", formatShare],
+  ["Of it queries", "query_percent", formatShare],
   ["Striped range", "stripedRange"],
   ["Nodes", "nodeList"],
 ];
@@ -303,13 +303,13 @@ function drawCards(status) {
   const completeText = status.replication_factor === 1 ? "One copy only" : "All copies exist";
   const hasDownNode = status.processes.some((process) => process.role === "node" && process.state === "down");
   const isWaiting = hasDownNode && shardCount > 0 && status.backfilling_shard_count === 0;
-  const isRepairable = status.unreachable_shard_count === 0 && status.available_host_count >= status.replication_factor;
+  const repairBlocker = status.available_host_count >= status.replication_factor ? "--repair-delay" : "another host";
   extendChart("repair", shardCount);
   drawCard("repair", shardCount + segmentCount === 0 ? completeText : `${replicatedPercent}% replicated`, {
     "Shards to repair": `${formatCount(shardCount)} of ${formatCount(status.shard_count)}`,
     "Shards being copied": formatCount(status.backfilling_shard_count),
     "Segments to repair": formatCount(segmentCount),
-    ...(isWaiting && { "Waiting for": isRepairable ? "--repair-delay" : "another host" }),
+    ...(isWaiting && { "Waiting for": status.unreachable_shard_count > 0 ? "the lost nodes" : repairBlocker }),
   });
 }
 
@@ -355,6 +355,8 @@ async function pollStatus() {
     const status = await response.json();
     if (status.error) throw new Error(status.error);
     status.counters = new Map(status.processes.map((process) => [process.role + process.id, process.counters]));
+    // A rate across a gap in polling would present earlier work as current.
+    if (status.monitor_seconds - samples.at(-1)?.monitor_seconds > RATE_WINDOW_SECONDS) samples.length = 0;
     if (samples.push(status) > RATE_INTERVAL_COUNT + 1) samples.shift();
     drawStatus(status);
     [sampleTime, pollError] = [performance.now(), null];
