@@ -304,20 +304,30 @@ def test_upgrade_serves_without_one_host_and_its_copy_is_refused(
 
 
 class _EarlierCoordinator(socketserver.ThreadingTCPServer):
-    """Answers each connection with the handshake of transport version 5."""
+    """Answers each connection with the handshake of transport version 5, unless `is_paused`."""
 
     allow_reuse_address = True
     daemon_threads = True
+    is_paused = False
 
     def finish_request(self, request, client_address) -> None:
         with contextlib.suppress(OSError):
-            request.sendall(struct.pack("<4sHBBQ", b"BTNT", 5, 1, 0, 0))
+            if not self.is_paused:
+                request.sendall(struct.pack("<4sHBBQ", b"BTNT", 5, 1, 0, 0))
             while request.recv(4096):
                 pass
 
 
+_PAUSE_IS_UNNOTICED = pytest.mark.xfail(
+    reason="a silent coordinator does not show its version",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("is_paused", [False, pytest.param(True, marks=_PAUSE_IS_UNNOTICED)])
 def test_log_is_not_upgraded_while_an_earlier_coordinator_runs(
-    port_lock: None, tmp_path: Path
+    port_lock: None, tmp_path: Path, is_paused: bool
 ) -> None:
     with open_bounded_cluster(tmp_path, timeout_seconds=300) as cluster:
         released_directory = _start_released_cluster(cluster, "cluster-0.5.0")
@@ -335,6 +345,7 @@ def test_log_is_not_upgraded_while_an_earlier_coordinator_runs(
             command_lines[name].append("--etcd-trust-directory")
         address = ("127.0.0.1", release_fixture.FIRST_PORT)
         with _EarlierCoordinator(address, socketserver.BaseRequestHandler) as server:
+            server.is_paused = is_paused
             threading.Thread(target=server.serve_forever, daemon=True).start()
             try:
                 cluster.launch_servers(command_lines)
@@ -345,7 +356,8 @@ def test_log_is_not_upgraded_while_an_earlier_coordinator_runs(
                     ),
                     read_logs,
                 )
-                assert not any("active from" in log for log in read_logs())
+                if any("active from" in log for log in read_logs()):
+                    pytest.fail("a coordinator of this release has taken over")
             finally:
                 server.shutdown()
 

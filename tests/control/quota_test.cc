@@ -4,6 +4,7 @@
 #include <string>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/work_counters.h"
 #include "control_log_fixture.h"
@@ -340,6 +341,15 @@ TEST_F(QuotaTest, ARevokedTokenIsReleasedWhenItsLastGatewayExpires) {
   ExpireGatewayById(1);
   ASSERT_EQ(state_.exports.size(), 1);
   EXPECT_EQ(state_.exports.begin()->second.owner(), kOtherWriter);
+}
+
+// Known issue: no gateway that had the token reports its removal.
+TEST_F(QuotaTest, ARevokedTokenIsReleasedWhenItsGatewaysAreReplacedUnderNewIds) {
+  SetTokens({kWriter, kReader}, 0);
+  BeginExport(kReader);
+  ExpireGatewayById(0);
+  SetTokens({kWriter}, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.exports.size(), 0), "exports");
 }
 
 TEST_F(QuotaTest, ATokenThatIsListedAgainOutlastsAllGateways) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace buftree {
@@ -36,6 +37,21 @@ int CountRunningStaleMembers(const std::vector<MemberState>& states) {
   const RaftPosition freshest = std::ranges::max(states, {}, &MemberState::position).position;
   return std::ranges::count_if(
       states, [&](const auto& state) { return state.is_running && state.position < freshest; });
+}
+
+// Known issue: once the original has discarded the index of the copy's last request, no entry is
+// left to compare.
+TEST(StartRuleTest, CopyIsOfADifferentClusterAfterTheOriginalHasCompactedItsLog) {
+  constexpr ClusterIdentity kIdentity{.id = 7, .is_in_every_directory = true};
+  const MemberState copy{
+      .position = {3, 100}, .identity = kIdentity, .log = {.last_request = {100, 1}}};
+  MemberState original{.position = {3, 90'000},
+                       .identity = kIdentity,
+                       .log = {.last_request = {90'000, 2}, .common_index = 89'000},
+                       .compared_entries = {{100, 3}}};
+  ASSERT_TRUE(AreOfDifferentClusters(copy, original));
+  original.compared_entries.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(AreOfDifferentClusters(copy, original)), "original");
 }
 
 TEST(StartRuleTest, StaleMembersNeverFormAQuorum) {

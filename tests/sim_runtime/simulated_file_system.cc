@@ -215,6 +215,11 @@ void SimulatedFileSystem::SetCapacity(uint64_t capacity_bytes) {
   capacity_bytes_ = capacity_bytes;
 }
 
+void SimulatedFileSystem::SetQuota(uint64_t quota_bytes) {
+  const std::scoped_lock lock(mutex_);
+  quota_bytes_ = quota_bytes;
+}
+
 uint64_t SimulatedFileSystem::GetUsedBytes() const {
   const std::scoped_lock lock(mutex_);
   return CountUsedBytes();
@@ -301,8 +306,9 @@ Status SimulatedFileSystem::CheckFileExists(const std::string& name) const {
 }
 
 Status SimulatedFileSystem::CheckSpace(uint64_t size) const {
-  if (size == 0 || CountUsedBytes() + size <= capacity_bytes_) return Status::OK();
-  return MakeDiskFull("no space for ", size, " bytes on a disk of ", capacity_bytes_, " bytes");
+  const uint64_t limit_bytes = std::min(capacity_bytes_, quota_bytes_);
+  if (size == 0 || CountUsedBytes() + size <= limit_bytes) return Status::OK();
+  return MakeDiskFull("no space for ", size, " bytes on a disk of ", limit_bytes, " bytes");
 }
 
 uint64_t SimulatedFileSystem::CountUsedBytes() const {

@@ -58,6 +58,8 @@ class SimulatedFileSystem final : public FileSystem {
 
   // A write or allocation that would exceed `capacity_bytes` returns a disk-full error.
   void SetCapacity(uint64_t capacity_bytes);
+  // Like SetCapacity, but GetDiskSpace does not show `quota_bytes`.
+  void SetQuota(uint64_t quota_bytes);
   uint64_t GetUsedBytes() const;
   uint64_t GetSyncCount() const;
 
@@ -114,6 +116,7 @@ class SimulatedFileSystem final : public FileSystem {
   std::vector<DirectoryOperation> unsynced_operations_;
   uint64_t process_generation_ = 0;
   uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  uint64_t quota_bytes_ = UINT64_MAX;
   std::optional<uint64_t> operations_until_interrupt_;
   Callback on_interrupt_;
   bool is_interrupted_ = false;

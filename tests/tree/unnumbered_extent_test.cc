@@ -176,6 +176,14 @@ TEST_F(UnnumberedExtentTest, CurrentFileIsReadAfterTheMigrationOfAnOutdatedOne) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsReadRefused(0)), "IsReadRefused");
 }
 
+// Known issue: only another replica can contradict an outdated file with the same index.
+TEST_F(UnnumberedExtentTest, OutdatedFileWithTheSameIndexIsRefusedBeforeTheMigration) {
+  WriteData(0, old_contents_);
+  OpenAndMigrate();
+  harness_.tree().MarkCompared({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsReadRefused(0)), "IsReadRefused");
+}
+
 TEST_F(UnnumberedExtentTest, RewrittenKeysWaitUntilTheyAreMarkedAsCompared) {
   OpenAndMigrate();
   const RangeSet ranges = harness_.tree().GetUncomparedRanges();

@@ -1,0 +1,198 @@
+// Open bugs that stop or refuse work; each test has one expected failure.
+
+#include <chrono>
+#include <cstdint>
+#include <initializer_list>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/placed_table_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::seconds;
+constexpr Operation::Type kLookup = Operation::Type::kLookup;
+
+class AvailabilityIssueTest : public PlacedTableFixture {
+ protected:
+  // Added nodes get hosts of their own.
+  void StartClusterWithBatch(uint32_t node_count, uint32_t replication_factor) {
+    ClusterShape shape = MakeShape();
+    shape.node_count = node_count;
+    shape.host_count = node_count + 2;
+    shape.coordinator.replication_factor = replication_factor;
+    StartCluster(shape);
+    SubmitUntilSaved(MakeInserts(0, 100));
+    RunFor(seconds(5));
+  }
+
+  void RestartActiveCoordinator() {
+    Process& active = GetActiveCoordinator();
+    cluster_->KillProcess(active);
+    RunFor(seconds(1));
+    cluster_->StartProcess(active);
+  }
+
+  bool OpensSession() {
+    const auto open = [](Gateway& gateway) { return gateway.OpenSession("new", /*owner=*/0); };
+    return cluster_
+        ->RunTask(cluster_->CallGateway<SessionInfo>(cluster_->PickProcess(Role::kGateway), open,
+                                                     seconds(60)))
+        .ok();
+  }
+
+  std::vector<std::string> ListNodeAddresses(std::initializer_list<uint32_t> ids) {
+    std::vector<std::string> addresses;
+    for (const uint32_t id : ids) addresses.push_back(GetNode(id).address);
+    return addresses;
+  }
+
+  std::vector<std::string> ListGatewayAddresses() {
+    return {cluster_->GetProcess(Role::kGateway, 0).address,
+            cluster_->GetProcess(Role::kGateway, 1).address};
+  }
+
+  bool ReceivesResults(Duration timeout) {
+    cluster_->Spawn(client_->FetchResults());
+    return cluster_->simulator().RunUntil([&] { return !client_->HasOutstandingResults(); },
+                                          timeout);
+  }
+};
+
+// See journal/bugs/damaged-source-blocks-layout-change.md.
+TEST_F(AvailabilityIssueTest, DamagedSourceOfALayoutChangeDelaysNoQueryOfOtherKeys) {
+  LoadTable(6);
+  MoveRange(MakeRange(1000, kKeyCount), {4, 5});
+  for (const uint32_t id : {4, 5}) GetNode(id).disk.FailReads("tree-data");
+  ASSERT_TRUE(Submit(MakeBatch(kLookup, 0, 100)));
+  ASSERT_TRUE(ReceivesResults(seconds(5)));
+  ASSERT_EQ(proposer_->ChangeLayout(MakeRange(1000, kKeyCount), 2, {0, 1, 2, 3}), Status::OK());
+  ASSERT_TRUE(Submit(MakeBatch(kLookup, 0, 100)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ReceivesResults(seconds(50))), "ReceivesResults");
+}
+
+TEST_F(AvailabilityIssueTest, TakeoverServesWhenOneOfTwoHostsIsReplaced) {
+  StartClusterWithBatch(2, /*replication_factor=*/2);
+  KillNodes(1);
+  RestartActiveCoordinator();
+  cluster_->AddNode();
+  RunFor(seconds(60));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(OpensSession()), "OpensSession");
+}
+
+TEST_F(AvailabilityIssueTest, TakeoverServesWithOneOfThreeCopies) {
+  StartClusterWithBatch(3, /*replication_factor=*/3);
+  for (const uint32_t host : {1, 2}) KillNodes(host);
+  RestartActiveCoordinator();
+  RunFor(seconds(60));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(OpensSession()), "OpensSession");
+}
+
+TEST_F(AvailabilityIssueTest, NewHostsReplaceTwoOfFourWithThreeCopies) {
+  StartClusterWithBatch(4, /*replication_factor=*/3);
+  for (const uint32_t host : {2, 3}) KillNodes(host);
+  cluster_->AddNode();
+  cluster_->AddNode();
+  RunFor(seconds(60));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Submit(MakeInserts(100, 200))), "Submit");
+}
+
+TEST_F(AvailabilityIssueTest, QueriesOfOtherKeysAreAcceptedWhileTheHoldersOfABatchAreDown) {
+  LoadTable(6);
+  std::vector<std::string> addresses = ListGatewayAddresses();
+  addresses.append_range(ListNodeAddresses({4, 5}));
+  cluster_->network().Partition(ListNodeAddresses({0, 1, 2, 3}), addresses);
+  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
+  for (const uint32_t host : {4, 5}) KillNodes(host);
+  cluster_->network().Heal();
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Submit(MakeBatch(kLookup, 1000, 1010))), "Submit");
+}
+
+TEST_F(AvailabilityIssueTest, KeysOfAReachableStripeAreAcceptedWhileAnotherStripeIsDown) {
+  LoadTable(6);
+  ChangeLayoutAndSettle(MakeRange(1000, kKeyCount), 2, {2, 3, 4, 5});
+  for (const uint32_t host : {4, 5}) KillNodes(host);
+  WaitForStatus([](const Json& status) { return status["unreachable_shard_count"] > 0; });
+  ASSERT_TRUE(Submit(MakeInserts(0, 1)));
+  int saved_count = 0;
+  for (uint64_t index = 1000; index < kKeyCount; index += 50) {
+    saved_count += Submit(MakeInserts(index, index + 1)) ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(saved_count, 0), "saved_count");
+}
+
+TEST_F(AvailabilityIssueTest, OldNodeIsNotAdmittedWhileAReplacementWithItsMachineIdIsDown) {
+  StartClusterWithBatch(4, /*replication_factor=*/2);
+  Process& old_node = GetNode(1);
+  cluster_->KillProcess(old_node);
+  Process& replacement = cluster_->AddProcess(Role::kNode, old_node.id);
+  replacement.address = "replacement:1";
+  cluster_->StartProcess(replacement);
+  const auto is_up = [](const Json& status, const Process& process) {
+    const Json& entry = status["processes"][process.id];
+    return entry["address"] == process.address && entry["state"] == "up";
+  };
+  WaitForStatus([&](const Json& status) { return is_up(status, replacement); });
+  SubmitUntilSaved(MakeInserts(0, kKeyCount));
+  WaitForRepair();
+  RunFor(seconds(10));
+  cluster_->KillProcess(replacement);
+  cluster_->StartProcess(old_node);
+  RunFor(seconds(20));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_up(GetStatus(), old_node)), "old_node");
+}
+
+// A client's retry timeout does not end an attempt, so this delay is its lower bound.
+TEST_F(AvailabilityIssueTest, FirstRefusalBehindAFirewallTakesLessThanFiveSeconds) {
+  StartClusterWithBatch(2, /*replication_factor=*/2);
+  cluster_->network().SetConditions({.disconnect_hint_probability = 0});
+  cluster_->network().Partition(ListGatewayAddresses(), ListNodeAddresses({0, 1}));
+  const Time start_time = cluster_->simulator().GetTime();
+  ASSERT_FALSE(Submit(MakeInserts(100, 200)));
+  const Duration delay = cluster_->simulator().GetTime() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, seconds(5)), "delay");
+}
+
+// Like ClosedPortTest.StatusShowsAPortThatClosesInAnIdleCluster, with more nodes.
+TEST_F(AvailabilityIssueTest, StatusShowsClosedPortsOfALargeClusterWithinTenSeconds) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = 48;
+  StartCluster(shape);
+  for (uint32_t id = 0; id < shape.node_count; id += 8) {
+    cluster_->network().CloseInboundPort(GetNode(id).address);
+  }
+  RunFor(seconds(10));
+  const auto reported_count =
+      std::ranges::count_if(GetStatus()["processes"],
+                            [](const Json& entry) { return entry.value("is_port_closed", false); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_count, 6), "reported_count");
+}
+
+// Like ControlStateLimitTest.NodeWithAFullDiskDoesNotStopCommits, with a quota.
+TEST_F(AvailabilityIssueTest, NodeAtItsQuotaDoesNotStopCommits) {
+  ClusterShape shape = MakeShape();
+  shape.coordinator.control_state_limit_bytes = 32 * kKiB;
+  StartCluster(shape);
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  WaitForRepair();
+  GetNode(1).disk.SetQuota(0);
+  const auto run_lookups = [](SimulatedClient& client) -> Task<> {
+    while (client.last_sequence() < 200) {
+      std::vector<Batch> batches = {MakeBatch(kLookup, 0, 1)};
+      co_await client.SubmitBatches(std::move(batches));
+      while (client.HasOutstandingResults()) co_await client.FetchResults();
+    }
+  };
+  cluster_->Spawn(run_lookups(*client_));
+  RunFor(std::chrono::minutes(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client_->last_sequence(), 200), "last_sequence");
+  EXPECT_EQ(GetStatus()["commit_wait_reason"], "control_state");
+}
+
+}  // namespace
+}  // namespace buftree

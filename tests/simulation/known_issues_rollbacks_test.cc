@@ -1,0 +1,290 @@
+// Open bugs that lose acknowledged batches; each test has one expected failure. See
+// journal/undetectable-rollbacks.md.
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/placed_table_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Has one node on each host.
+class RollbackIssueTest : public PlacedTableFixture {
+ protected:
+  void StartClusterWithBatch(uint32_t node_count) {
+    ClusterShape shape = MakeShape();
+    shape.node_count = node_count;
+    shape.host_count = node_count + 1;
+    StartCluster(shape);
+    SubmitUntilSaved(MakeInserts(0, 100));
+    RunFor(seconds(10));
+  }
+
+  void StartWithoutNodes(const std::set<uint32_t>& stopped_nodes) {
+    for (const auto& process : cluster_->processes()) {
+      if (process->role != Role::kNode || !stopped_nodes.contains(process->id)) {
+        cluster_->StartProcess(*process);
+      }
+    }
+    RunFor(seconds(20));
+  }
+
+  std::vector<SimulatedFileSystem::Snapshot> CopyDisks() {
+    std::vector<SimulatedFileSystem::Snapshot> disks;
+    disks.reserve(cluster_->shape().node_count);
+    for (uint32_t id = 0; id < cluster_->shape().node_count; ++id) {
+      disks.push_back(GetNode(id).disk.TakeSnapshot());
+    }
+    return disks;
+  }
+
+  void RestoreDisks(const std::vector<SimulatedFileSystem::Snapshot>& disks) {
+    for (uint32_t id = 0; id < disks.size(); ++id) GetNode(id).disk.RestoreSnapshot(disks[id]);
+  }
+
+  wire::RecoverControlLog::Response Recover(bool allows_missing_hosts) {
+    return cluster_->RunTask(cluster_->RecoverControlLog(allows_missing_hosts)).ValueOrDie();
+  }
+
+  // Returns the sequence number of a batch in a new table, which needs no missing node.
+  uint64_t SubmitAfterRecovery() {
+    WaitForStatus([](const Json& status) { return status["available_host_count"] >= 2; });
+    History history;
+    SimulatedClient client(*cluster_, history, "recovered", "recovered");
+    cluster_->RunTask(client.CreateTable());
+    EXPECT_EQ(cluster_->RunTask(client.SubmitBatches({MakeInserts(0, 10)})), 1);
+    return client.last_sequence();
+  }
+
+  // Returns whether an export succeeds without the batch `sequence`. A halt would be right.
+  bool ExportsWithoutBatch(uint64_t sequence) {
+    export_history_ = {};
+    export_client_.emplace(*cluster_, export_history_, "export");
+    const auto export_table = [](SimulatedClient& client) -> Task<> {
+      std::ignore = co_await client.ExportTable();
+    };
+    cluster_->Spawn(export_table(*export_client_));
+    cluster_->simulator().RunUntil([&] { return !export_history_.exports.empty(); }, seconds(60));
+    cluster_->CancelTasks();
+    return !export_history_.exports.empty() && export_history_.exports.begin()->first < sequence;
+  }
+
+  void ExpectExportWithoutBatch(uint64_t sequence) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ExportsWithoutBatch(sequence)), "ExportsWithoutBatch");
+  }
+
+  History export_history_;
+  std::optional<SimulatedClient> export_client_;
+};
+
+TEST_F(RollbackIssueTest, OldLogIsNoticedOnHostsThatARecoveryGaveUp) {
+  StartClusterWithBatch(3);
+  CutAllPower();
+  const auto old_contents = cluster_->store().contents();
+  StartWithoutNodes({0, 1});
+  Recover(/*allows_missing_hosts=*/true);
+  cluster_->AddNode();
+  const uint64_t sequence = SubmitAfterRecovery();
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  StartWithoutNodes({2, 3});
+  ExpectExportWithoutBatch(sequence);
+}
+
+TEST_F(RollbackIssueTest, OldLogIsNoticedBesideADirectoryOfTheSameTime) {
+  StartClusterWithBatch(3);
+  CutAllPower();
+  const auto old_contents = cluster_->store().contents();
+  const auto old_disk = GetNode(0).disk.TakeSnapshot();
+  StartWithoutNodes({1});
+  SubmitUntilSaved(MakeInserts(100, 200));
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  GetNode(0).disk.RestoreSnapshot(old_disk);
+  StartWithoutNodes({2});
+  ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+TEST_F(RollbackIssueTest, OldLogOfTwoHostsIsNoticedBesideAnEmptyDirectory) {
+  StartClusterWithBatch(2);
+  const auto old_contents = cluster_->store().contents();
+  KillNodes(1);
+  cluster_->AddNode();
+  RunFor(seconds(60));
+  SubmitUntilSaved(MakeInserts(100, 200));
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  GetNode(0).disk.Wipe();
+  StartWithoutNodes({2});
+  ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+TEST_F(RollbackIssueTest, RollbackOfEveryDiskIsNoticed) {
+  StartClusterWithBatch(3);
+  const auto old_contents = cluster_->store().contents();
+  const auto old_disks = CopyDisks();
+  SubmitUntilSaved(MakeInserts(100, 200));
+  CutAllPower();
+  cluster_->store().contents() = old_contents;
+  RestoreDisks(old_disks);
+  StartWithoutNodes({});
+  ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+// Of two commit delays, at least one ends between two control backups.
+TEST_F(RollbackIssueTest, LogFromBetweenUploadAndCommitIsNoticedAfterAnImmediatePowerLoss) {
+  bool is_batch_lost = false;
+  for (const Duration commit_delay : {milliseconds(100), milliseconds(400)}) {
+    StartClusterWithBatch(3);
+    // Its control backup delays the next one.
+    ASSERT_TRUE(Submit(MakeInserts(0, 100)));
+    SimulatedControlStore::Contents old_contents;
+    cluster_->simulator().Schedule(commit_delay,
+                                   [&] { old_contents = cluster_->store().contents(); });
+    client_->set_commit_delay(commit_delay);
+    ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+    CutAllPower();
+    cluster_->store().contents() = old_contents;
+    StartWithoutNodes({});
+    is_batch_lost |= ExportsWithoutBatch(client_->last_sequence());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_batch_lost), "is_batch_lost");
+}
+
+TEST_F(RollbackIssueTest, RecoveryKeepsTheLastAcknowledgedBatch) {
+  bool is_batch_lost = false;
+  for (const int batch_count : {2, 3}) {
+    StartClusterWithBatch(3);
+    for (int count = 0; count < batch_count; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+    CutAllPower();
+    cluster_->store().contents() = {};
+    StartWithoutNodes({});
+    is_batch_lost |= Recover(/*allows_missing_hosts=*/false).recovery().complete_sequence() <
+                     client_->last_sequence();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_batch_lost), "is_batch_lost");
+}
+
+TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
+  StartClusterWithBatch(2);
+  CutAllPower();
+  cluster_->store().contents() = {};
+  StartWithoutNodes({1});
+  Recover(/*allows_missing_hosts=*/true);
+  cluster_->AddNode();
+  const uint64_t issued_sequence = SubmitAfterRecovery();
+  CutAllPower();
+  cluster_->store().contents() = {};
+  StartWithoutNodes({0, 2});
+  const uint64_t reserved = Recover(/*allows_missing_hosts=*/true).recovery().reserved_sequence();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reserved, issued_sequence), "issued_sequence");
+}
+
+TEST_F(RollbackIssueTest, CoordinatorWhoseMemoryGoesBackWithTheLogExportsNoOldData) {
+  LoadTable(3);
+  proposer_.reset();
+  Process& active = GetActiveCoordinator();
+  active.runtime->Pause();
+  GetNode(0).runtime->Pause();
+  RunFor(milliseconds(100));
+  const auto old_contents = cluster_->store().contents();
+  RunFor(seconds(20));
+  SubmitUntilSaved(MakeInserts(100, 200));
+  for (const auto& process : cluster_->processes()) {
+    if (process.get() != &active && process.get() != &GetNode(0)) cluster_->KillProcess(*process);
+  }
+  cluster_->store().contents() = old_contents;
+  active.runtime->Resume();
+  GetNode(0).runtime->Resume();
+  for (const uint32_t id : {0, 1}) cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
+  ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+TEST_F(RollbackIssueTest, ClusterThatWasCreatedOnUnmountedDisksHaltsOnceTheyAreMounted) {
+  StartClusterWithBatch(3);
+  CutAllPower();
+  const auto disks = CopyDisks();
+  cluster_->store().contents() = {};
+  for (const auto& process : cluster_->processes()) process->disk.Wipe();
+  StartWithoutNodes({});
+  ASSERT_EQ(cluster_->RunTask(cluster_->CreateCluster()), Status::OK());
+  WaitForStatus([](const Json& status) { return status["is_ready"] == true; });
+  cluster_->RunTask(client_->CreateTable());
+  cluster_->KillProcess(GetNode(0));
+  RestoreDisks({disks[0]});
+  StartWithoutNodes({});
+  ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+TEST_F(RollbackIssueTest, SalvageOfAnOutdatedCopyBringsBackNoDeletedRecord) {
+  StartClusterWithBatch(2);
+  const auto old_disk = GetNode(1).disk.TakeSnapshot();
+  ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kDelete, 0, 100)));
+  ASSERT_TRUE(Submit(MakeInserts(100, kKeyCount)));
+  RunFor(seconds(30));
+  // The refill then lasts long enough to lose its source.
+  cluster_->network().SetConditions({.min_delay = milliseconds(50), .max_delay = milliseconds(50)});
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.RestoreSnapshot(old_disk);
+  cluster_->StartProcess(GetNode(1));
+  WaitForStatus(
+      [](const Json& status) { return GetNodeCounter(status, 1, "set_aside_bytes") > 0; });
+  cluster_->KillProcess(GetNode(0));
+  RunFor(seconds(30));
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).salvages_set_aside_copies = true;
+  cluster_->StartProcess(GetNode(1));
+  RunFor(seconds(60));
+  ASSERT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+  EXPECT_NONFATAL_FAILURE(CheckRecordedHistory(), "CheckHistory");
+  history_.exports.clear();
+}
+
+// The hung disks keep the control backup of the batch unwritten while the export begins.
+TEST_F(RollbackIssueTest, RecoveryAcceptsAnExportThatBeganDuringTheLastBackup) {
+  StartClusterWithBatch(2);
+  // The control backup of the first batch delays that of the second.
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+  for (const uint32_t id : {0, 1}) GetNode(id).disk.SetHung(true);
+  RunFor(milliseconds(1500));
+  Process& process = cluster_->PickProcess(Role::kGateway);
+  const auto begin_export = [](Gateway& gateway) {
+    return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
+  };
+  const ExportInfo info =
+      cluster_->RunTask(cluster_->CallGateway<ExportInfo>(process, begin_export, kTimeout))
+          .ValueOrDie();
+  for (const uint32_t id : {0, 1}) GetNode(id).disk.SetHung(false);
+  // Ends before the next backup, which would include the export.
+  RunFor(milliseconds(2));
+  CutAllPower();
+  cluster_->store().contents() = {};
+  StartWithoutNodes({});
+  ASSERT_EQ(Recover(/*allows_missing_hosts=*/false).recovery().complete_sequence(), info.sequence);
+  // Ends the export's sequence number, with which the gateway could compare its snapshot.
+  History later_history;
+  SimulatedClient later_client(*cluster_, later_history, "later");
+  WaitForRepair();
+  ASSERT_EQ(cluster_->RunTask(later_client.SubmitBatches({MakeInserts(0, 10)})), 1);
+  RunFor(seconds(30));
+  const auto check_lineage = [&](Gateway& gateway) {
+    return gateway.CheckLineage(SimulatedClient::kTableName, info.sequence, info.lineage,
+                                /*owner=*/0);
+  };
+  const bool is_accepted =
+      cluster_->RunTask(cluster_->CallGateway<bool>(process, check_lineage, kTimeout)).ValueOrDie();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+}
+
+}  // namespace
+}  // namespace buftree
