@@ -58,6 +58,9 @@ class LogRecorder {
 #if __has_include("control/holder_set.h")
         DrawVersion4Command(command);
 #endif
+#if __has_include("node/query_auditor.h")
+        DrawVersion7Fields(command);
+#endif
       }
       RecordEntry(entry);
       if (index % kSnapshotInterval != 0) continue;
@@ -398,6 +401,41 @@ class LogRecorder {
       if (is_member) {
         change.set_state(static_cast<wire::HolderState>(DrawBelow(wire::HolderState_ARRAYSIZE)));
       }
+    }
+  }
+#endif
+
+#if __has_include("node/query_auditor.h")
+  void DrawVersion7Fields(wire::Command& command) {
+    const uint64_t planned_round = state_.cluster.planned_round();
+    if (command.has_report_lost_queries() && DrawOneIn(2)) {
+      wire::ReportLostQueries& report = *command.mutable_report_lost_queries();
+      *report.add_ranges() = ToWire(DrawRange(DrawTableId()));
+      report.set_first_round(DrawBetween(state_.cluster.answered_round(), planned_round));
+      report.set_last_round(DrawBetween(report.first_round(), planned_round));
+    } else if (command.complete_backfill().is_salvaged()) {
+      wire::CompleteBackfill& completion = *command.mutable_complete_backfill();
+      wire::RangeStamps::Step& step = *completion.mutable_min_read_stamps()->add_steps();
+      *step.mutable_range() = completion.range();
+      step.set_stamp(DrawBelow(state_.cluster.next_stamp()));
+    } else if (command.has_replace_holder() && DrawOneIn(3)) {
+      command.mutable_record_disk_shares()->add_nodes(DrawNode());
+      command.mutable_record_disk_shares()->add_byte_counts(DrawBelow(1000));
+    } else if (command.has_client_request()) {
+      DrawVersion7Fields(*command.mutable_client_request());
+    }
+  }
+
+  void DrawVersion7Fields(wire::ClientRequest& request) {
+    if (DrawOneIn(30)) {
+      wire::HandOverQueries& handover = *request.mutable_hand_over_queries();
+      for (uint64_t count = DrawBelow(4); count > 0; --count) handover.add_nodes(DrawNode());
+    } else if (request.has_subscribe() && request.subscribe().stream_id() % 2 == 0) {
+      request.mutable_subscribe()->set_pushdown("pushdown");
+    } else if (request.has_begin_export()) {
+      request.mutable_begin_export()->set_is_evictable(DrawOneIn(2));
+    } else if (request.commit_batch().has_queries()) {
+      request.mutable_commit_batch()->set_query_count(DrawBetween(1, 3));
     }
   }
 #endif
