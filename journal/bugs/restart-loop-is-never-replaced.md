@@ -21,6 +21,8 @@
 | The coordinator delays its registrations until it is replaced | Also keeps out a repaired node, and one that has the last copy |
 | The stall timers continue across incarnations | The replay after each start counts as progress |
 
-- **Cost.** Three restarts within one flush interval, followed by a replay that outlasts the repair delay, start a repair that stops when the node has caught up.
+- **A bug of the first fix.** An independent test of that fix restarted a healthy node three times, 10 s apart, and its data was copied away. Nothing requested the checkpoint, and each start
+  began a new flush interval. A node now requests it once it has applied the round of its registration (`RareFlushTest`).
+- **Cost.** One further flush per registration. Three restarts during one replay that outlasts the repair delay start a repair, which stops when the node has caught up.
   A takeover starts the count again.
 - **Tests.** `RestartPeriodTest` and `RestartLoopTest`. Their first version passed without the fix, because it failed the writes from the start of the process, which then never registered.

@@ -290,6 +290,8 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
     applied_.set_round(record.registered_round());
     applied_.set_end_stamp(record.registered_stamp());
     StartCheckpoint();
+  } else {
+    CheckpointRegisteredRound();
   }
   spdlog::info("registered as incarnation {} at round {}{}", record.incarnation(), applied_.round(),
                record.was_reset() ? ", with an empty tree" : "");
@@ -308,7 +310,15 @@ void LocalReplica::FinishRound(const wire::RoundPlan& plan) {
   applied_.set_end_stamp(plan.end_stamp());
   if (const auto round = state().FindRound(plan.number())) UpdateSalvageableRanges(*round);
   SaveAppliedState();
+  CheckpointRegisteredRound();
   changed_.NotifyAll();
+}
+
+// Until this checkpoint exists, the coordinator counts the registration toward a restart loop.
+void LocalReplica::CheckpointRegisteredRound() {
+  if (applied_.round() == registered_round() && durable_.round() < registered_round()) {
+    tree_->RequestCheckpoint();
+  }
 }
 
 void LocalReplica::UpdateSalvageableRanges(const Round& round) {

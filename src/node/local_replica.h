@@ -116,6 +116,7 @@ class LocalReplica {
   LocalReplica(Runtime& runtime, FileSystem& file_system, ControlReplica& control,
                const NodeOptions& options);
 
+  void CheckpointRegisteredRound();
   void UpdateSalvageableRanges(const Round& round);
   // For a checkpoint without tracks_layout_changes.
   void RemoveUnprovenRanges(bool was_reset);

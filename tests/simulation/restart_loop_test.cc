@@ -106,5 +106,20 @@ TEST_F(RestartLoopTest, NodeThatWritesACheckpointBetweenItsRestartsIsNotReplaced
   EXPECT_TRUE(state().directory->HasReplicas(kFailedNode));
 }
 
+class RareFlushTest : public ClusterFixture {};
+
+TEST_F(RareFlushTest, NodeThatCatchesUpBetweenItsRestartsIsNotReplaced) {
+  ClusterShape shape = MakeShape();
+  shape.tree.flush_interval = std::chrono::hours(1);
+  StartCluster(shape);
+  for (int count = 0; count < 6; ++count) {
+    SubmitUntilSaved(MakeInserts(0, 20));
+    cluster_->KillProcess(GetNode(1));
+    cluster_->StartProcess(GetNode(1));
+    RunFor(seconds(4));
+    ASSERT_EQ(GetStatus()["processes"][1]["stall"], "none");
+  }
+}
+
 }  // namespace
 }  // namespace buftree

@@ -5,7 +5,7 @@
 namespace buftree {
 namespace {
 
-// An operator may restart a node twice before its next flush.
+// An operator may restart a node twice before it has caught up.
 constexpr int kMinLoopRegistrationCount = 3;
 
 }  // namespace
