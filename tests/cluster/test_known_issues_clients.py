@@ -9,6 +9,8 @@ import pyarrow as pa
 import pytest
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, run_buftree
 
+import buftree
+
 
 @pytest.mark.xfail(
     reason="callbacks run on the calling thread, which the iterable blocks",
@@ -27,6 +29,18 @@ def test_iterable_may_wait_for_its_own_batch_without_yielding_none(client, table
     client.submit_many(
         table, generate_batches(), on_acknowledgement=lambda _: is_acknowledged.set()
     )
+
+
+@pytest.mark.xfail(
+    reason="an ended reader equals an empty one", raises=pytest.fail.Exception, strict=True
+)
+def test_reader_that_duckdb_has_ended_is_refused(client, table):
+    client.create_table(table, pa.schema({"id": pa.int64()}), ["id"])
+    connection = duckdb.connect()
+    reader = connection.execute("FROM range(10) ids(id)").to_arrow_reader()
+    connection.execute("SELECT 1")
+    with pytest.raises(buftree.InvalidInputError):
+        client.submit(table, reader)
 
 
 @pytest.mark.xfail(

@@ -1,6 +1,7 @@
 """The operations `delete_range` and `expire`, through every client."""
 
 import random
+from contextlib import ExitStack
 from decimal import Decimal
 from functools import partial
 
@@ -163,6 +164,23 @@ def test_nodes_with_many_key_ranges_take_15000_expire_rows(private_cluster):
         rows = pa.table({"op": ["expire"] * 1000, "end_id": [0] * 1000})
         for _ in range(15):
             assert _try_range_deletions(client, rows)
+
+
+@pytest.mark.xfail(
+    reason="a node freezes at most 8 snapshots of a key", raises=AssertionError, strict=True
+)
+def test_memory_of_range_deletions_returns_beside_ten_exports(private_cluster):
+    private_cluster.start(2, "--memory=64MiB", "--history-retention=1s", "--flush-interval=1s")
+    with (
+        buftree.connect(private_cluster.directory, retry_timeout=15) as client,
+        ExitStack() as exports,
+    ):
+        client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
+        client.submit("events", pa.table({"id": range(100_000)}))
+        for index in range(25):
+            if index < 10:
+                exports.enter_context(client.open_export("events"))
+            assert _delete_thousand_ids(client, 1000 * index)
 
 
 def test_striped_range_returns_its_space_after_a_crash(private_cluster):

@@ -7,6 +7,7 @@
 #include <arrow/api.h>
 #include <arrow/io/api.h>
 #include <arrow/ipc/writer.h>
+#include <gtest/gtest-spi.h>
 #include <parquet/arrow/writer.h>
 
 #include "base/bytes.h"
@@ -263,6 +264,17 @@ TEST_F(WholeInputTest, FailsIfARewriteKeepsTheSizeAndTheModificationTime) {
   std::fstream(file.path()).seekp(-2, std::ios::end) << "b";
   std::filesystem::last_write_time(file.path(), modification_time);
   EXPECT_THAT(reader->ToTable(), IsInvalidWith("modified or replaced"));
+}
+
+// Known issue: the new link explains the new status change time.
+TEST_F(WholeInputTest, FailsIfAFileIsRewrittenAndLinked) {
+  const InputFile file = OpenFile(MakeLargeCsv());
+  const auto modification_time = std::filesystem::last_write_time(file.path());
+  std::filesystem::create_hard_link(file.path(), file.path() + ".link");
+  WaitForNextFileTime(directory_, file.path());
+  std::fstream(file.path()).seekp(-2, std::ios::end) << "b";
+  std::filesystem::last_write_time(file.path(), modification_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ReadTable(file).ok()), "ReadTable");
 }
 
 TEST_F(WholeInputTest, ReadsAFileThatIsMovedOrLinkedDuringTheRead) {
