@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -151,6 +153,27 @@ TEST_F(SalvagedHistoryTest, DamagedCopyFailsOnlyThePinsThatMergesHavePassed) {
   EXPECT_EQ(ExportTable(recent_sequence), Status::OK());
   EXPECT_EQ(ExportTable(), Status::OK());
   ExpectLostResult();
+}
+
+// Known issue: an export of changes reads the snapshot's own pin, which only MakePin checks.
+TEST_F(SalvagedHistoryTest, ChangesSinceALostSnapshotFail) {
+  CreateSnapshot("frozen");
+  OverwriteRecords();
+  ASSERT_NO_FATAL_FAILURE(SalvageDamagedCopy());
+  Process& process = cluster_->PickProcess(Role::kGateway);
+  const auto get_table = [](Gateway& gateway) {
+    return gateway.GetTable(SimulatedClient::kTableName);
+  };
+  const TableInfo table =
+      cluster_->RunTask(cluster_->CallGateway<TableInfo>(process, get_table, seconds(30)))
+          .ValueOrDie();
+  const auto read_snapshot = [table](Gateway& gateway) {
+    return gateway.ReadExport(table.snapshots.at("frozen").export_id, GetTableRange(table.id));
+  };
+  const Status status =
+      cluster_->RunTask(cluster_->CallGateway<ExportChunk>(process, read_snapshot, seconds(60)))
+          .status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.IsInvalid()), "IsInvalid");
 }
 
 TEST_F(SalvagedHistoryTest, DamagedCopyAnswersARecentBatch) {
