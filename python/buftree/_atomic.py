@@ -36,18 +36,31 @@ def _check_has_no_range_index(table: str, schema: pa.Schema, gateways: GatewayPo
             )
 
 
+def _is_empty(batch: OwnedBatch) -> bool:
+    return isinstance(batch, pa.Table) and batch.num_rows == 0
+
+
 def _copy_batches(batches: Mapping[str, Batch]) -> OwnedAtomicBatch:
-    """Reads each batch to its end before it opens the next. Tables may share a reader."""
+    """Reads each batch to its end before it opens the next. Tables may share a stream."""
     copies: OwnedAtomicBatch = {}
-    reader_copies: dict[pa.RecordBatchReader, OwnedBatch] = {}
+    # By object id. Each entry keeps its object alive, so that no other gets that id.
+    earlier_reads: dict[int, tuple[object, OwnedBatch]] = {}
     for table in sorted(batches, key=lambda name: _get_read_priority(batches[name])):
         data = get_batch_data(batches[table])
-        if not isinstance(data, pa.RecordBatchReader):
-            copies[table] = copy_batch(data)
+        _, earlier_copy = earlier_reads.get(id(data), (None, None))
+        # A function may have refilled any object but a reader.
+        may_be_refilled = callable(batches[table]) and not isinstance(data, pa.RecordBatchReader)
+        if earlier_copy is not None and not may_be_refilled:
+            copies[table] = earlier_copy
             continue
-        if data not in reader_copies:
-            reader_copies[data] = copy_batch(data)
-        copies[table] = reader_copies[data]
+        copies[table] = copy_batch(data)
+        if earlier_copy is None:
+            earlier_reads[id(data)] = (data, copies[table])
+        elif _is_empty(copies[table]) and not _is_empty(earlier_copy):
+            raise InvalidInputError(
+                f"table {table!r}: its function returned a stream that was already read for "
+                "another table; pass the stream itself for both tables"
+            )
     return {table: copies[table] for table in batches}
 
 

@@ -139,6 +139,15 @@ def test_atomic_batch_reads_an_open_reader_before_it_calls_a_function(client, ta
     assert [_read_records(client, name) for name in tables] == [_RECORDS, _RECORDS]
 
 
+def test_tables_share_a_single_pass_stream(client, table):
+    tables = _create_tables(client, table)
+    relation = duckdb.from_arrow(_RECORDS.to_reader())
+    with pytest.raises(buftree.InvalidInputError, match="already read for another table"):
+        client.submit_atomic(dict.fromkeys(tables, lambda: relation))
+    client.submit_atomic(dict.fromkeys(tables, duckdb.from_arrow(_RECORDS.to_reader())))
+    assert [_read_records(client, name) for name in tables] == [_RECORDS, _RECORDS]
+
+
 def test_consumed_reader_is_refused(client, table):
     tables = _create_tables(client, table)
     reader = _RECORDS.to_reader()
