@@ -17,12 +17,61 @@
 #include "input/operation_reader.h"
 #include "input/partition_columns.h"
 #include "input/restore_key.h"
+#include "record/conversion.h"
+#include "record/key_codec.h"
 #include "record/patch_encoder.h"
 
 namespace buftree {
 namespace {
 
 constexpr std::string_view kRemedy = "; if that is intended, name its parts instead";
+// Any id serves to compare ranges and keys.
+constexpr uint32_t kTableId = 1;
+
+// The keys that an export may have. Restoring it is valid if neither an earlier argument nor a
+// record of the table has one of them.
+struct RestoredKeys {
+  // The values that the export's path gives to key columns of the table, by name.
+  nlohmann::json::object_t partition_key;
+  // The name and type of each key column of the export.
+  std::vector<std::string> key_columns;
+  // In the encoding of key_columns.
+  KeyRange range;
+
+  bool MayOverlap(const RestoredKeys& other) const {
+    for (const auto& [name, value] : partition_key) {
+      const auto entry = other.partition_key.find(name);
+      if (entry != other.partition_key.end() && entry->second != value) return false;
+    }
+    return key_columns != other.key_columns || range.Overlaps(other.range);
+  }
+};
+
+// The keys of several exports. Those with the same partition columns are compared only if their
+// values are equal, so that thousands of partitions need no quadratic time.
+class RestoredKeySet {
+ public:
+  void Add(const RestoredKeys& keys) { groups_[ListNames(keys)].emplace(keys.partition_key, keys); }
+
+  bool MayOverlap(const RestoredKeys& keys) const {
+    for (const auto& [names, group] : groups_) {
+      const auto [begin, end] = names == ListNames(keys) ? group.equal_range(keys.partition_key)
+                                                         : std::pair(group.begin(), group.end());
+      if (std::any_of(begin, end,
+                      [&](const auto& entry) { return entry.second.MayOverlap(keys); })) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  static std::vector<std::string> ListNames(const RestoredKeys& keys) {
+    return std::ranges::to<std::vector<std::string>>(std::views::keys(keys.partition_key));
+  }
+
+  std::map<std::vector<std::string>, std::multimap<nlohmann::json, RestoredKeys>> groups_;
+};
 
 Status CheckSchemas(const RestoredExport& restored, const TableDescription& table,
                     const TableSchema& schema, const InputOptions& options) {
@@ -49,8 +98,8 @@ Result<nlohmann::json> FormatLiteral(const arrow::Array& column) {
   return nlohmann::json(value->ToString());
 }
 
-// Returns the values of the key columns that the export's path adds, by name. They set its records
-// apart from others. Returns nothing if they are unknown, because the export has no records.
+// Returns the values of the key columns that the export's path gives, by name.
+// Returns nothing if they are unknown, because the export has no records.
 Result<std::optional<nlohmann::json::object_t>> ReadPartitionKey(const RestoredExport& restored,
                                                                  const TableSchema& schema,
                                                                  const InputOptions& options) {
@@ -62,15 +111,20 @@ Result<std::optional<nlohmann::json::object_t>> ReadPartitionKey(const RestoredE
     const auto index = ResolveColumnName(column.name, options).and_then([&](const auto& name) {
       return FindColumnName(name, names);
     });
-    if (index && std::ranges::contains(schema.GetKeyIndices(), static_cast<int>(*index)) &&
-        !std::ranges::contains(restored.schema.at("key"), nlohmann::json(names[*index]))) {
+    if (index && std::ranges::contains(schema.GetKeyIndices(), static_cast<int>(*index))) {
       values[names[*index]] = nullptr;
     }
   }
   if (values.empty()) return values;
   ARROW_ASSIGN_OR_RAISE(InputFile file, InputFile::Open(restored.first_part, options));
   ARROW_RETURN_NOT_OK(RemoveUnusedPartitionColumns(file, {schema}));
-  ARROW_ASSIGN_OR_RAISE(const auto reader, OpenOperationReader(file, schema));
+  OperationOptions operation_options;
+  // Changes may have columns that the table is yet to get.
+  if (restored.since_sequence) {
+    ARROW_ASSIGN_OR_RAISE(auto exported_schema, TableSchema::Parse(restored.schema.dump()));
+    operation_options.other_tables.push_back(std::move(exported_schema));
+  }
+  ARROW_ASSIGN_OR_RAISE(const auto reader, OpenOperationReader(file, schema, operation_options));
   ARROW_ASSIGN_OR_RAISE(const auto rows, reader->Next());
   if (rows == nullptr) return std::nullopt;
   for (auto& [name, value] : values) {
@@ -102,50 +156,79 @@ ExportSelection SelectRestoredKeys(const RestoredExport& restored, const TableDe
                                    nlohmann::json::object_t partition_key, bool keeps_key_order) {
   ExportSelection selection;
   auto key = table.schema.at("key").get<std::vector<std::string>>();
-  for (; !key.empty() && partition_key.contains(key.front()); key.erase(key.begin())) {
+  const auto exported_key = restored.schema.at("key").get<std::vector<std::string>>();
+  for (; !key.empty(); key.erase(key.begin())) {
+    if (keeps_key_order && restored.selection.contains("range") &&
+        std::ranges::equal(key | std::views::take(exported_key.size()), exported_key)) {
+      selection["range"].update(restored.selection.at("range"));
+      break;
+    }
+    if (!partition_key.contains(key.front())) break;
     selection["range"][key.front()] = partition_key.extract(key.front()).mapped();
   }
   for (const auto& [name, value] : partition_key) {
     selection["filters"].push_back({{"column", name}, {"operator", "="}, {"value", value}});
   }
-  const auto exported_key = restored.schema.at("key").get<std::vector<std::string>>();
-  if (keeps_key_order && restored.selection.contains("range") &&
-      std::ranges::equal(key | std::views::take(exported_key.size()), exported_key)) {
-    selection["range"].update(restored.selection.at("range"));
-  }
+  selection["columns"] = table.schema.at("key");
   return selection;
 }
 
-Result<KeyRange> ParseKeyRange(const RestoredExport& restored) {
-  // Any id serves to compare ranges.
-  constexpr uint32_t kTableId = 1;
-  const auto bounds = restored.selection.find("range");
-  if (bounds == restored.selection.end()) return GetTableRange(kTableId);
+Result<RestoredKeys> ParseRestoredKeys(const RestoredExport& restored,
+                                       nlohmann::json::object_t partition_key) {
   ARROW_ASSIGN_OR_RAISE(const auto schema, TableSchema::Parse(restored.schema.dump()));
-  return ParseExportRange(kTableId, schema, bounds->second);
-}
-
-// Ranges are comparable only between exports with equal results.
-Result<std::vector<std::string>> FormatKeyColumns(const RestoredExport& restored) {
-  ARROW_ASSIGN_OR_RAISE(const auto schema, TableSchema::Parse(restored.schema.dump()));
-  std::vector<std::string> columns;
+  RestoredKeys keys{.partition_key = std::move(partition_key), .range = GetTableRange(kTableId)};
   for (const int index : schema.GetKeyIndices()) {
-    columns.push_back(schema.GetArrowSchema()->field(index)->ToString());
+    keys.key_columns.push_back(schema.GetArrowSchema()->field(index)->ToString());
   }
-  return columns;
+  if (restored.selection.contains("range")) {
+    ARROW_ASSIGN_OR_RAISE(keys.range,
+                          ParseExportRange(kTableId, schema, restored.selection.at("range")));
+  }
+  return keys;
 }
 
-Result<bool> HasMoreRecords(const Client& client, const std::string& table,
-                            const ExportSelection& selection, uint64_t max_count) {
+// Returns the keys that `records` of the table would have in an export with `exported_schema`.
+Result<std::shared_ptr<arrow::BinaryArray>> EncodeExportedKeys(const arrow::RecordBatch& records,
+                                                               const TableSchema& exported_schema,
+                                                               const InputOptions& options) {
+  const arrow::Schema& schema = *exported_schema.GetArrowSchema();
+  const auto has_column = [&](const std::string& name) { return schema.GetFieldIndex(name) >= 0; };
+  arrow::ArrayVector columns;
+  for (const int key_index : exported_schema.GetKeyIndices()) {
+    const arrow::Field& field = *schema.field(key_index);
+    const auto name = ResolveColumnName(field.name(), options, has_column).value_or(field.name());
+    const auto index = FindResolvedColumn(field.name(), name, records.schema()->field_names());
+    if (!index) return Status::Invalid("the records lack the key column '", name, "'");
+    ARROW_ASSIGN_OR_RAISE(
+        columns.emplace_back(),
+        ConvertColumn(records.column(static_cast<int>(*index)), field.type(), name));
+  }
+  return EncodeKeys(columns);
+}
+
+// Returns whether `table` has a record with one of `keys`, or one whose key does not convert to the
+// export's types. The selection only reduces what is read: the table's key may have another order.
+Result<bool> HasRecords(const Client& client, const TableDescription& table,
+                        const TableSchema& schema, const RestoredExport& restored,
+                        const RestoredKeys& keys, const InputOptions& options) {
+  ARROW_ASSIGN_OR_RAISE(const auto exported_schema, TableSchema::Parse(restored.schema.dump()));
+  ARROW_ASSIGN_OR_RAISE(const bool keeps_key_order, KeepsKeyOrder(restored, schema, options));
+  const auto selection = SelectRestoredKeys(restored, table, keys.partition_key, keeps_key_order);
   ARROW_ASSIGN_OR_RAISE(const auto snapshot,
-                        TableExport::Begin(client, table, std::nullopt, {}, selection));
-  uint64_t record_count = 0;
+                        TableExport::Begin(client, table.name, std::nullopt, {}, selection));
+  const std::string key_prefix = GetTableRange(kTableId).lower;
+  bool has_records = false;
+  const auto check_records = [&](const std::shared_ptr<arrow::RecordBatch>& records, const auto&) {
+    const auto encoded_keys = EncodeExportedKeys(*records, exported_schema, options);
+    has_records = !encoded_keys.ok();
+    for (int64_t row = 0; !has_records && row < records->num_rows(); ++row) {
+      has_records = keys.range.Contains(key_prefix + (*encoded_keys)->GetString(row));
+    }
+    return has_records ? Status::Cancelled("one record suffices") : Status::OK();
+  };
   for (const std::string& ticket : snapshot->pin().tickets) {
-    const Status status = snapshot->ReadRows(ticket, [&](const auto& rows, const auto&) {
-      record_count += rows->num_rows();
-      return record_count > max_count ? Status::Cancelled("the count suffices") : Status::OK();
-    });
-    if (record_count > max_count) return true;
+    const Status status = snapshot->ReadRows(ticket, check_records);
+    if (has_records) return true;
     ARROW_RETURN_NOT_OK(status);
   }
   return false;
@@ -251,54 +334,46 @@ Result<bool> AddMissingColumns(const Client& client, const TableDescription& tab
 
 Status CheckRestores(const Client& client, const TableDescription& table,
                      const std::vector<RestoredExport>& exports, const InputOptions& options,
-                     SavedFiles saved) {
+                     size_t saved_file_count) {
   ARROW_ASSIGN_OR_RAISE(const TableSchema schema, TableSchema::Parse(table.schema.dump()));
-  // Of the earlier exports, by the key columns of their paths.
-  std::map<nlohmann::json, std::vector<KeyRange>> restored_ranges;
-  std::vector<std::string> restored_key_columns;
+  RestoredKeySet earlier_keys;
   size_t restored_part_count = 0;
   const RestoredExport* previous = nullptr;
   for (const RestoredExport& restored : exports) {
     ARROW_RETURN_NOT_OK(CheckSchemas(restored, table, schema, options));
     const RestoredExport* predecessor = std::exchange(previous, &restored);
-    // The earlier run has checked the table before it saved the first part.
-    const bool is_started = restored.first_file_index < saved.file_count;
+    // The earlier run has made these checks before it saved the first part.
+    const bool is_started = restored.first_file_index < saved_file_count;
     if (restored.since_sequence) {
       ARROW_RETURN_NOT_OK(CheckContinuesChain(restored, predecessor));
-      if (is_started) continue;
-      ARROW_RETURN_NOT_OK(CheckChangesFitTable(restored, exports.back(), table, schema, options));
-      continue;
+      if (!is_started) {
+        ARROW_RETURN_NOT_OK(CheckChangesFitTable(restored, exports.back(), table, schema, options));
+      }
     }
+    // A file that is no part of an export may have any key.
     const bool follows_other_files = restored.first_file_index > restored_part_count;
     restored_part_count += restored.part_count;
-    const auto read_key = ReadPartitionKey(restored, schema, options);
+    InputOptions part_options = options;
+    part_options.is_repeated = is_started;
+    const auto read_key = ReadPartitionKey(restored, schema, part_options);
     ARROW_RETURN_NOT_OK(AddFileName(read_key.status(), restored.first_part));
     if (!read_key->has_value()) continue;
-    const nlohmann::json::object_t& partition_key = read_key->value();
-    ARROW_ASSIGN_OR_RAISE(const KeyRange keys, ParseKeyRange(restored));
-    ARROW_ASSIGN_OR_RAISE(const auto key_columns, FormatKeyColumns(restored));
-    std::vector<KeyRange>& earlier_ranges = restored_ranges[partition_key];
-    const bool overlaps = std::ranges::any_of(earlier_ranges, [&](const KeyRange& earlier_keys) {
-      return key_columns != restored_key_columns || !earlier_keys.Intersect(keys).IsEmpty();
-    });
-    earlier_ranges.push_back(keys);
-    restored_key_columns = key_columns;
-    if ((follows_other_files && partition_key.empty()) || overlaps) {
+    ARROW_ASSIGN_OR_RAISE(const RestoredKeys keys, ParseRestoredKeys(restored, read_key->value()));
+    const bool is_checked = !is_started && !restored.since_sequence;
+    if (is_checked && (follows_other_files || earlier_keys.MayOverlap(keys))) {
       return Status::Invalid("the export '", restored.directory,
                              "' would be merged with the records of the files before it", kRemedy);
     }
-    if (is_started) continue;
-    ARROW_ASSIGN_OR_RAISE(const bool keeps_key_order, KeepsKeyOrder(restored, schema, options));
-    const ExportSelection range =
-        SelectRestoredKeys(restored, table, partition_key, keeps_key_order);
-    // The whole table also has the saved records of the exports before this one.
-    const uint64_t expected_count = range.empty() ? saved.exported_row_count : 0;
+    earlier_keys.Add(keys);
+    if (!is_checked) continue;
+    // What the session has saved of the earlier exports has none of these keys.
     ARROW_ASSIGN_OR_RAISE(const bool has_records,
-                          HasMoreRecords(client, table.name, range, expected_count));
+                          HasRecords(client, table, schema, restored, keys, options));
     if (!has_records) continue;
+    const bool has_range = restored.selection.contains("range") || !keys.partition_key.empty();
     return Status::Invalid("the export '", restored.directory,
                            "' would be merged with the records that table '", table.name, "' has",
-                           range.empty() ? "" : " in its range", kRemedy,
+                           has_range ? " in its range" : "", kRemedy,
                            ". To restore it, name a new table");
   }
   return Status::OK();

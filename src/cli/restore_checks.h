@@ -34,13 +34,6 @@ struct RestoredExport {
   std::string first_part;
 };
 
-// The first files of the command, which an earlier run with its session has saved.
-struct SavedFiles {
-  size_t file_count = 0;
-  // Of those that are parts of exports.
-  uint64_t exported_row_count = 0;
-};
-
 // Returns the schema to create the table of `restored` with. It ends before a wide fixed_binary
 // column: a null there fits beside a record of the maximum size only if the column is added later.
 Result<nlohmann::json> GetInitialSchema(const RestoredExport& restored);
@@ -51,9 +44,9 @@ Result<bool> AddMissingColumns(const Client& client, const TableDescription& tab
                                nlohmann::json columns, const std::vector<RestoredExport>& exports);
 
 // Returns Invalid unless restoring `exports` leaves `table` with exactly their records in their key
-// ranges.
+// ranges. An earlier run with the same session has saved the first `saved_file_count` files.
 Status CheckRestores(const Client& client, const TableDescription& table,
                      const std::vector<RestoredExport>& exports, const InputOptions& options,
-                     SavedFiles saved);
+                     size_t saved_file_count);
 
 }  // namespace buftree

@@ -189,11 +189,8 @@ class Submission {
     if (table->schema == initial_schema && (is_created || keeps_columns)) {
       expected_table.schema = exports_.front().schema;
     }
-    SavedFiles saved{.file_count = session.repeated_batch_count()};
-    for (const BatchFile& file : files_ | std::views::take(saved.file_count)) {
-      if (file.part) saved.exported_row_count += file.part->row_count;
-    }
-    ARROW_RETURN_NOT_OK(CheckRestores(client, expected_table, exports_, options_.input, saved));
+    ARROW_RETURN_NOT_OK(CheckRestores(client, expected_table, exports_, options_.input,
+                                      session.repeated_batch_count()));
     ARROW_ASSIGN_OR_RAISE(
         const bool has_new_columns,
         AddMissingColumns(client, *table, expected_table.schema.at("columns"), exports_));

@@ -155,3 +155,59 @@ def test_restore_of_overlapping_ranges_is_refused(cluster, client, table, tmp_pa
         assert "would be merged" in cluster.run(*arguments, expected_exit_code=2).stderr
     cluster.run("submit", copy, tmp_path / "high", tmp_path / "low")
     assert _read_table(cluster, copy, tmp_path / "restored") == rows.to_pydict()
+
+
+def test_export_in_a_partition_follows_no_other_records(cluster, client, table, tmp_path):
+    backup, rows = tmp_path / "backup", pa.table({"region": [1], "id": [1]})
+    _export_rows(cluster, client, table, backup / "region=1", rows.select(["id"]), ["id"])
+    _export_rows(cluster, client, f"{table}_all", tmp_path / "all", rows, ["region", "id"])
+    pq.write_table(rows, tmp_path / "rows")
+    client.create_table(copy := f"{table}_copy", rows.schema, ["region", "id"])
+    for name in "rows", "all":
+        process = cluster.run("submit", copy, tmp_path / name, backup, expected_exit_code=2)
+        assert "the files before it" in process.stderr
+
+
+def test_each_partition_has_its_own_chain(cluster, client, table, tmp_path):
+    _export_rows(cluster, client, table, tmp_path / "base/region=1", pa.table({"id": [1]}), ["id"])
+    client.create_snapshot(table, "base")
+    client.submit(table, pa.table({"id": [2]}))
+    client.export_parquet(table, tmp_path / "changes/region=1", since="base")
+    client.export_parquet(table, tmp_path / "other/region=2")
+    schema = pa.schema({"region": pa.int64(), "id": pa.int64()})
+    client.create_table(copy := f"{table}_copy", schema, schema.names)
+    cluster.run("submit", copy, *(tmp_path / name for name in ("base", "changes", "other")))
+    assert _read_table(cluster, copy, tmp_path / "copy")["id"] == [1, 2, 1, 2]
+    client.drop_table(table)
+
+
+def test_partitions_of_an_exported_key_column_do_not_overlap(cluster, client, table, tmp_path):
+    rows = pa.table({"id": [1, 2], "region": [1, 2]})
+    client.create_table(table, rows.schema, ["id", "region"])
+    client.submit(table, rows)
+    for condition in "region=1", "region=2":
+        cluster.run("export", table, "--filter", condition, "--output", tmp_path / "a" / condition)
+    cluster.run("submit", copy := f"{table}_copy", tmp_path / "a")
+    assert _read_table(cluster, copy, tmp_path / "copy") == rows.to_pydict()
+    process = cluster.run("submit", copy, tmp_path / "a", expected_exit_code=2)
+    assert "in its range" in process.stderr
+
+
+@pytest.mark.parametrize("key_type", [pa.int64(), pa.string()])
+def test_session_continues_in_another_key_unless_it_replaces_a_record(
+    cluster, client, table, tmp_path, key_type
+):
+    client.create_table(table, pa.schema({"code": pa.int64()}), ["code"])
+    client.submit(table, pa.table({"code": [1, 2, 10]}))
+    client.export_parquet(table, tmp_path / "low/region=1", key_range={"end_code": 3})
+    client.export_parquet(table, tmp_path / "high/region=1", key_range={"code": 3, "end_code": 20})
+    schema = pa.schema({"region": pa.int64(), "id": key_type})
+    client.create_table(copy := f"{table}_copy", schema, schema.names)
+    restore = ("submit", copy, "--rename=code=id", "--session", table, tmp_path / "low")
+    cluster.run(*restore)
+    client.submit(copy, pa.table({"op": ["delete", "insert"], "region": [1, 1], "id": [1, 10]}))
+    process = cluster.run(*restore, tmp_path / "high", expected_exit_code=2)
+    assert "would be merged" in process.stderr
+    client.submit(copy, pa.table({"op": ["delete"], "region": [1], "id": [10]}))
+    cluster.run(*restore, tmp_path / "high")
+    assert sorted(map(int, _read_table(cluster, copy, tmp_path / "copy")["id"])) == [2, 10]
