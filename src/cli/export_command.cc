@@ -49,7 +49,15 @@ Result<ExportSelection> MakeSelection(const ExportCommandOptions& options) {
     }
     if (!arrow::StringScalar(bound).ValidateFull().ok())
       return Status::Invalid("--range is not valid UTF-8");
-    selection["range"][name] = bound.substr(equals_index + 1);
+    const auto value = ParseOptionValue(std::string_view(bound).substr(equals_index + 1));
+    if (!value) {
+      return Status::Invalid("--range '", bound,
+                             "' needs exactly one value; repeat --range for each column, and put a "
+                             "value in quotes only if it is the empty string, or if its outer "
+                             "spaces, operators, brackets, commas or words such as 'and' and "
+                             "'null' are part of the string");
+    }
+    selection["range"][name] = *value;
   }
   return selection;
 }

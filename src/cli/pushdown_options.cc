@@ -33,10 +33,12 @@ bool LooksLikeSyntax(std::string_view value) {
          (words.size() == 1 ? words.front() == "null" : std::ranges::any_of(words, is_keyword));
 }
 
+bool IsQuoted(std::string_view text) { return text.starts_with('\'') || text.starts_with('"'); }
+
 // Removes one value, up to a comma if `is_element`. In quotes, a doubled quote stands for one.
 std::optional<std::string> TakeValue(std::string_view& text, bool is_element) {
   text = absl::StripAsciiWhitespace(text);
-  if (!text.starts_with('\'') && !text.starts_with('"')) {
+  if (!IsQuoted(text)) {
     const std::string_view value = text.substr(0, is_element ? text.find(',') : text.size());
     text.remove_prefix(value.size());
     if (value.empty() || LooksLikeSyntax(value)) return std::nullopt;
@@ -61,6 +63,11 @@ std::optional<Json> ParseOperand(std::string_view name, std::string_view text) {
   }
   const bool is_list = name.ends_with("in");
   if (is_list && absl::ConsumePrefix(&text, "(") && !absl::ConsumeSuffix(&text, ")")) {
+    return std::nullopt;
+  }
+  // Several words without a comma may be several values.
+  if (is_list && !text.contains(',') && !IsQuoted(absl::StripAsciiWhitespace(text)) &&
+      std::ranges::any_of(absl::StripAsciiWhitespace(text), absl::ascii_isspace)) {
     return std::nullopt;
   }
   Json values = Json::array();
@@ -130,14 +137,22 @@ CLI::Option* AddListOption(CLI::App& command, Json& request, ListOption option,
 
 }  // namespace
 
+std::optional<std::string> ParseOptionValue(std::string_view text) {
+  if (absl::StripAsciiWhitespace(text) != text) return std::nullopt;
+  const std::optional<std::string> value = TakeValue(text, /*is_element=*/false);
+  return text.empty() ? value : std::nullopt;
+}
+
 CLI::Option* AddFilterOption(CLI::App& command, Json& request) {
-  return AddListOption(command, request,
-                       {"--filter", "filters", ParseFilter,
-                        "'amount>500', 'country in BR,NG' or 'note is null'",
-                        "; repeat --filter for each condition that must hold, and put a value in "
-                        "quotes only if its operators, brackets, commas or words such as 'and' and "
-                        "'null' are part of the string"},
-                       "Write only the records that satisfy a condition")
+  return AddListOption(
+             command, request,
+             {"--filter", "filters", ParseFilter,
+              "'amount>500', 'country in BR,NG' or 'note is null'",
+              "; repeat --filter for each condition that must hold, separate the values of 'in' by "
+              "commas, and put a value in "
+              "quotes only if its spaces, operators, brackets, commas or words such as 'and' and "
+              "'null' are part of the string"},
+             "Write only the records that satisfy a condition")
       ->type_name("CONDITION");
 }
 

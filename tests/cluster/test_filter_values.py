@@ -30,6 +30,7 @@ def test_unquoted_syntax_is_not_a_string(cluster, names_table, tmp_path):
         "name=~DE",
         "name not in [DE,FR]",
         "name not in {DE}",
+        "name not in DE FR",
         "name not in (DE) and (id in 1)",
         "name not in ('DE', null)",
     ):
@@ -38,6 +39,18 @@ def test_unquoted_syntax_is_not_a_string(cluster, names_table, tmp_path):
     condition = "name in OR, New York, O'Brien, 'null', 'a and b>1', \"[x]\""
     cluster.run("export", names_table, "--output", tmp_path, "--filter", condition)
     assert pq.read_table(tmp_path)["name"].to_pylist() == _NAMES[1:]
+
+
+def test_range_has_one_value_per_option(cluster, client, table, tmp_path):
+    rows = pa.table({"name": ["", *_NAMES]})
+    client.create_table(table, rows.schema, ["name"])
+    client.submit(table, rows)
+    export = ("export", table, "--output", tmp_path, "--overwrite", "--range")
+    for bound in ("name=DE,end_name=OR", "name=DE end_name=OR", "name=", "name= DE", "name='DE"):
+        assert "repeat --range" in cluster.run(*export, bound, expected_exit_code=2).stderr
+    for text, name in ("'DE'", "DE"), ("New York", "New York"), ("''", ""), ('"[x]"', "[x]"):
+        cluster.run(*export, f"name={text}")
+        assert pq.read_table(tmp_path)["name"].to_pylist() == [name]
 
 
 def test_clients_resume_with_another_order_of_values(cluster, client, names_table, tmp_path):
