@@ -31,13 +31,25 @@ The random files and the rules have one author, so the first two rows are optimi
 `sort` of 3 million rows, 138 MB, on 2 cores of a machine with a load average of 120 to 130, took 5.25 CPU seconds (4.64 to 5.68) against 5.11 (4.38 to 5.72) with 0.7.0, as the
 median and range of nine alternating runs. An earlier five gave 5.20 (4.85 to 5.38) against 4.82 (4.79 to 5.22). One of its five columns remains a possible label to its last row, which is the worst case.
 
+## Most of it was undone
+
+An independent test then wrote files as other people save them, and 0.7.0 had read each correctly. The numbers above had missed them, because the files and the rules had one author.
+
+| Ordinary file that was refused | Now |
+|---|---|
+| `Report date,2024-01-31` or `Currency;EUR` above text columns, or above no rows, so that a feed failed on a day without payments | Undone. The rows say nothing about a title that fits them |
+| `1001,25,Ann,` in every row | Numbers no longer count. Only words such as `Smith, Jones` do, beside a delimiter without a space |
+| `1,"Refund` above `12,50 EUR"` | The value needs a delimiter that prose lacks, and any other quoted value in its MiB outweighs the evidence, as in 0.7.0 |
+| `"12,50"` beside `"3,99"`, and `12.5` beside `3.90` | Undone. Refusing only texts of equal value was rejected too: typed amounts have both `2.5` and `2.50` |
+
 ## What no reader can tell
 
 Each of these equals, byte for byte, an ordinary file that must load. `test_malformed_csv_without_evidence_is_refused` has them as expected failures.
 
-- Stray quotes around two or three rows whose other columns are all plain text, or beside a real value of several lines.
-- `Smith,Jones` without a space in every row, with an empty last field. The same holds for any unquoted comma if only the header ends with a delimiter.
-- Labels that are consistent numbers, such as `1.9` and `1.11`. Distinct labels stay distinct, but gain zeros and sort by value.
+- Stray quotes around two or three rows whose other columns are all plain text, whose delimiters stand between digits, or beside another quoted value.
+- `Smith,Jones` without a space, or `6,50`, in every row, with an empty last field. The same holds for any unquoted comma if only the header ends with a delimiter.
+- A short row of text above an empty line and the header.
+- Labels and lists that are numbers, such as `1.1`, `1.10` and `"1,10"`. They gain zeros and sort by value, so the first two become equal.
 
 A renamed or piped part is a CSV file like any other.
 

@@ -6,3 +6,4 @@
 - **Fix.** It counts unless the file has left its path or its link count has changed. Still unseen are a rewrite together with such a change, a write in the clock tick of the previous one, and stores through an existing shared mapping. Waiting out the tick was rejected: it delays every fresh file, for a writer that stops within milliseconds.
 - **Cost.** `chmod` or `chown` during the read causes a refusal. No further system call while the file is unchanged.
 - **Test.** `WholeInputTest.FailsIfARewriteKeepsTheSizeAndTheModificationTime` and `ReadsAFileThatIsMovedOrLinkedDuringTheRead`.
+- **Review.** An extended attribute, or a hard link that is created and removed, also causes a refusal. It stays, and the error names that cause: nothing of the file is saved and a repetition succeeds, whereas mixed versions are silent. Telling the two apart needs a checksum of every read; not tried.

@@ -29,8 +29,6 @@ struct FileColumn {
   ColumnSource source = ColumnSource::kTyped;
   // The type that a manifest states for a column of text, or null.
   std::shared_ptr<arrow::DataType> stated_type;
-  // Whether "1,10" is as likely a list as a number, because the file's delimiter is a comma.
-  bool may_have_lists = false;
   // Whether a table need not have the column.
   bool is_optional = false;
   // Of a JSON field that has, for example, strings and numbers: one column for each further kind.

@@ -1,7 +1,6 @@
 #include "input/csv_header.h"
 
 #include <algorithm>
-#include <functional>
 #include <ranges>
 #include <span>
 #include <tuple>
@@ -18,7 +17,6 @@ namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr size_t kMaxLinesAboveHeader = 20;
-constexpr size_t kSampleLineCount = 2 * kMaxLinesAboveHeader;
 
 using Lines = std::vector<HeaderCandidate>;
 
@@ -39,7 +37,7 @@ void AddName(std::string_view field, bool is_quoted, const std::vector<std::stri
 Result<Lines> SplitFirstLines(std::string_view text, char delimiter,
                               const std::vector<std::string>& expected_names) {
   Lines lines;
-  for (size_t offset = 0; lines.size() < kSampleLineCount;) {
+  for (size_t offset = 0; lines.size() <= kMaxLinesAboveHeader;) {
     arrow::csv::BlockParser parser(MakeParseOptions(delimiter), -1, -1, /*max_num_rows=*/1);
     uint32_t parsed_size = 0;
     if (!parser.Parse(text.substr(offset), &parsed_size).ok() || parsed_size == 0) break;
@@ -112,23 +110,8 @@ bool StartsAnotherTable(std::span<const HeaderCandidate> lines, const HeaderCand
          !IsSeparatedFromHeader(lines, header);
 }
 
-// Whether `line` has text in a column in which `rows` have only numbers or times.
-bool ConflictsWithRows(const HeaderCandidate& line, std::span<const HeaderCandidate> rows) {
-  for (size_t index = 0; index < line.names.size(); ++index) {
-    if (IsNullSpelling(line.names[index]) || IsNumberOrTime(line.names[index])) continue;
-    auto values = rows | std::views::transform([index](const HeaderCandidate& row) {
-                    return index < row.names.size() ? std::string_view(row.names[index]) : "";
-                  }) |
-                  std::views::filter(std::not_fn(IsNullSpelling));
-    if (!values.empty() && std::ranges::all_of(values, IsNumberOrTime)) return true;
-  }
-  return false;
-}
-
-// Whether `lines.front()` has one of the forms of a title. Any other line may be a row. `rows`
-// are the first lines below `header`.
-bool IsTitle(std::span<const HeaderCandidate> lines, const HeaderCandidate& header,
-             std::span<const HeaderCandidate> rows) {
+// Whether `lines.front()` has one of the forms of a title. Any other line may be a row.
+bool IsTitle(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
   const HeaderCandidate& line = lines.front();
   if (line.nonempty_name_count == 0) return true;
   const std::string& label = *std::ranges::find_if_not(line.names, &std::string::empty);
@@ -143,13 +126,12 @@ bool IsTitle(std::span<const HeaderCandidate> lines, const HeaderCandidate& head
   if (is_comment || is_prose || is_split_within_value) return true;
   // An identifier, such as A17 or #17.
   if (!label.contains(' ') && std::ranges::any_of(label, IsDigit)) return false;
-  // "Currency;EUR" has the form of the row "Ann;shop".
-  return IsSeparatedFromHeader(lines, header) && ConflictsWithRows(line, rows);
+  // Without an empty line below it, "Currency;EUR" is as likely a row.
+  return IsSeparatedFromHeader(lines, header);
 }
 
 // `lines` have one delimiter.
-bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCandidate& header,
-                        std::span<const HeaderCandidate> rows) {
+bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCandidate& header) {
   while (!lines.empty() && lines.back().end_offset > header.begin_offset) {
     lines = lines.first(lines.size() - 1);
   }
@@ -157,8 +139,7 @@ bool HasRowsAboveHeader(std::span<const HeaderCandidate> lines, const HeaderCand
     const bool is_as_wide =
         lines.front().delimiter == header.delimiter &&
         lines.front().nonempty_name_count >= std::max<size_t>(header.nonempty_name_count, 2);
-    if (is_as_wide || !IsTitle(lines, header, rows) || StartsAnotherTable(lines, header))
-      return true;
+    if (is_as_wide || !IsTitle(lines, header) || StartsAnotherTable(lines, header)) return true;
   }
   return false;
 }
@@ -172,9 +153,7 @@ Result<HeaderCandidate> FindHeader(std::string_view text,
     ARROW_ASSIGN_OR_RAISE(lines_by_delimiter.emplace_back(),
                           SplitFirstLines(text, delimiter, expected_names));
   }
-  Lines candidates = lines_by_delimiter |
-                     std::views::transform(std::views::take(kMaxLinesAboveHeader + 1)) |
-                     std::views::join | std::ranges::to<Lines>();
+  Lines candidates = lines_by_delimiter | std::views::join | std::ranges::to<Lines>();
   std::ranges::stable_sort(candidates, {}, &HeaderCandidate::begin_offset);
   HeaderCandidate header;
   for (HeaderCandidate& candidate : candidates) {
@@ -186,12 +165,8 @@ Result<HeaderCandidate> FindHeader(std::string_view text,
                            FormatColumnNames(expected_names), "; the file starts with ",
                            QuoteLineStart(text));
   }
-  const Lines& header_lines = lines_by_delimiter[kDelimiters.find(header.delimiter)];
-  const std::span rows(std::ranges::upper_bound(header_lines, header.begin_offset, {},
-                                                &HeaderCandidate::begin_offset),
-                       header_lines.end());
   for (const Lines& lines : lines_by_delimiter) {
-    if (!HasRowsAboveHeader(lines, header, rows)) continue;
+    if (!HasRowsAboveHeader(lines, header)) continue;
     return Status::Invalid("there are rows above the header ", FormatColumnNames(header.names),
                            ", or titles that cannot be told from rows; remove them, or pass each "
                            "table as a file of its own; the file starts with ",

@@ -84,7 +84,8 @@ class RowParser {
                           (header_.names.size() > 1 || !options.stated_types.empty())),
         stated_types_(options.stated_types),
         quotes_every_field_(header_.quoted_name_count == header_.names.size()),
-        is_part_(options.has_part_name && quotes_every_field_) {}
+        is_part_(options.has_part_name && quotes_every_field_),
+        is_repeated_(options.is_repeated) {}
 
   // Returns at least one block.
   Result<std::vector<FileBlock>> ParseRows(std::string_view text, int64_t first_row_index) {
@@ -93,7 +94,7 @@ class RowParser {
     const std::string escaped_text = has_escapes_ ? EscapeNulBytes(text) : "";
     if (has_escapes_) text = escaped_text;
     // A part of `sort` has no stray quotes.
-    const auto error = !stated_types_.empty()
+    const auto error = !stated_types_.empty() || is_repeated_
                            ? std::nullopt
                            : FindQuotingError(text, header_.delimiter, header_.names.size(),
                                               header_.required_field_count);
@@ -109,8 +110,8 @@ class RowParser {
 
   // Checks what ShiftDetector cannot, which needs a row that is not shifted.
   Status CheckFirstRows(std::string_view text) const {
-    if (!is_last_column_nullable_ ||
-        !MayShiftEveryRow(text, header_.delimiter, header_.names.size(), IsPadded())) {
+    if (is_repeated_ || !is_last_column_nullable_ || IsPadded() ||
+        !MayShiftEveryRow(text, header_.delimiter, header_.names.size())) {
       return Status::OK();
     }
     return Status::Invalid(
@@ -295,8 +296,7 @@ class RowParser {
     return FileColumn{.name = header_.names[column],
                       .values = std::move(values),
                       .source = holds_numbers ? ColumnSource::kJsonNumber : ColumnSource::kText,
-                      .stated_type = stated_type,
-                      .may_have_lists = header_.delimiter == ',' && stated_types_.empty()};
+                      .stated_type = stated_type};
   }
 
   Result<FileBlock> BuildBlock(const arrow::csv::BlockParser& parser,
@@ -321,6 +321,7 @@ class RowParser {
   bool quotes_every_field_;
   // Whether `sort` has written the file. It quotes strings, and other values only if it must.
   bool is_part_;
+  bool is_repeated_;
   // Whether the text that is being parsed is the result of EscapeNulBytes.
   bool has_escapes_ = false;
 };

@@ -23,6 +23,8 @@ struct CsvOptions {
   bool keeps_empty_rows = false;
   // Whether a last line without a line end is invalid, because its producer may have failed.
   bool is_piped = false;
+  // As in InputOptions. The checks for stray quotes and for a shift of every row are then skipped.
+  bool is_repeated = false;
   // The result of HasPartName for this file.
   bool has_part_name = false;
   // If not empty, the result of ReadPartTypes for this file.

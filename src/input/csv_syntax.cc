@@ -79,17 +79,19 @@ bool ResemblesUnquotedRows(std::string_view lines, char delimiter, size_t field_
   return line_count > kMaxAddressLineCount || line_count - address_line_count >= min_line_count;
 }
 
-// Whether each of `lines`, which hold the quoted `value`, has exactly `field_count` fields if
-// quotes are ordinary characters, and starts like the first. Prose has a space or a line end after
-// each delimiter, except for the comma within a number.
-bool SplitsIntoExactRows(std::string_view lines, std::string_view value, char delimiter,
-                         size_t field_count) {
-  const auto is_bare_delimiter = [&](const auto& characters) {
+// Counts the delimiters of `value` that are unlike those of prose, which has a space or a line end
+// after each, except for the comma within a number.
+ptrdiff_t CountBareDelimiters(std::string_view value, char delimiter) {
+  return std::ranges::count_if(std::views::adjacent<3>(value), [&](const auto& characters) {
     const auto [previous, current, next] = characters;
     return current == delimiter && next != ' ' && !IsLineEnd(next) &&
            (current != ',' || !IsDigit(previous) || !IsDigit(next));
-  };
-  if (std::ranges::count_if(std::views::adjacent<3>(value), is_bare_delimiter) < 2) return false;
+  });
+}
+
+// Whether each of `lines` has exactly `field_count` fields if quotes are ordinary characters, and
+// starts like the first.
+bool SplitsIntoExactRows(std::string_view lines, char delimiter, size_t field_count) {
   const auto has_digit_in_first_field = [&](std::string_view line) {
     return std::ranges::any_of(line.substr(0, line.find(delimiter)), IsDigit);
   };
@@ -155,16 +157,17 @@ bool HasRowsOfEqualForm(std::string_view lines, char delimiter, size_t required_
   return true;
 }
 
-// Whether the fields can be the halves of a value such as "Smith, Jones", "6,50" or "1,200.50".
-bool AreHalvesOfValue(std::string_view left, std::string_view right, char delimiter,
-                      bool is_padded) {
-  if (left.empty() || left.ends_with('"')) return false;
-  if (TakePrefix(right, " ")) return !is_padded && !right.empty() && !right.starts_with(' ');
-  if (delimiter != ',') return false;
-  std::string number(left);
-  number.append(",").append(right);
-  const size_t digit_count = TakeWhile(right, IsDigit).size();
-  return (digit_count == 2 || digit_count == 3) && IsNumberOrTime(number);
+// Whether `fields` have words such as `Smith, Jones`, and a delimiter without a space after it.
+bool HasSplitWords(const std::vector<std::string_view>& fields) {
+  const auto are_words = [](std::string_view left, std::string_view right) {
+    return ClassifyField(left) == FieldKind::kText && right.starts_with(' ') &&
+           ClassifyField(right) == FieldKind::kText;
+  };
+  const auto is_unpadded = [](std::string_view field) {
+    return !field.empty() && !field.starts_with(' ');
+  };
+  return std::ranges::adjacent_find(fields, are_words) != fields.end() &&
+         std::ranges::any_of(fields | std::views::drop(1), is_unpadded);
 }
 
 }  // namespace
@@ -189,9 +192,6 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
   // The quoted values that cannot be rows. Any of them shows that the writer quotes.
   size_t certain_value_count = 0;
   std::optional<QuotingError> ambiguity;
-  // Stronger evidence of stray quotes, which only another value of several lines outweighs.
-  std::optional<QuotingError> rows_of_equal_form;
-  bool has_certain_line_break = false;
   for (size_t opening = text.find('"'); opening != kNotFound; opening = text.find('"', offset)) {
     if (const size_t start = FindLineStart(text, offset, opening); start > offset) {
       row_offset = start;
@@ -216,33 +216,27 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
     if (ResemblesUnquotedRows(lines, delimiter, field_count, required_field_count)) {
       return QuotingError{row_offset, kStrayQuotesProblem};
     }
-    if (has_certain_line_break || !HasRowsOfEqualForm(lines, delimiter, required_field_count)) {
-      has_certain_line_break = true;
-    } else if (!rows_of_equal_form) {
-      rows_of_equal_form = QuotingError{row_offset, kStrayQuotesProblem};
-    }
-    if (SplitsIntoExactRows(lines, text.substr(opening, closing - opening), delimiter,
-                            field_count)) {
+    const ptrdiff_t bare_count =
+        CountBareDelimiters(text.substr(opening, closing - opening), delimiter);
+    if ((bare_count >= 2 && SplitsIntoExactRows(lines, delimiter, field_count)) ||
+        (bare_count >= 1 && HasRowsOfEqualForm(lines, delimiter, required_field_count))) {
       --certain_value_count;
       if (!ambiguity) ambiguity = QuotingError{row_offset, kStrayQuotesProblem};
     }
   }
-  if (certain_value_count == 0 && ambiguity) return ambiguity;
-  return has_certain_line_break ? std::nullopt : rows_of_equal_form;
+  return certain_value_count == 0 ? ambiguity : std::nullopt;
 }
 
-bool MayShiftEveryRow(std::string_view text, char delimiter, size_t field_count, bool is_padded) {
+bool MayShiftEveryRow(std::string_view text, char delimiter, size_t field_count) {
   constexpr size_t kSampleRowCount = 1000;
   text = text.substr(0, text.find_last_of("\r\n") + 1);
   size_t row_count = 0;
   while (!text.empty() && row_count < kSampleRowCount) {
     const std::vector<std::string_view> fields = TakeLineFields(text, delimiter);
     if (std::ranges::all_of(fields, &std::string_view::empty, TrimSpace)) continue;
-    const auto split = std::ranges::adjacent_find(fields, [&](auto left, auto right) {
-      return AreHalvesOfValue(left, right, delimiter, is_padded);
-    });
-    if (fields.size() <= field_count || !fields.back().empty() || split == fields.end())
+    if (fields.size() <= field_count || !fields.back().empty() || !HasSplitWords(fields)) {
       return false;
+    }
     ++row_count;
   }
   return row_count > 0;

@@ -32,8 +32,7 @@ std::optional<QuotingError> FindQuotingError(std::string_view text, char delimit
                                              size_t field_count, size_t required_field_count);
 
 // Returns whether each of the first rows of `text` has more than `field_count` fields, ends with a
-// delimiter, and has two fields that may be one value with an unquoted delimiter. `is_padded` tells
-// whether the header has a space after each delimiter.
-bool MayShiftEveryRow(std::string_view text, char delimiter, size_t field_count, bool is_padded);
+// delimiter, and has two fields such as `Smith, Jones` that may be one value.
+bool MayShiftEveryRow(std::string_view text, char delimiter, size_t field_count);
 
 }  // namespace buftree

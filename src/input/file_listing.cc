@@ -129,11 +129,26 @@ bool EndsWithDate(std::string_view text) {
          Spelling::kUnrecognized;
 }
 
-// Whether `text` ends with seconds, as 1706695200 and 12:00:05 do.
+// Whether `digits` start with a year, a month, a day and an hour, as 2024013112 does.
+bool StartsWithCompactHour(std::string_view digits) {
+  if (digits.size() < 10 || !ResemblesCompactDate(digits)) return false;
+  const std::string_view month = digits.substr(4, 2);
+  const std::string_view day = digits.substr(6, 2);
+  return month >= "01" && month <= "12" && day >= "01" && day <= "31" && digits.substr(8, 2) < "24";
+}
+
+// Whether `text` ends with seconds, as 1706695200, 12:00:05 and 20240131T120005 do.
 bool EndsWithSeconds(std::string_view text) {
   constexpr size_t kEpochDigitCount = 10;
-  const size_t digit_offset = text.find_last_not_of(kDigits) + 1;
-  return text.size() - digit_offset >= kEpochDigitCount || MaskDigits(text).ends_with("0:0:0");
+  constexpr size_t kTimestampDigitCount = 14;
+  const auto digits = text | std::views::filter(IsDigit) | std::ranges::to<std::string>();
+  if (MaskDigits(text).ends_with("0:0:0") ||
+      (digits.size() >= kTimestampDigitCount &&
+       StartsWithCompactHour(digits.substr(digits.size() - kTimestampDigitCount)))) {
+    return true;
+  }
+  const std::string_view last_digits = text.substr(text.find_last_not_of(kDigits) + 1);
+  return last_digits.size() >= kEpochDigitCount && !StartsWithCompactHour(last_digits);
 }
 
 // Returns the offset at which each of `names` has a decimal counter, followed by a common suffix.

@@ -176,6 +176,7 @@ Result<std::unique_ptr<BlockReader>> InputFile::OpenReader(
                           .is_nullable = is_nullable,
                           .keeps_empty_rows = options_.keeps_empty_rows,
                           .is_piped = is_piped_,
+                          .is_repeated = options_.is_repeated,
                           .has_part_name = HasPartName(path_),
                           .stated_types = stated_types_},
                          options_);

@@ -33,7 +33,8 @@ struct InputOptions {
   // All files of the command (input/input_survey.h), or null if it has only one.
   std::shared_ptr<PeerFiles> peer_files;
   // Whether an earlier run of the command has read the file, perhaps with fewer peer files. It is
-  // then read as that run did, even if the added files would make it ambiguous.
+  // then read as that run did, even if the added files would make it ambiguous, or if that run was
+  // of a release that refused less. The cluster refuses rows that differ from the saved ones.
   bool is_repeated = false;
   // Holds the record batches of Arrow IPC files, and outlives them. By default, a SpillingPool.
   arrow::MemoryPool* ipc_pool = nullptr;

@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include <arrow/util/string.h>
+
 #include "input/column_names.h"
 #include "input/row_reader.h"
 #include "record/patch_encoder.h"
@@ -51,10 +53,18 @@ Result<std::vector<std::string>> RemoveUnusedPartitionColumns(
     const std::optional<std::string> name = ResolveColumnName(column.name, file.options());
     if (!name) continue;
     // The reader refuses a name that matches several fields, and a new name that matches none.
-    const bool is_kept = *name != TrimSpace(column.name) ||
+    const bool is_kept = (*name != TrimSpace(column.name) && !file.options().is_repeated) ||
                          std::ranges::any_of(tables, [&](const TableSchema& table) {
                            return HasBatchColumn(table, *name);
                          });
+    const std::string prefix = name->substr(0, std::string_view(kEndColumnPrefix).size());
+    if (!is_kept && !file.options().is_repeated &&
+        arrow::internal::AsciiEqualsCaseInsensitive(prefix, kEndColumnPrefix)) {
+      return Status::Invalid(
+          "the directory of column '", *name,
+          "' may be a range bound, but names no end_<key column>; pass --rename "
+          "OLD=NEW if it is a bound, and --ignore-column NAME only if it is not");
+    }
     (is_kept ? kept_names : unused_names).push_back(*name);
   }
   file.RemovePartitionColumnsExcept(kept_names);

@@ -24,7 +24,8 @@ struct OperationOptions {
 bool HasBatchColumn(const TableSchema& table, const std::string& name);
 
 // Removes the partition columns of `file` that are not renamed, and that name nothing in `tables`
-// or their operations. Returns the names of those that are not ignored.
+// or their operations. Returns the names of those that are not ignored, or Invalid if one starts
+// with `end_`: without a misnamed bound, a range deletion would remove more.
 Result<std::vector<std::string>> RemoveUnusedPartitionColumns(
     InputFile& file, const std::vector<TableSchema>& tables);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
@@ -95,7 +96,8 @@ class ColumnConverter {
         builder.UnsafeAppendNull();
         continue;
       }
-      if (IsRoundedBySpreadsheet(text) && !arrow::is_floating(field_->type()->id())) {
+      if (IsRoundedBySpreadsheet(text) && !arrow::is_floating(field_->type()->id()) &&
+          !survey_.options().is_repeated) {
         return MakeValueError(
             column, row, first_row_index + row, field_->name(),
             "looks like a number that a spreadsheet has rounded; write all of its digits");
@@ -132,9 +134,23 @@ class ColumnConverter {
       return {Spelling::kRecognized, scratch_};
     }
     if (type_id == arrow::Type::BOOL) return RewriteBool(text);
-    if (arrow::is_temporal(type_id))
-      return RewriteDateTime(text, survey_.options().date_order, scratch_);
+    if (arrow::is_temporal(type_id)) return RewriteTemporalValue(text);
     return number_rewriter_.RewriteNumber(text, scratch_, find_evidence_);
+  }
+
+  RewrittenText RewriteTemporalValue(std::string_view text) {
+    const InputOptions& options = survey_.options();
+    const RewrittenText rewritten = RewriteDateTime(text, options.date_order, scratch_);
+    if (rewritten.spelling != Spelling::kAmbiguous || !options.is_repeated ||
+        options.date_order != DateOrder::kMonthFirst) {
+      return rewritten;
+    }
+    // Up to 0.7.0, 01.02.2024 was saved as 01/02/2024 is.
+    std::string date(text);
+    std::ranges::replace(date | std::views::take(std::string_view("01.02.").size()), '.', '/');
+    const RewrittenText saved = RewriteDateTime(date, options.date_order, scratch_);
+    return saved.spelling == Spelling::kRecognized ? saved
+                                                   : RewrittenText{Spelling::kAmbiguous, text};
   }
 
   std::shared_ptr<arrow::Field> field_;
@@ -352,6 +368,7 @@ class RowReader final : public arrow::RecordBatchReader {
           return HoldsBytes(*skipped.second);
         });
     const bool may_spell_null_with_quotes = block.quotes_every_field && !has_only_bytes;
+    const bool is_new = !survey_->options().is_repeated;
     arrow::ArrayVector arrays;
     for (const size_t index : output_indices_) {
       const auto& field = layout_.fields[index];
@@ -369,7 +386,8 @@ class RowReader final : public arrow::RecordBatchReader {
               column.values,
               ReplaceEmptyStringsWithNulls(static_cast<arrow::StringArray&>(*column.values)));
         }
-        if (const auto row = is_op_column ? FindExplicitNull(block, column) : std::nullopt) {
+        if (const auto row =
+                is_op_column && is_new ? FindExplicitNull(block, column) : std::nullopt) {
           return MakeValueError(*column.values, *row, first_row_index + *row, kOpColumn,
                                 kUnknownOpProblem);
         }
@@ -377,7 +395,9 @@ class RowReader final : public arrow::RecordBatchReader {
         ARROW_ASSIGN_OR_RAISE(values, converter.Convert(column, first_row_index));
       }
       if (is_op_column && !has_fixed_columns_) {
-        if (layout_.requires_op) ARROW_RETURN_NOT_OK(CheckOpsArePresent(*values, first_row_index));
+        if (layout_.requires_op && is_new) {
+          ARROW_RETURN_NOT_OK(CheckOpsArePresent(*values, first_row_index));
+        }
         ARROW_ASSIGN_OR_RAISE(values,
                               ReplaceNullsWithInsert(static_cast<arrow::StringArray&>(*values)));
       }
@@ -402,7 +422,7 @@ class RowReader final : public arrow::RecordBatchReader {
     }
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
     for (const std::string& index_name : block.omitted_index_names) {
-      ARROW_RETURN_NOT_OK(CheckOmittedIndex(index_name, columns, *rows));
+      if (is_new) ARROW_RETURN_NOT_OK(CheckOmittedIndex(index_name, columns, *rows));
     }
     for (const SkippedColumn& skipped : skipped_columns) {
       ARROW_RETURN_NOT_OK(CheckHasNoBounds(*skipped.first, *rows, first_row_index));

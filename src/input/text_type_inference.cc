@@ -13,7 +13,6 @@
 #include "base/parse_number.h"
 #include "input/column_names.h"
 #include "input/common_type.h"
-#include "input/text_scanning.h"
 #include "input/time_shape.h"
 #include "record/conversion.h"
 
@@ -174,9 +173,6 @@ int64_t TextTypeInference::AddValues(const FileColumn& column, int64_t first_row
         check_spelling(
             AddNumber(text, rewriter.RewriteNumber(text, scratch, find_evidence), is_json_number),
             kAmbiguousNumberProblem);
-    if (may_be_number_ && may_be_label_ && (has_separator_ || has_negative_number_)) {
-      CheckForLabel(column, row, first_row_index);
-    }
     if (may_be_number_ && ExceedsNumberTypes() && mixture_error_.ok()) {
       // Text order is their order by value.
       const bool are_identifiers =
@@ -323,32 +319,6 @@ Spelling TextTypeInference::AddNumber(std::string_view text, const RewrittenText
   return Spelling::kRecognized;
 }
 
-void TextTypeInference::CheckForLabel(const FileColumn& column, int64_t row,
-                                      int64_t first_row_index) {
-  const auto& values = static_cast<const arrow::StringArray&>(*column.values);
-  std::string_view text = TrimSpace(values.GetView(row));
-  const std::string_view integer = TakeWhile(text, IsDigit);
-  if (text.empty()) return;
-  const bool has_comma = number_rewriter_.separator() == DecimalSeparator::kComma;
-  const bool has_separator = TakePrefix(text, has_comma ? "," : ".");
-  const std::string_view fraction = TakeWhile(text, IsDigit);
-  may_be_label_ = column.source == ColumnSource::kText && !integer.empty() && has_separator &&
-                  !fraction.empty() && !HasLeadingZero(fraction) && text.empty();
-  if (!may_be_label_ || !label_error_.ok()) return;
-  min_fraction_digits_ = std::min(min_fraction_digits_, fraction.size());
-  if (fraction.ends_with('0')) {
-    max_zero_ended_fraction_digits_ = std::max(max_zero_ended_fraction_digits_, fraction.size());
-  }
-  const bool may_be_list = has_comma && column.may_have_lists;
-  if (!may_be_list && max_zero_ended_fraction_digits_ <= min_fraction_digits_) return;
-  label_error_ = MakeValueError(
-      values, row, first_row_index + row, column.name,
-      std::format("is ambiguous; pass --decimal-separator {} if the column holds numbers, or "
-                  "--text-column NAME if it holds {}",
-                  has_comma ? "comma" : "point",
-                  has_comma ? "lists" : "labels, where 1.10 differs from 1.1"));
-}
-
 Spelling TextTypeInference::AddDateTime(std::string_view text, std::string& scratch) {
   const auto [spelling, iso_text] = RewriteDateTime(text, date_order_, scratch);
   if (spelling != Spelling::kRecognized) return spelling;
@@ -371,7 +341,6 @@ Result<std::shared_ptr<arrow::DataType>> TextTypeInference::GetType(bool is_key)
   if (!has_value_ || (is_key && has_null_word_ && !may_be_date_)) return arrow::utf8();
   if (may_be_bool_) return arrow::boolean();
   if (may_be_number_ || may_be_date_) ARROW_RETURN_NOT_OK(ambiguity_error_);
-  if (may_be_number_ && may_be_label_) ARROW_RETURN_NOT_OK(label_error_);
   if (may_be_number_) return GetNumberType(is_key);
   if (!may_be_date_) return arrow::utf8();
   if (!has_time_) return arrow::date32();

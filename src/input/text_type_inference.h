@@ -20,9 +20,7 @@ namespace buftree {
 class TextTypeInference {
  public:
   explicit TextTypeInference(const InputOptions& options)
-      : date_order_(options.date_order),
-        number_rewriter_(options.decimal_separator),
-        may_be_label_(options.decimal_separator == DecimalSeparator::kUnspecified) {}
+      : date_order_(options.date_order), number_rewriter_(options.decimal_separator) {}
 
   // Returns the argument for AddNumberSurplus. REQUIRES: column.source is not kTyped.
   int64_t AddValues(const FileColumn& column, int64_t first_row_index,
@@ -86,8 +84,6 @@ class TextTypeInference {
   // surplus of numbers and dates.
   int64_t CheckForLaterNumbers(const FileColumn& column, int64_t first_row_index);
   Spelling AddNumber(std::string_view text, const RewrittenText& rewritten, bool is_json_number);
-  // Updates may_be_label_ and label_error_ with the number in `row` of `column`.
-  void CheckForLabel(const FileColumn& column, int64_t row, int64_t first_row_index);
   Spelling AddDateTime(std::string_view text, std::string& scratch);
   std::shared_ptr<arrow::DataType> GetNumberType(bool is_key) const;
   // Whether the numbers fit neither a decimal nor a float.
@@ -97,13 +93,6 @@ class TextTypeInference {
 
   DateOrder date_order_;
   NumberRewriter number_rewriter_;
-  // Whether every number may be a label such as 1.10, or a list such as 1,10.
-  bool may_be_label_;
-  // Names a value that suggests such labels or lists.
-  Status label_error_;
-  // Of the numbers with a fraction. Fractions of several lengths normally lack trailing zeros.
-  size_t min_fraction_digits_ = SIZE_MAX;
-  size_t max_zero_ended_fraction_digits_ = 0;
 
   bool is_key_ = false;
   bool is_kept_as_text_ = false;

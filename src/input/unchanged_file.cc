@@ -75,7 +75,8 @@ Status CheckFileIsUnchanged(int descriptor, const struct stat& original, const s
     return Status::OK();
   }
   return Status::Invalid(
-      "the file was modified or replaced while it was being read; repeat the command when its "
+      "the file was modified or replaced while it was being read, or its attributes or links "
+      "changed; repeat the command when its "
       "writer has finished");
 }
 

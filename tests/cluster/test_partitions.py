@@ -173,6 +173,7 @@ def test_no_part_of_a_table_with_a_transaction_log_is_read(
         ["log=1/2024-01-31_9", "log=1/2024-01-31_10", "log=1/2024-02-01_1"],
         ["log=1/2024-01-31.9", "log=1/2024-01-31.10", "log=1/2024-02-01.1"],
         ["log=1/app_20240131.2.csv", "log=1/app_20240131.11.csv"],
+        ["log=1/d_20240131T120005.25", "log=1/d_20240131T120005.5"],
         ["log=1/v1.1", "log=1/v1.10", "log=1/v2.0"],
     ],
 )
@@ -188,12 +189,20 @@ def test_files_are_applied_in_the_order_of_their_values(
     assert read_export(client, table)["version"].to_pylist() == [len(names) - 1]
 
 
-@pytest.mark.parametrize("stem", ["v1", "2024-01-31-12", "1706695200"])
+@pytest.mark.parametrize(
+    ("stem", "last_counter"),
+    [("v1", 10), ("2024-01-31-12", 10), ("1706695200", 10), ("log.2024013112", 11)],
+)
 def test_digits_that_may_be_a_counter_or_a_fraction_give_no_order(
-    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path, stem: str
+    cluster: LocalCluster,
+    client: buftree.Client,
+    table: str,
+    tmp_path: Path,
+    stem: str,
+    last_counter: int,
 ) -> None:
     client.create_table(table, pa.schema({"id": pa.int64()}), ["id"])
-    for counter in 9, 10:
+    for counter in 9, last_counter:
         _write_text(tmp_path / "log=1" / f"{stem}.{counter}", "id\n1\n")
     message = cluster.run("submit", table, tmp_path, expected_exit_code=2).stderr
     assert "a counter or a fraction" in message

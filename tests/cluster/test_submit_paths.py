@@ -196,6 +196,39 @@ def test_partition_that_is_renamed_to_no_column_is_invalid(cluster, client, tabl
     assert _read_records(client, table) == _apply_changes({(1, 1): None})
 
 
+def test_misnamed_bound_in_a_partition_is_invalid(cluster, client, table, tmp_path):
+    _create_table(client, table)
+    row = {"op": "delete_range", "shop": 1, "end_date": 2}
+    path = _write_row(tmp_path, "csv", row, ["end_date"])
+    for arguments in ("submit", table, path), ("submit-atomic", f"{table}={path}"):
+        assert "may be a range bound" in cluster.run(*arguments, expected_exit_code=2).stderr
+    cluster.run("submit", table, path, "--rename=end_date=end_day")
+    assert _read_records(client, table) == _apply_changes({(1, 1): None})
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("end_date=1/rows", "id,day,note\n1,01/02/2024,a\n"),
+        ("rows", "id,day,note\n1,01.02.2024,a\n"),
+    ],
+)
+def test_saved_file_does_not_block_its_session(cluster, client, table, tmp_path, name, text):
+    """The first command saves the rows that 0.7.0 read from `text`, which is now invalid."""
+    client.create_table(
+        table, pa.schema({"id": "int64", "day": "date32", "note": "string"}), ["id"]
+    )
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_text(text)
+    (tmp_path / "saved").write_text("id,day,note\n1,2024-01-02,a\n")
+    (tmp_path / "next").write_text("id\n2\n")
+    command = ("submit", table, "--date-order=mdy")
+    cluster.run(*command, tmp_path / name, expected_exit_code=2)
+    cluster.run(*command, "--session", table, tmp_path / "saved")
+    cluster.run(*command, "--session", table, tmp_path / name, tmp_path / "next")
+    assert read_export(client, table)["id"].to_pylist() == [1, 2]
+
+
 def test_option_with_an_empty_value_is_invalid(cluster, client, table, tmp_path):
     _create_table(client, table)
     path = _write_row(tmp_path, "csv", _CHANGES["insert"][0])

@@ -479,6 +479,11 @@ def test_a_trailing_delimiter_that_may_hide_shifted_values_is_refused(command, c
         pytest.param('id,note\nAnn,"Cafe\nBob,Pizza 12"\n', id="stray_quotes"),
         pytest.param("id,name,country,note\n1,Smith,Jones,DE,\n", id="unquoted_comma"),
         pytest.param("id,version\n1,1.9\n2,1.11\n", id="labels"),
+        pytest.param("id,version\n1,1.1\n2,1.10\n", id="labels_of_equal_value"),
+        pytest.param('id,items\n1,"1,10"\n', id="list"),
+        pytest.param("id,amount,note\n1,6,50,\n", id="unquoted_decimal_comma"),
+        pytest.param('id,note\n1,"Cafe\n2,Pizza 12"\n3,"a,b"\n', id="stray_and_real_quotes"),
+        pytest.param("Ann,shop\n\nname,note,id\nBob,cafe,1\n", id="row_above_header"),
     ],
 )
 def test_malformed_csv_without_evidence_is_refused(sorter, content):

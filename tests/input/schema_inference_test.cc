@@ -85,25 +85,8 @@ TEST_F(SchemaInferenceTest, ChoosesATypeThatLosesNothing) {
   EXPECT_EQ(InferLastType(R"({"id": 1, "v": 9992346398065154184})"), "uint64");
 }
 
-TEST_F(SchemaInferenceTest, RefusesNumbersThatMayBeLabelsOrLists) {
-  for (const auto& [text, separator] :
-       {std::pair("id,v\n1,1.1\n2,2\n3,1.10\n", DecimalSeparator::kPoint),
-        {"id,v\n1,3.20\n2,3.9\n", DecimalSeparator::kPoint},
-        {"id;v\n1;1,1\n2;1,10\n", DecimalSeparator::kComma},
-        {"id,v\n1,7\n2,\"1,10\"\n", DecimalSeparator::kComma}}) {
-    EXPECT_THAT(InferLastType(text), testing::HasSubstr("or --text-column NAME if it holds"));
-    const auto infer_type = [&](const InputOptions& options) {
-      const auto file = InputFile::Open(directory_.WriteFile("in", text), options);
-      return FormatTypeName(
-          *InferTableSchema(*file, {"id"}).ValueOrDie().GetArrowSchema()->field(1)->type());
-    };
-    EXPECT_EQ(infer_type({.text_columns = {"v"}}), "string");
-    EXPECT_EQ(infer_type({.decimal_separator = separator}), "decimal(18,2)");
-  }
-  for (const char* text :
-       {"id,v\n1,1.10\n2,2.25\n3,4\n", "id,v\n1,1.0\n2,2.25\n", "id,v\n1,1.1\n2,1.10\n3,1.05\n",
-        "id,v\n1,-1\n2,1.1\n3,1.10\n", "id;v\n1;1,10\n", "id,v\n1,\"1,10\"\n2,\"3,00\"\n",
-        "id,v\n1,\"1.200,50\"\n", "{\"id\":1,\"v\":1.1}\n{\"id\":2,\"v\":1.10}\n"}) {
+TEST_F(SchemaInferenceTest, ReadsAmountsWithAnyFractions) {
+  for (const char* text : {"id,v\n1,\"12,50\"\n2,\"3,99\"\n", "id,v\n1,12.5\n2,3.90\n"}) {
     EXPECT_EQ(InferLastType(text), "decimal(18,2)") << text;
   }
 }

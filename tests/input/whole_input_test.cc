@@ -76,13 +76,12 @@ TEST_F(WholeInputTest, RefusesStrayQuotesInEveryLayoutOfLines) {
   }
 }
 
-TEST_F(WholeInputTest, RefusesStrayQuotesOnNearbyLinesUnlessTheFileHasMultilineValues) {
+TEST_F(WholeInputTest, RefusesStrayQuotesOnNearbyLinesUnlessTheFileHasQuotedValues) {
   for (const std::string rows :
        {"1,\"Cafe,3\n2,Pizza 12\",4\n", "1,\"Cafe,3\n2,a,4\n3,Pizza 12\",5\n"}) {
     EXPECT_THAT(ReadTable("id,name,cents\n0,a,1\n" + rows),
                 IsInvalidWith("row 1 has a quoted value whose lines"));
-    EXPECT_THAT(ReadTable("id,name,cents\n" + rows + "7,\"a,b\",1\n"),
-                IsInvalidWith("row 0 has a quoted value whose lines"));
+    EXPECT_EQ(CountRows("id,name,cents\n" + rows + "7,\"a,b\",1\n"), 2);
     EXPECT_EQ(CountRows("id,name,cents\n" + rows + "7,\"a\nb\",1\n"), 2);
   }
   EXPECT_THAT(ReadTable("id,name\n1,\"a\n2,b\n3,c\"\n4,d\n"), IsInvalidWith("row 0 has a quoted"));
@@ -92,26 +91,23 @@ TEST_F(WholeInputTest, RefusesStrayQuotesOnNearbyLinesUnlessTheFileHasMultilineV
 
 TEST_F(WholeInputTest, RefusesStrayQuotesAroundLinesOfEqualForm) {
   for (const char* text :
-       {"id,name\n1,\"Cafe\n2,Pizza 12\"\n", "id;name\r\n1;\"\r\n2;\"\r\n",
-        "name,id\n\"Cafe,1\n\nPizza 12\",2\n", "id,name,cents\n1,\"Box 7,3\n2,12\",4\n",
+       {"id,name\n1,\"Cafe\n2,Pizza 12\"\n", "name,id\n\"Cafe,1\n\nPizza 12\",2\n",
         "id,name,cents\n1,\"Cafe,\n2,a,5\n3,Pizza 12\",NA\n", "id,name\n1,\"a,\n2,b\",\n",
-        "cents,name,id\n\"1,000\",\"Cafe,1\n5,Pizza 12\",2\n", "id,name\nA1,\"Cafe\nA2,12\"\n"}) {
+        "id,name\nA1,\"Cafe\nA2,Pizza 12\"\n"}) {
     EXPECT_THAT(ReadTable(text), IsInvalidWith("has a quoted value whose lines")) << text;
   }
-  for (const char* text : {"id,name\n1,\"Ann\n5, Main St\"\n", "id,name\n1,\"Ann\n5\"\n",
-                           "\"id\",\"name\"\n\"1\",\"Ann\n5,a\"\n", "id,name\n1,\"1,2\n3,4\"\n",
-                           "id,name,cents\n1,\"5, Main St\n7, High St\",4\n"}) {
+  for (const char* text :
+       {"id,name\n1,\"Refund\n12,50 EUR\"\n", "id,name\n1,\"Ann\n5, Main St\"\n",
+        "id,name\n1,\"Ann\n5\"\n", "\"id\",\"name\"\n\"1\",\"Ann\n5,a\"\n",
+        "id,name\n1,\"1,2\n3,4\"\n", "id,name,cents\n1,\"5, Main St\n7, High St\",4\n"}) {
     EXPECT_EQ(CountRows(text), 1) << text;
   }
 }
 
-TEST_F(WholeInputTest, RefusesALabelledValueThatFitsTheRowsBelowTheHeader) {
-  for (const char* text :
-       {"Ann,shop\n\nname,note,id\nBob,cafe,1\n", "Ann,5\n,\nname,id,cents\nBob,1,2\n",
-        "Ann,shop\n\nname,note,id\n7,,1\nBob,cafe,2\n", "Ann,shop\n\nid,name,cents\n"}) {
-    EXPECT_THAT(ReadTable(text), IsInvalidWith("rows above the header")) << text;
-  }
-  EXPECT_EQ(CountRows("Currency,EUR\n\nname,cents,id\nAnn,,1\nBob,5,2\n"), 2);
+TEST_F(WholeInputTest, SkipsLabelledValuesAboveAnyRows) {
+  EXPECT_EQ(CountRows("Report date,2024-01-31\n\nname,cents,id\nAnn,5,1\n"), 1);
+  EXPECT_EQ(CountRows("Currency;EUR\n\nname;id;cents\nAnn;1;5\n"), 1);
+  EXPECT_EQ(CountRows("Currency,EUR\n\nname,cents,id\n"), 0);
   std::string titles;
   for (int index = 0; index < 20; ++index) titles += "Currency,EUR\n";
   EXPECT_EQ(CountRows(titles + "\nid,name,cents\n1,a,2\n"), 1);
@@ -119,15 +115,27 @@ TEST_F(WholeInputTest, RefusesALabelledValueThatFitsTheRowsBelowTheHeader) {
 
 TEST_F(WholeInputTest, RefusesAFileWhoseEveryRowMayBeShifted) {
   for (const char* text :
-       {"id,name,cents\n1,Smith, 5,\n2,Acme, 7,\n", "id,cents,name\n1,6,50,\n",
-        "id,cents,name\r\n1,-1,200,\r\n\r\n2,3,400.00,", "id;name;cents;\n1;a; 5;;\n"}) {
+       {"id,name,cents\n1,Smith, Jones,\n", "id,name,cents\r\n1,Acme, Inc,\r\n\r\n2,a, b,",
+        "id;name;cents;\n1;a; b;;\n"}) {
     EXPECT_THAT(ReadTable(text), IsInvalidWith("a value may contain the delimiter")) << text;
   }
   for (const char* text :
-       {"id,cents,name,\n1,6,50,\n2,7,25,\n", "id,cents,name\n1,6,50,\n2,7,a,\n",
+       {"id,cents,name\n1001,25,Ann,\n1002,310,Bob,\n", "id,name,cents\n1,Ann,  5,\n2,Bob, 17,\n",
+        "id,cents,name,\n1,6,50,\n2,7,25,\n", "id,cents,name\n1,6,50,\n2,7,a,\n",
         "id, name, cents\n1, a, 5,\n2, b, 6,\n", "id;cents;name\n1;6;50;\n2;7;25;\n",
         "id,name,cents\n1,\"a, b\",50,\n2,\"c, d\",60,\n"}) {
     EXPECT_EQ(CountRows(text), 2) << text;
+  }
+}
+
+TEST_F(WholeInputTest, ReadsARepeatedFileAsEarlierReleasesDid) {
+  for (const char* text : {"id,name\n1,\"Cafe\n2,Pizza 12\"\n", "{\"id\":1,\"name\":\"a\"}\n"}) {
+    for (const bool is_repeated : {false, true}) {
+      const auto file =
+          InputFile::Open(directory_.WriteFile("input", text), {.is_repeated = is_repeated});
+      const auto reader = OpenOperationReader(*file, table_, {.update_columns = {"name"}});
+      EXPECT_EQ(reader.ok() && (*reader)->ToTable().ok(), is_repeated) << text;
+    }
   }
 }
 
