@@ -16,6 +16,7 @@ earlier striping between the two, which has no key and whose lower bound reads a
 | The hot range's bound | Padded to a whole table id |
 | A node's split keys | Padded too, also to a whole stripe prefix, whose index carries in the same way between stripes 255 and 256. By reading; no run showed that |
 | `Layout::SetStriping` | Leaves no such remainder, so that a log which has the change opens again |
+| The gateway's check that an aggregate's parts cover its range | Expects the short bound, which every stored range up to the table's end has. An independent test of that new check found it refusing such ranges |
 | Unstriping | Stays within the striping's own range. One that ended at the short bound could never be removed |
 
 Padding the bound in `ChangeLayout` was the first idea. It cannot apply to stored entries, which are the ones that crash. Padding every bound in the layout would

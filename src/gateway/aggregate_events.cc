@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/layout.h"
+#include "record/key_codec.h"
 #include "round/stored_entries.h"
 
 namespace buftree {
@@ -14,7 +15,12 @@ namespace {
 // Returns the keys that all nodes together read for a range, given the keys of any of its entries.
 RangeSet GetQueriedRanges(const std::shared_ptr<const Layout>& layout, const KeyRange& bounds) {
   if (layout->stripings().empty()) return RangeSet(bounds);
-  const KeyRange table_keys = GetTableKeys(bounds);
+  KeyRange table_keys = GetTableKeys(bounds);
+  // A query ends there at the end of its table's id as a prefix, which a carry makes shorter.
+  if (const KeyRange table = GetTableRange(GetTableId(bounds.lower));
+      table_keys.upper == table.upper) {
+    table_keys.upper = GetPrefixEnd(table.lower);
+  }
   std::string query;
   AppendEntry({table_keys.lower, EncodeRangeValue({table_keys.upper}), 0, EntryKind::kRange},
               query);

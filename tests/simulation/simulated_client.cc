@@ -15,6 +15,7 @@
 #include "block/range_tombstone.h"
 #include "control/layout.h"
 #include "gateway/aggregate_events.h"
+#include "record/key_codec.h"
 
 namespace buftree {
 namespace {
@@ -46,10 +47,12 @@ void AppendOperation(const Operation& operation, uint64_t op_index, const std::s
   }
   static constexpr std::array kKinds = {EntryKind::kInsert, EntryKind::kDelete, EntryKind::kLookup,
                                         EntryKind::kRange};
-  const std::string value =
-      operation.type == Operation::Type::kRange
-          ? EncodeRangeValue({prefix + operation.end_key, operation.limit.value_or(kNoLimit)})
-          : operation.value;
+  const std::string upper = operation.end_key == SimulatedClient::kTableEnd
+                                ? GetPrefixEnd(prefix)
+                                : prefix + operation.end_key;
+  const std::string value = operation.type == Operation::Type::kRange
+                                ? EncodeRangeValue({upper, operation.limit.value_or(kNoLimit)})
+                                : operation.value;
   AppendEntry(
       {prefix + operation.key, value, op_index, kKinds.at(std::to_underlying(operation.type))},
       packed);

@@ -19,6 +19,8 @@ class SimulatedClient {
  public:
   using Batch = std::vector<Operation>;
   static constexpr auto kTableName = "records";
+  // The end_key of a range without an upper bound.
+  static constexpr auto kTableEnd = "\xff";
 
   SimulatedClient(SimulatedCluster& cluster, History& history, std::string session,
                   std::string table_name = kTableName)

@@ -42,6 +42,26 @@ TEST_F(TableIdCarryTest, StripingInsideAnotherOneSettles) {
   ReadTable();
 }
 
+TEST_F(TableIdCarryTest, AggregatesUpToTheEndOfTheTableRunOnce) {
+  const KeyRange table = GetTableRange(kTableId);
+  MoveRange(table, {0, 1});
+  ChangeLayoutAndSettle({table.lower + WorkloadGenerator::MakeKey(100),
+                         table.lower + WorkloadGenerator::MakeKey(200)},
+                        /*stripe_count=*/2, {2, 3, 3, 2});
+  ASSERT_TRUE(Submit({{.type = Operation::Type::kRange,
+                       .key = WorkloadGenerator::MakeKey(0),
+                       .end_key = SimulatedClient::kTableEnd}}));
+  client_->set_selection({.has_aggregates = true});
+  // A stripe's part arrives first.
+  GetNode(0).runtime->Pause();
+  cluster_->Spawn(client_->FetchResults());
+  RunFor(std::chrono::seconds(1));
+  GetNode(0).runtime->Resume();
+  ASSERT_TRUE(
+      cluster_->simulator().RunUntil([&] { return !client_->HasOutstandingResults(); }, kTimeout));
+  EXPECT_EQ(client_->repeated_batch_count(), 0);
+}
+
 TEST_F(TableIdCarryTest, ColdStripingIsRemoved) {
   StripeUpToPartialTableId();
   for (int count = 0; !GetStatus()["hot_ranges"].empty(); ++count) {
