@@ -75,7 +75,7 @@ void QueryAuditor::AddLoss(const RangeSet& ranges, uint64_t first_round, uint64_
     for (const size_t index : directory.FindShards(range)) {
       // No open result reads the keys of a dropped table or of a replaced layout.
       if (directory.GetShard(index).replicas().empty()) continue;
-      Loss& loss = loss_ ? *loss_ : loss_.emplace();
+      Loss& loss = loss_ ? *loss_ : loss_.emplace(Loss());
       loss.ranges.Add(directory.GetRange(index).Intersect(range));
       loss.first_round = std::min(loss.first_round, first_round);
       loss.last_round = std::max(loss.last_round, last_round);
