@@ -9,6 +9,7 @@
 #include "block/entry.h"
 #include "control/column_transitions.h"
 #include "control/copies.h"
+#include "control/lost_snapshot.h"
 #include "control/revision_fence.h"
 #include "control/sequence_history.h"
 #include "control/snapshot_transitions.h"
@@ -174,10 +175,7 @@ Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableR
   wire::ExportRecord pin;
   if (snapshot != pins.end()) {
     if (requested_sequence && (*snapshot).is_lost()) {
-      return Status::Invalid("snapshot '", (*snapshot).snapshot_name(), "' of table '",
-                             table.name(), "', at sequence ", sequence,
-                             ", is lost: a salvaged copy lacks some of its versions. Drop it, and "
-                             "take a new snapshot and a full export");
+      return MakeLostSnapshotError(*snapshot, table.name());
     }
     pin.set_end_stamp((*snapshot).end_stamp());
     pin.set_term((*snapshot).term());

@@ -10,6 +10,7 @@
 
 #include "base/error_reason.h"
 #include "base/parse_number.h"
+#include "control/lost_snapshot.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 #include "gateway/export_divider.h"
@@ -106,6 +107,11 @@ Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
         " has ended or expired, was released by an operator, has reached its "
         "lifetime quota, has given way to a later one, or its table was dropped; or a salvage has "
         "lost its versions");
+  }
+  // An increment reads the pin of its snapshot, which stays in the state until it is dropped.
+  if (pin->second.is_lost()) {
+    const wire::TableRecord* table = state_.FindTable(pin->second.table_id());
+    co_return MakeLostSnapshotError(pin->second, table != nullptr ? table->name() : "");
   }
   co_return pin->second;
 }
