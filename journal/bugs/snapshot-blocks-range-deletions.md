@@ -7,5 +7,6 @@
 - **Cost.** Such a snapshot may come to take as much disk space as its table.
 - **Left.** A snapshot is not frozen if it would not fit above the disk reserve, or if its keys already have 8. The refusal then lasts until a pin ends.
 - **Tests.** `test_memory_of_range_deletions_returns_beside_an_export`, and the end of `OverlappingTombstonesTest`. `test_range_deletions_are_refused_until_their_memory_returns`
-  had relied on the bug, and now holds the memory through `--history-retention`.
-- **Caused by this fix, and open.** An independent review found that each frozen snapshot copies all earlier tombstones, which no limit counts: 16 tables with 8 snapshots each took a node of 256 MiB to 309 MiB. It has no test. `test_memory_of_range_deletions_returns_beside_ten_exports` is the expected failure for a ninth pin.
+  had relied on the bug, and now holds the memory through a `--history-retention` of 40 s, which expires by itself. Its first replacement called `purge`, which a review found weaker; that
+  one is now `test_purge_returns_the_memory_of_range_deletions`.
+- **Regression.** The fix let [frozen snapshots exceed the memory](frozen-tombstones-exceed-memory.md).

@@ -81,7 +81,7 @@ class BufferTreeImpl final : public BufferTree {
   }
 
   bool ExceedsTombstoneMemory() const override {
-    return store_.tombstones().memory_bytes() > context_.limits.tombstone_bytes;
+    return store_.GetTombstoneBytes() > context_.limits.tombstone_bytes;
   }
 
   bool HasRangeTombstones(const KeyRange& range, Stamp end_stamp) const override {

@@ -122,6 +122,23 @@ def _delete_thousand_ids(client, first_id):
 
 
 def test_range_deletions_are_refused_until_their_memory_returns(private_cluster):
+    # The history holds the memory for longer than the client retries, and then expires by itself.
+    private_cluster.start(2, "--memory=64MiB", "--history-retention=40s")
+    with buftree.connect(private_cluster.directory, retry_timeout=5) as client:
+        client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
+        client.submit("events", pa.table({"id": range(100_000)}))
+        deleted_count = 0
+        with client.open_export("events"):
+            while _delete_thousand_ids(client, deleted_count):
+                deleted_count += 1000
+                assert deleted_count < 50_000
+            client.submit("events", pa.table({"op": ["delete"], "id": [99_999]}))
+        wait_until(lambda: _delete_thousand_ids(client, deleted_count), client.get_status)
+        expected_ids = [*range(deleted_count + 1000, 99_999)]
+        assert read_export(client, "events")["id"].to_pylist() == expected_ids
+
+
+def test_purge_returns_the_memory_of_range_deletions(private_cluster):
     private_cluster.start(2, "--memory=64MiB", "--history-retention=1h", "--flush-interval=1s")
     with buftree.connect(private_cluster.directory, retry_timeout=15) as client:
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
@@ -177,8 +194,9 @@ def test_memory_of_range_deletions_returns_beside_ten_exports(private_cluster):
     ):
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
         client.submit("events", pa.table({"id": range(100_000)}))
-        for index in range(25):
-            if index < 10:
+        # The nodes have memory for fewer than 10,000, so no two exports share a frozen snapshot.
+        for index in range(100):
+            if index % 10 == 0:
                 exports.enter_context(client.open_export("events"))
             assert _delete_thousand_ids(client, 1000 * index)
 

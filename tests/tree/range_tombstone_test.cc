@@ -162,6 +162,60 @@ TEST(OverlappingTombstonesTest, LimitIsReadMergedAndRecoveredBesideAPin) {
   harness.ExpectScanMatchesModel({}, harness.next_stamp);
 }
 
+TEST(FrozenTombstonesTest, CopiesCountTowardTheLimitUntilAPassRemovesThem) {
+  constexpr uint64_t kTombstoneCount = 1000;
+  constexpr uint64_t kPinCount = 4;
+  const TreeOptions options = MakeOptions(8 * kMiB);
+  tree::TreeLimits limits(options);
+  limits.tombstone_bytes = kTombstoneCount * tree::ComputeMemoryBytes({MakeRange(0, 1)}) * 3 / 2;
+  TreeHarness harness(1, options, limits);
+  harness.WriteRecords(0, kRecordCount, 200);
+  harness.Settle();
+  for (uint64_t index = 0; index < kTombstoneCount; ++index) {
+    harness.DeleteRange(MakeRange(10 * index, (10 * index) + 3));
+  }
+  std::vector<PinGap> gaps;
+  for (uint64_t index = 0; index < kPinCount; ++index) {
+    const Stamp first_stamp = ++harness.next_stamp;
+    harness.DeleteRange(MakeRange((1000 * index) + 5, 1000 * (index + 1)));
+    harness.WriteRecords(0, kRecordCount / 2, 200);
+    gaps.push_back({{}, {first_stamp, harness.next_stamp}});
+  }
+  harness.SendUpdates();
+  harness.Checkpoint("deleted");
+  harness.tree().SetCompleteStamp(harness.next_stamp, {});
+  const auto count_snapshots = [&] {
+    return harness.tree().GetStatistics().generation_counts.frozen_count;
+  };
+  const auto expect_pins_match_model = [&] {
+    for (const PinGap& gap : gaps) harness.ExpectScanMatchesModel({}, gap.stamps.first - 1);
+    harness.ExpectScanMatchesModel({}, harness.next_stamp);
+  };
+  ASSERT_FALSE(harness.tree().ExceedsTombstoneMemory());
+
+  harness.tree().ReleaseStamps(gaps);
+  EXPECT_EQ(count_snapshots(), 1);
+  EXPECT_TRUE(harness.tree().ExceedsTombstoneMemory());
+
+  for (int second = 0; second < 120; ++second) {
+    harness.simulator.RunFor(std::chrono::seconds(1));
+    harness.tree().ReleaseStamps(gaps);
+  }
+  EXPECT_EQ(count_snapshots(), kPinCount);
+  for (uint64_t index = 0; index < kTombstoneCount; ++index) {
+    harness.DeleteRange(MakeRange((10 * index) + 4, (10 * index) + 5));
+  }
+  harness.SendUpdates();
+  EXPECT_FALSE(harness.tree().ExceedsTombstoneMemory());
+  expect_pins_match_model();
+
+  harness.Checkpoint("compacted");
+  harness.Kill();
+  ASSERT_EQ(harness.OpenTree(), Status::OK());
+  EXPECT_FALSE(harness.tree().ExceedsTombstoneMemory());
+  expect_pins_match_model();
+}
+
 TEST(RangeTombstonesTest, GenerationIgnoresThoseThatALaterMergeHasBroughtBack) {
   const RangeTombstone early{{"a", "z"}, 5};
   const RangeTombstone late{{"a", "z"}, 25};

@@ -34,6 +34,11 @@ bool ShouldCompact(const FrozenSnapshot& snapshot, const KeyRange& range) {
   return unread_bytes >= std::max<uint64_t>(bytes / 3, kIoAlignment);
 }
 
+bool HasRangeTombstones(const FrozenSnapshot& snapshot, const KeyRange& range) {
+  return std::ranges::any_of(snapshot.runs | std::views::values,
+                             [&](const Run& run) { return run.tombstones().Overlaps(range); });
+}
+
 // As VersionWriter::CopyVersions, for the versions that precede one of `readers`.
 bool CopySeenVersions(StampInterval readers, MergingCursor& cursor, VersionWriter& writer) {
   for (size_t count = 0; cursor.IsValid(); ++count) {
@@ -49,13 +54,15 @@ bool CopySeenVersions(StampInterval readers, MergingCursor& cursor, VersionWrite
 
 bool SnapshotCompactor::StartPass() {
   if (is_running_) return false;
+  const bool is_memory_low = store_.GetTombstoneBytes() > context_.limits.tombstone_bytes / 2;
   for (const FrozenSnapshot* snapshot : store_.frozen_snapshots().Select({})) {
     for (KeyRange remaining = snapshot->range; !remaining.IsEmpty();) {
       const KeyRange range =
           remaining.Intersect(store_.nodes().FindLeafParent(remaining.lower).range);
       remaining.lower = range.upper;
       if (store_.blocked_ranges().Overlaps(range.lower, range.upper)) continue;
-      if (!ShouldCompact(*snapshot, range)) continue;
+      const bool frees_memory = is_memory_low && HasRangeTombstones(*snapshot, range);
+      if (!frees_memory && !ShouldCompact(*snapshot, range)) continue;
       is_running_ = true;
       scope_.Spawn(CompactRange(range, snapshot->stamps));
       return true;

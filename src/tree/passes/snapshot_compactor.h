@@ -10,6 +10,7 @@ namespace buftree::tree {
 
 // Rewrites the parts of frozen snapshots that consist largely of versions which none of their
 // readers sees. Those arise where merges ran before the freeze, as on the target of a backfill.
+// Also rewrites the parts with range tombstones, once all of those take half of their memory.
 class SnapshotCompactor {
  public:
   SnapshotCompactor(TreeContext& context, VersionStore& store)

@@ -96,9 +96,15 @@ bool SnapshotFreezer::ShouldFreeze(const PinGap& gap, const RangeSet& ranges) co
                                 end_stamps.size() >= kMaxSnapshotDepth)) {
     return false;
   }
+  // A snapshot copies the earlier range tombstones, so it waits until SnapshotCompactor has removed
+  // the copies of other snapshots.
+  const bool can_copy_tombstones =
+      store_.frozen_snapshots().GetTombstoneBytes() <= context_.limits.tombstone_bytes / 2;
   for (const KeyRange& range : ranges) {
     const StampInterval stamps{store_.GetHorizon(range), gap.stamps.first};
-    snapshot_bytes += BuildFrozenSnapshot(range, stamps, store_.runs(), generations).GetBytes();
+    const FrozenSnapshot snapshot = BuildFrozenSnapshot(range, stamps, store_.runs(), generations);
+    if (!can_copy_tombstones && snapshot.GetTombstoneBytes() != 0) return false;
+    snapshot_bytes += snapshot.GetBytes();
   }
   // Dropped keys rejoin their neighbors at no cost, which lets their leaf-parents fuse.
   if (snapshot_bytes == 0) return true;

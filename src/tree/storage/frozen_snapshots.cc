@@ -35,6 +35,12 @@ uint64_t FrozenSnapshot::GetBytes() const {
   return bytes;
 }
 
+size_t FrozenSnapshot::GetTombstoneBytes() const {
+  size_t bytes = 0;
+  for (const Run& run : runs | std::views::values) bytes += run.tombstones().memory_bytes();
+  return bytes;
+}
+
 FrozenSnapshot BuildFrozenSnapshot(const KeyRange& range, StampInterval stamps, const RunMap& runs,
                                    const Generations& generations) {
   FrozenSnapshot snapshot{range, stamps};
@@ -119,6 +125,12 @@ size_t FrozenSnapshots::GetIndexBytes() const {
     bytes += run.tombstones().memory_bytes();
     for (const ExtentPtr& extent : run.extents()) bytes += extent->GetIndexBytes();
   }
+  return bytes;
+}
+
+size_t FrozenSnapshots::GetTombstoneBytes() const {
+  size_t bytes = 0;
+  for (const FrozenSnapshot& snapshot : snapshots_) bytes += snapshot.GetTombstoneBytes();
   return bytes;
 }
 

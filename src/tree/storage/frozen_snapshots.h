@@ -20,6 +20,8 @@ struct FrozenSnapshot {
   RunMap runs;
 
   uint64_t GetBytes() const;
+  // The memory of its range tombstones, which are copies.
+  size_t GetTombstoneBytes() const;
 };
 
 // Selects the extents that those readers need. REQUIRES: the horizon of `range` is at most
@@ -49,6 +51,8 @@ class FrozenSnapshots {
   // These count an extent once for each snapshot that has it.
   uint64_t GetBytes() const;
   size_t GetIndexBytes() const;
+
+  size_t GetTombstoneBytes() const;
 
   // Enumerates the extents of all snapshots. Returns null if `index` is past the last.
   ExtentPtr FindExtent(size_t index) const;

@@ -156,6 +156,10 @@ class VersionStore {
   size_t GetIndexBytes() const {
     return context_.data_file->index_bytes() + tombstones().memory_bytes();
   }
+  // The memory that counts toward TreeLimits::tombstone_bytes.
+  size_t GetTombstoneBytes() const {
+    return tombstones().memory_bytes() + frozen_snapshots_.GetTombstoneBytes();
+  }
   uint64_t EstimateBytes(const KeyRange& range) const;
   std::optional<std::string> FindSplitKey(const KeyRange& range, uint64_t prefix_bytes) const;
 
