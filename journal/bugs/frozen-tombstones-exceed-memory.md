@@ -8,6 +8,6 @@
   While the copies alone take half of the limit, no further snapshot with tombstones is frozen, since one evaluation could otherwise make 8 copies for each table.
 - **Rejected.** Only counting them: the refusal would again last until a snapshot is dropped. Sharing them: that saves the factor of 8, but each table would still keep its own.
 - **Cost.** Such a snapshot is rewritten once, at one leaf-parent per tick and only while no merge or repair runs. A refusal can last until then.
-- **Tests.** `FrozenTombstonesTest`. The case above now peaks at 82 MiB after 18 tables (one run, on a loaded machine). The expected failure
+- **Tests.** `FrozenTombstonesTest`. The case above now peaks at 82 MiB after 20 tables (one run, on a loaded machine). The expected failure
   `test_memory_of_range_deletions_returns_beside_ten_exports` then passed once, presumably because two of its pins shared a frozen snapshot. It now has 10,000 rows
   after each pin, and was refused after the ninth in 3 of 3 runs.

@@ -7,4 +7,4 @@
 - **Fix.** `Exporter::FindExport`, through which every use of a pin goes, returns the error of `export --at`. That covers the start of an increment, a resumed one, a ticket, and one that
   is open during the salvage. The gateway now rejects each pin that a node refuses, and it refreshes its state after a refusal, so such a retry ends.
 - **Cost.** None.
-- **Test.** `SalvagedHistoryTest.DamagedCopyFailsOnlyThePinsThatMergesHavePassed`.
+- **Test.** `SalvagedHistoryTest.ChangesSinceALostSnapshotFail`.

@@ -15,4 +15,4 @@
 - **Other paths.** A drop also releases both, but a backfill then copies the history. A restored generation is exact, and a former data directory has its own.
 - **Cost.** A snapshot or export is lost as a whole, although most of its keys may be intact. Results that wait at the salvage of an outdated copy now fail.
 - **Tests.** `SalvagedHistoryTest`.
-- **Still open.** An independent review found that `export --since` of a lost snapshot never ends: only `MakePin` checks `is_lost`, and `ReadExport` takes the refusals for a busy replica. No fix was attempted; a check in `Exporter::FindExport` is the candidate. `SalvagedHistoryTest.ChangesSinceALostSnapshotFail` is expected to fail.
+- **Missed.** [`export --since` of a lost snapshot](increment-of-lost-snapshot-hangs.md).

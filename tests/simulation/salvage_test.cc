@@ -5,8 +5,6 @@
 #include <optional>
 #include <string>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -68,14 +66,6 @@ TEST_F(SalvageTest, PartialCopyFromTheLostSourceIsDiscarded) {
   history_.exports.clear();
 }
 
-// Reads the pin of the snapshot `name` itself, as an increment does.
-Task<Result<ExportChunk>> ReadIncrementBase(Gateway& gateway, std::string name) {
-  BUFTREE_CO_ASSIGN(const ExportInfo info,
-                    co_await gateway.BeginEvictableExport(SimulatedClient::kTableName, 0));
-  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetExportTable(info.id));
-  co_return co_await gateway.ReadPairedExport(table.snapshots.at(name).export_id, {}, 1);
-}
-
 // Node 1 salvages its copy after node 0, the only other node, is lost.
 class SalvagedHistoryTest : public ClusterFixture {
  protected:
@@ -107,14 +97,6 @@ class SalvagedHistoryTest : public ClusterFixture {
 
   Status ExportTable(std::optional<uint64_t> sequence = std::nullopt) {
     return cluster_->RunTask(client_->ExportTable(sequence));
-  }
-
-  Status ReadSnapshotPin(const std::string& name) {
-    const auto read_pin = [name](Gateway& gateway) { return ReadIncrementBase(gateway, name); };
-    return cluster_
-        ->RunTask(cluster_->CallGateway<ExportChunk>(cluster_->PickProcess(Role::kGateway),
-                                                     read_pin, seconds(30)))
-        .status();
   }
 
   void SlowDownCopies() {
@@ -166,14 +148,12 @@ TEST_F(SalvagedHistoryTest, DamagedCopyFailsOnlyThePinsThatMergesHavePassed) {
   ASSERT_NO_FATAL_FAILURE(SalvageDamagedCopy());
 
   EXPECT_THAT(ExportTable(frozen_sequence).message(), HasSubstr("snapshot 'frozen' of table"));
-  EXPECT_EQ(ReadSnapshotPin("frozen"), ExportTable(frozen_sequence));
   EXPECT_EQ(ExportTable(recent_sequence), Status::OK());
-  EXPECT_EQ(ReadSnapshotPin("recent"), Status::OK());
   EXPECT_EQ(ExportTable(), Status::OK());
   ExpectLostResult();
 }
 
-// Known issue: an export of changes reads the snapshot's own pin, which only MakePin checks.
+// An export of changes reads the pin of the snapshot itself.
 TEST_F(SalvagedHistoryTest, ChangesSinceALostSnapshotFail) {
   CreateSnapshot("frozen");
   OverwriteRecords();
@@ -191,7 +171,8 @@ TEST_F(SalvagedHistoryTest, ChangesSinceALostSnapshotFail) {
   const Status status =
       cluster_->RunTask(cluster_->CallGateway<ExportChunk>(process, read_snapshot, seconds(60)))
           .status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.IsInvalid()), "IsInvalid");
+  EXPECT_TRUE(status.IsInvalid());
+  EXPECT_THAT(status.message(), HasSubstr("snapshot 'frozen' of table"));
 }
 
 TEST_F(SalvagedHistoryTest, DamagedCopyAnswersARecentBatch) {
