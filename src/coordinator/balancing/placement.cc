@@ -32,6 +32,8 @@ constexpr double kFineSizeDivisor = 4;
 // A separator this much longer than the table's shortest one lies inside a key prefix, such as one
 // merchant. Keys within a prefix tend to grow at its right edge, so a cut there moves no load.
 constexpr size_t kPrefixSeparatorBytes = 6;
+// The same inside such a prefix, whose shortest separator already ends near the next key column.
+constexpr size_t kInnerPrefixSeparatorBytes = 3;
 // A prefix with more than this fraction of one node's traffic is striped, or else cut.
 constexpr double kMaxPrefixLoad = 0.6;
 // A batch is in key order if at most this fraction of either half overlaps the other half.
@@ -54,10 +56,11 @@ class SampleSplitter {
  public:
   // REQUIRES: `samples` is sorted and has no duplicates.
   SampleSplitter(std::span<const KeySample> samples, double node_weight, size_t shard_count,
-                 bool may_stripe)
+                 bool may_stripe, size_t prefix_separator_bytes = kPrefixSeparatorBytes)
       : samples_(samples),
         max_prefix_weight_(kMaxPrefixLoad * node_weight),
-        may_stripe_(may_stripe) {
+        may_stripe_(may_stripe),
+        prefix_separator_bytes_(prefix_separator_bytes) {
     for (const KeySample& sample : samples) {
       cumulative_weights_.push_back(cumulative_weights_.back() + sample.weight);
     }
@@ -91,7 +94,7 @@ class SampleSplitter {
     const std::string& left = samples_[index - 1].key;
     const auto difference = std::ranges::mismatch(left, samples_[index].key).in1;
     return std::cmp_greater_equal(difference - left.begin(),
-                                  shortest_size_ + kPrefixSeparatorBytes);
+                                  shortest_size_ + prefix_separator_bytes_);
   }
 
   // Returns the index of the first sample on the right: near the middle, and between two prefixes
@@ -128,6 +131,7 @@ class SampleSplitter {
   double target_weight_ = 0;
   double max_prefix_weight_;
   bool may_stripe_;
+  size_t prefix_separator_bytes_;
   size_t shortest_size_ = 0;
   std::vector<Piece> pieces_;
 };
@@ -266,12 +270,15 @@ std::vector<wire::Command> PlanPlacement(const ControlState& state, const NodeLo
   } else {
     pieces = SampleSplitter(samples, node_weight, shard_count, may_stripe).SplitRanges(ranges);
     // A load in key order goes on at one edge, whose samples do not show its future share. So a
-    // large prefix there is cut, not striped.
-    const auto edge = key_order == KeyOrder::kAscending ? pieces.end() - 1 : pieces.begin();
-    if (key_order != KeyOrder::kNone && edge->is_striped) {
+    // large prefix there is cut, not striped. The large prefixes inside it that the load has
+    // passed, such as merchants with adjacent ids, are striped first.
+    for (const bool may_stripe_parts : {true, false}) {
+      const auto edge = key_order == KeyOrder::kAscending ? pieces.end() - 1 : pieces.begin();
+      if (key_order == KeyOrder::kNone || !edge->is_striped) break;
       const size_t part_count = shard_count * edge->samples.size() / samples.size() + 1;
       const std::vector<Piece> parts =
-          SampleSplitter(edge->samples, node_weight, part_count, /*may_stripe=*/false)
+          SampleSplitter(edge->samples, node_weight, part_count, may_stripe_parts,
+                         may_stripe_parts ? kInnerPrefixSeparatorBytes : kPrefixSeparatorBytes)
               .SplitRanges(RangeSet(edge->range));
       pieces.insert_range(pieces.erase(edge), parts);
     }
