@@ -24,6 +24,8 @@ One file per design decision, with its options, measurements and failures. Each 
 - [The log with parity](log-parity.md)
 - [Filters, aggregates and descending ranges](pushdown.md)
 - [Atomic batches, added columns and named snapshots](table-changes.md)
+- [Checking that aggregates are complete](aggregate-completeness.md)
+- [Disk shares across a takeover](disk-shares.md)
 
 ## The control log
 
@@ -34,6 +36,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [The control log in etcd](etcd.md)
 - [No scans in followers](follower-scans.md)
 - [Every term is fenced on the nodes](term-fence.md)
+- [Which rollbacks can be detected](undetectable-rollbacks.md)
 
 ## Placement and scale
 
@@ -70,6 +73,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Updates of some columns](partial-updates.md)
 - [Purge](purge.md)
 - [One tree per range, on extents with parity](one-tree.md)
+- [Indexing range tombstones](range-tombstone-index.md)
 
 ## Faults and repair
 
@@ -100,6 +104,8 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Small batches in Python](python-small-batches.md)
 - [Selecting columns and key ranges](selection.md)
 - [Sorting files](sort.md)
+- [Text with two readings is refused if the file supports the second](ambiguous-text.md)
+- [One file for several tables of an atomic batch](one-file-for-several-tables.md)
 
 ## Deployment and security
 
@@ -122,6 +128,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [The RocksDB baseline](rocksdb-baseline.md)
 - [Why real clusters stayed below the model](standard-runs.md)
 - [CPU time: the event loop, the codec and the merge loops](cpu-codec.md)
+- [Recording where the time goes](time-table.md)
 
 ## Tests and tools
 

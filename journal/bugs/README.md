@@ -25,6 +25,9 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Coordinators with large etcd logs on slow disks did not start](slow-etcd-log-read.md)
 - [The control backup of an idle cluster was never written again](stale-control-backup.md)
 - [`status` came from a deposed coordinator](status-from-deposed-coordinator.md)
+- [Coordinators did not start if every read of etcd's log took over 30 s](etcd-log-read-exceeds-timeout.md)
+- [`cluster init` succeeded beside the running nodes of a cluster](init-beside-running-nodes.md)
+- [A copy of etcd from 0.6.0 could serve with three copies](old-log-with-smaller-quorums.md)
 
 ## Damaged and outdated copies
 
@@ -40,6 +43,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A crash hid the truncation of `tree-data`](truncation-hidden-by-crash.md)
 - [Damaged files counted as a complete copy](unnoticed-file-damage.md)
 - [A read error in the result spool ended the node](unreadable-spool.md)
+- [A damaged source of a layout change stops the results of its table](damaged-source-blocks-layout-change.md)
+- [A segment with enough fragments could not be read after two emptied disks](duplicate-fragment-ends-fetch.md)
 
 ## Deployment and status
 
@@ -51,6 +56,10 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [One start of a node with a large id stopped the cluster for good](large-node-id.md)
 - [A replaced machine evicted its replacement](replaced-machine-evicts-replacement.md)
 - [A rolling restart waited for what could not happen](rolling-restart-waits.md)
+- [`status` was healthy with two coordinators on one host](healthy-with-coordinators-on-one-host.md)
+- [A service whose credentials were mounted late stayed down](late-credentials-stop-restarts.md)
+- [`purge` never exited while a node was down but accepted connections](purge-waits-for-down-node.md)
+- [The status page misdrew the busiest ranges, rates after a gap, and a blocked repair](status-page-busiest-ranges.md)
 
 ## Disk space
 
@@ -70,6 +79,9 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A repeated session could not pass its saved batches on a full disk](repeated-batch-needs-disk-space.md)
 - [An export lacked acknowledged rows of a striped table that was dropped](slices-of-a-dropped-table.md)
 - [A takeover forgets which disks are slow](takeover-forgets-slow-disks.md)
+- [A backfill stored a whole record for each update](backfill-expands-patches.md)
+- [A batch that had waited for a placement skipped the check of each disk](placed-batch-skips-disk-check.md)
+- [After a takeover, inserts waited for space on nearly empty disks](takeover-stalls-inserts.md)
 
 ## Exports and restores
 
@@ -91,6 +103,17 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Exports in partition directories were read without their manifests](partitioned-restore.md)
 - [A restore into a table with another key merged records](restore-merges-keys.md)
 - [A chain of exports with a partial one restored deleted records](partial-export-in-a-chain.md)
+- [A record with a null in an added wide column could not be restored](added-wide-column-blocks-restore.md)
+- [A chain of exports accepted the changes of a diverged copy](chain-of-diverged-copy.md)
+- [The filters of unread export streams exceeded a gateway's memory](export-ticket-filters.md)
+- [Reads by a generic Flight client used up the quota of exports](generic-client-pins.md)
+- [DuckDB read wrong amounts from decimals of more than 38 digits](long-decimals-in-duckdb.md)
+- [`export --range` took a second bound or quotes as part of a string](range-text-taken-as-value.md)
+- [A released export returned the rows of later batches](released-export-reads-later-rows.md)
+- [The checks of a restore missed some records, and refused disjoint exports](restore-checks-special-cases.md)
+- [A restore replaced live records](restore-skips-check-for-records.md)
+- [The snapshot of a new table could not be exported](snapshot-after-drop.md)
+- [An export of a striped table's changes stalled with several threads](striped-changes-stall.md)
 
 ## Input files and values
 
@@ -124,6 +147,26 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [One timestamp made every export of its table fail](timestamp-seconds-overflow.md)
 - [Valid files were refused](valid-files-refused.md)
 - [A whole float was saved as another decimal](whole-float-in-decimal.md)
+- [The advice of a `submit-atomic` error stored nulls](atomic-ignore-column.md)
+- [A file whose every row had an unquoted comma was stored with shifted values](csv-every-row-shifted.md)
+- [Two stray quotes on nearby lines merged rows](csv-nearby-stray-quotes.md)
+- [A CSV part without its manifest lost its string types](csv-part-without-manifest.md)
+- [A row above an empty line was skipped as a labelled value](csv-row-skipped-as-labelled-value.md)
+- [`--date-order mdy` swapped the dates with points of another file](date-order-swaps-dotted-dates.md)
+- [An option with an empty value selected its default](empty-option-values.md)
+- [Files with a counter after a point were applied in text order](file-counter-after-a-point.md)
+- [INT96 timestamps with a negative day were misread, or refused for a wrong cause](int96-negative-day.md)
+- [`--update-columns` replaced whole records from rows without `op`](json-update-without-op.md)
+- [Labels and lists were inferred to be numbers](labels-inferred-as-numbers.md)
+- [A misnamed partition such as `end_date=` widened a range deletion](misnamed-partition-bound.md)
+- [A RangeIndex level of a pandas MultiIndex was dropped](multi-index-range-level.md)
+- [New checks refused ordinary CSV files, even those that a session had saved](ordinary-csv-refused.md)
+- [A partition directory `end_ts=VALUE` was dropped from range deletions](partition-drops-range-bound.md)
+- [A rewrite that kept the size and modification time went unnoticed](rewrite-with-equal-modification-time.md)
+- [A rounded number with an exponent of three digits fitted an integer key](rounded-number-long-exponent.md)
+- [A RangeIndex numbers the wrong rows after pyarrow has reordered them](stale-range-index.md)
+- [Timestamp partitions were applied out of order](timestamp-partition-order.md)
+- [`--text-column` that named no column was ignored](unmatched-text-column.md)
 
 ## Memory and rounds
 
@@ -132,6 +175,15 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A cached item of a later round stopped the rounds for 5 s](later-round-blocks-load.md)
 - [Nodes with many threads exceed a `--memory` of 64 MiB](many-threads-exceed-small-memory.md)
 - [Records near 1 MiB took a node beyond a `--memory` of 64 MiB](small-memory-budget.md)
+- [After a wide column was added, plain reads exceeded a gateway's memory](added-column-result-memory.md)
+- [A count_distinct within its limit exceeded a gateway's memory, and silenced its stream](count-distinct-memory.md)
+- [One batch of `expire` rows on a striped table exceeds the memory (open)](expire-rows-on-stripes-exceed-memory.md)
+- [Frozen snapshots kept range tombstones in memory without a limit](frozen-tombstones-exceed-memory.md)
+- [The updates of one key were read a quadratic number of times](hot-key-patches-read-again.md)
+- [Overlapping range deletions blocked the nodes](overlapping-range-deletions.md)
+- [Subscriptions with a long filter took every role above its memory](pushdown-per-subscription.md)
+- [One ticket with 64 string aggregates took a gateway to 1,500 MiB](repeated-string-aggregates.md)
+- [One table's snapshot made every table refuse range deletions](snapshot-blocks-range-deletions.md)
 
 ## Network partitions and lost nodes
 
@@ -146,6 +198,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A removed node's memory limited all later batches](removed-node-limits-segments.md)
 - [A restarted node stalled the rounds of a routed cluster](replay-stalls-routed-rounds.md)
 - [A slow link makes a gateway refuse large batches](slow-link-refuses-batches.md)
+- [One name without an answer kept every process from joining](name-lookups-share-one-thread.md)
+- [A node that kept restarting was never replaced](restart-loop-is-never-replaced.md)
 
 ## Placement and hot ranges
 
@@ -155,6 +209,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [The levelling of queries can move the same shards back and forth](query-levelling-oscillates.md)
 - [Striping a range with records near 1 MiB aborted every gateway](striping-copy-overflows-segment.md)
 - [An urgent query of a hot key made no progress](urgent-hot-key.md)
+- [Large merchants with adjacent ids were cut by time, not striped](adjacent-merchants-at-load-edge.md)
+- [Hot ranges in the 255th table made the whole cluster unusable](table-255-striping-crashes.md)
 
 ## Python
 
@@ -198,6 +254,15 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Python ordered results by the wrong column](python-sort-key-path.md)
 - [`execute_resumable` stopped the loop of another token's session](python-stops-session-of-other-token.md)
 - [A generator that refilled one buffer lost rows](refilled-batch-buffer.md)
+- [`submit_atomic` was acknowledged without one table's rows](python-atomic-batch-drops-readers.md)
+- [The unacknowledged batch of `submit_atomic` could not be submitted again](python-atomic-unacknowledged-batch.md)
+- [A filtered export in Python could exhaust its retries while it advanced](python-export-progress-without-rows.md)
+- [A schema requested of an export crashed Python or changed values](python-export-requested-schema.md)
+- [An iterable that waits for its own batch deadlocks without `yield None`](python-iterable-waits-for-own-batch.md)
+- [`execute_resumable` reported readable results as expired](python-overflow-reported-as-expired.md)
+- [A refilled dictionary turned an insert into a delete](python-refilled-dictionary.md)
+- [`execute_resumable(session=None)` applied its batches on every run](python-resumable-without-session.md)
+- [`submit_atomic` left a table empty that shared a stream object](python-shared-stream.md)
 
 ## Results and pins
 
@@ -220,6 +285,16 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [An urgent batch escaped the limits of its stream](urgent-stream-limits.md)
 - [Idle streams of a wide table exceeded a gateway's memory](wide-table-streams.md)
 - [Range tombstones: bugs found before their release](range-tombstones.md)
+- [Cancelling a drain left lookups without their rows](cancelled-drain-skips-queries.md)
+- [An aggregate of the last records of a long range was refused](descending-limit-aggregate.md)
+- [Aggregates lacked rows while an empty table got its first load](empty-table-move-drops-aggregates.md)
+- [A filter compared with another value than the user meant](filter-text-taken-as-value.md)
+- [A result completed without the rows of an unreachable range](interrupted-pass-skips-unreachable-range.md)
+- [A count_distinct of 100 values was refused if two long ranges overlapped](overlapping-count-distinct.md)
+- [A resumed stream waited for unreachable ranges that it did not read](resumed-stream-waits-for-unrelated-range.md)
+- [A retiring replica was removed while it still answered the queries](retiring-query-node-removed.md)
+- [Concurrent subscriptions to one batch gave a second completion without rows](second-completion-without-rows.md)
+- [A small batch of overlapping ranges with a filter never completed](urgent-pass-oversized-frame.md)
 
 ## Salvage
 
@@ -231,6 +306,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [`--salvage` served nothing from an outdated directory that a release wrote](salvage-of-released-directory.md)
 - [`--salvage` left the shards unreachable in which the old copy had no record](salvage-omits-empty-shards.md)
 - [A salvaged copy counted as intact without a verification](salvaged-copy-not-verified.md)
+- [An increment since a lost snapshot neither ended nor failed](increment-of-lost-snapshot-hangs.md)
+- [After a salvage, snapshots, increments and waiting results had later rows](salvage-serves-later-rows.md)
 
 ## Security
 
@@ -256,6 +333,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [The log acknowledged an upload id that held other contents](reused-upload-id.md)
 - [`submit --session` exited with 3 for an unreachable cluster](session-exit-code.md)
 - [Slow concurrent uploads were rejected as too large](slow-uploads-segment-limit.md)
+- [`add-column` made a saved `update` batch invalid](added-column-invalidates-update.md)
+- [A ticket that repeated a sequence number stopped all commits](repeated-sequence-numbers.md)
 
 ## Sorting
 
@@ -268,6 +347,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [`sort` refused a key of codes after `nan`](sort-nan-before-codes.md)
 - [A sort could finish its output after a signal](sort-signal-overtaken.md)
 - [sort exceeded its memory and its part size](sort-sizes.md)
+- [Output of `sort`, a RangeIndex and a counter were partly ignored](sorted-and-indexed-input-loses-values.md)
 
 ## Tests and documents
 
