@@ -335,6 +335,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Slow concurrent uploads were rejected as too large](slow-uploads-segment-limit.md)
 - [`add-column` made a saved `update` batch invalid](added-column-invalidates-update.md)
 - [A ticket that repeated a sequence number stopped all commits](repeated-sequence-numbers.md)
+- [A repetition rejected its own result files after `add-column`](repetition-rejects-result-files.md)
 
 ## Sorting
 

@@ -147,7 +147,9 @@ Result<bool> KeepsKeyOrder(const RestoredExport& restored, const TableSchema& ta
     return target != nullptr &&
            ResolveColumnName(field.name(), options) == TrimSpace(field.name()) &&
            (target->type()->Equals(field.type()) ||
-            (arrow::is_integer(*target->type()) && arrow::is_integer(*field.type())));
+            (arrow::is_integer(*target->type()) && arrow::is_integer(*field.type())) ||
+            (target->type()->id() == arrow::Type::TIMESTAMP &&
+             arrow::is_temporal(field.type()->id())));
   });
 }
 
@@ -347,7 +349,9 @@ Status CheckRestores(const Client& client, const TableDescription& table,
     if (restored.since_sequence) {
       ARROW_RETURN_NOT_OK(CheckContinuesChain(restored, predecessor));
       if (!is_started) {
-        ARROW_RETURN_NOT_OK(CheckChangesFitTable(restored, exports.back(), table, schema, options));
+        const RestoredExport* newest = &restored;
+        while (newest != &exports.back() && (newest + 1)->since_sequence) ++newest;
+        ARROW_RETURN_NOT_OK(CheckChangesFitTable(restored, *newest, table, schema, options));
       }
     }
     // A file that is no part of an export may have any key.

@@ -138,7 +138,13 @@ bool ResultDirectory::HasResultFile(uint64_t sequence) const {
     for (int index = 0; index < footer->num_columns(); ++index) {
       column_names.push_back(footer->schema()->Column(index)->name());
     }
-    if (column_names != GetFileSchema(sequence)->field_names()) return false;
+    std::vector<std::string> expected_names = GetFileSchema(sequence)->field_names();
+    // A stream keeps the columns that the table had when it was opened.
+    if (!options_.columns &&
+        std::cmp_greater_equal(column_names.size(), GetFileSchema(0)->num_fields())) {
+      expected_names.resize(std::min(expected_names.size(), column_names.size()));
+    }
+    if (column_names != expected_names) return false;
     const auto& metadata = footer->key_value_metadata();
     if ((metadata ? metadata->Get(kPushdownKey).ValueOr("") : "") != pushdown_text_) return false;
     // The files of versions before 0.3.0 have no id.

@@ -1,6 +1,7 @@
 """Columns that are added to a table that has records, readers and writers."""
 
 import json
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, wait_until
 from plain_flight import FLIGHT_ERRORS, PlainClient, encode_json
 from pyarrow import flight
 
@@ -201,3 +202,23 @@ def test_columns_survive_a_restart_and_a_restore(
     with buftree.connect(cluster.directory) as client:
         assert _read_rows(client, "rows")["score"].to_pylist() == [None, None, 0.25]
         assert _read_rows(client, "copy") == _read_rows(client, "rows")
+
+
+def test_repetition_accepts_the_result_files_of_a_stream_from_before_the_column(
+    cluster: LocalCluster, client: buftree.Client, filled_table: str, tmp_path: Path
+) -> None:
+    lookup = "op,id\nlookup,1\n"
+    (tmp_path / "first.csv").write_text(lookup)
+    command = [BINARY, "submit", filled_table, tmp_path / "first.csv", "-"]
+    command += [f"--cluster={cluster.directory}", f"--session={filled_table}"]
+    command += [f"--results={tmp_path / 'results'}"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: list(tmp_path.glob("results/*.parquet")), process.poll)
+        client.add_column(filled_table, _SCORE)
+        process.communicate(lookup)
+    assert process.returncode == 0
+    files = {path: pq.read_table(path) for path in tmp_path.glob("results/*.parquet")}
+    assert [rows.column_names[-1] for rows in files.values()] == ["cents", "cents"]
+
+    subprocess.run(command, input=lookup, text=True, check=True, timeout=TIMEOUT_SECONDS)
+    assert {path: pq.read_table(path) for path in tmp_path.glob("results/*.parquet")} == files

@@ -287,6 +287,36 @@ def test_changes_null_no_column_that_they_lack(cluster, client, table, tmp_path)
     client.drop_table(table)
 
 
+def test_unrelated_export_does_not_excuse_a_column_that_changes_lack(
+    cluster, client, table, tmp_path
+):
+    copy = _create_table(client, f"{_create_table(client, table)}_copy")
+    client.add_column(copy, pa.field("score", pa.int64()))
+    client.submit(copy, pa.table({"shop": [1], "day": [1], "score": [9]}))
+    client.create_snapshot(table, "before")
+    client.submit(table, pa.table({"shop": [1], "day": [1]}))
+    client.export_parquet(table, tmp_path / "changes", since="before", key_range={"shop": 1})
+    client.export_parquet(copy, tmp_path / "other", key_range={"shop": 99})
+    process = cluster.run(
+        "submit", copy, tmp_path / "changes", tmp_path / "other", expected_exit_code=2
+    )
+    assert "column 'score'" in process.stderr
+    assert _read_records(client, copy)[1, 1] == (None, None, 9)
+    client.drop_table(table)
+
+
+def test_range_of_a_finer_timestamp_key_needs_only_that_range_to_be_empty(
+    cluster, client, table, tmp_path
+):
+    client.create_table(table, pa.schema({"ts": pa.timestamp("s")}), ["ts"])
+    client.submit(table, pa.table({"ts": ["2024-01-02"]}))
+    client.export_parquet(table, tmp_path, key_range={"ts": "2024-01-01", "end_ts": "2024-02-01"})
+    for month, exit_code in [("01", 2), ("06", 0)]:
+        client.create_table(f"{table}_{month}", pa.schema({"ts": pa.timestamp("ms")}), ["ts"])
+        client.submit(f"{table}_{month}", pa.table({"ts": [f"2024-{month}-01T12:00:00.5"]}))
+        cluster.run("submit", f"{table}_{month}", tmp_path, expected_exit_code=exit_code)
+
+
 def test_changes_need_the_same_key_columns(cluster, client, table, tmp_path):
     client.create_snapshot(_create_table(client, table), "before")
     index = _create_table(client, f"{table}_index", key=["tag", *_KEY])
