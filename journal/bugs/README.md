@@ -184,6 +184,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Subscriptions with a long filter took every role above its memory](pushdown-per-subscription.md)
 - [One ticket with 64 string aggregates took a gateway to 1,500 MiB](repeated-string-aggregates.md)
 - [One table's snapshot made every table refuse range deletions](snapshot-blocks-range-deletions.md)
+- [Repeated queries stopped the rounds of a routed cluster](repeated-queries-stall-rounds.md)
 
 ## Network partitions and lost nodes
 

@@ -70,11 +70,15 @@ void SliceStore::FinishItem(Load& load, const Round& round, uint32_t item_index,
   if (load.is_scheduled) {
     readers = ListReaders(round, load.scope,
                           HoldsQueries(round.plan.items(static_cast<int>(item_index))));
-    // An urgent item may have a few keys, and no other node asks for it.
+    // Queries may have only some keys, as when they are repeated, and no other node asks for them.
     if (const wire::RoundItem& item = round.plan.items(static_cast<int>(item_index));
-        item.is_urgent()) {
+        HoldsQueries(item)) {
       std::erase_if(readers, [&](Destination reader) {
-        return SliceRanges(round, reader).GetRanges(item).IsEmpty();
+        const SliceRanges slice(round, reader);
+        return std::ranges::none_of(
+            round.range_pool.GetSet(item.range_set()), [&](const KeyRange& range) {
+              return slice.GetAssignedRanges(true).Overlaps(range.lower, range.upper);
+            });
       });
     }
     scheduled_items_.emplace(load.round, item_index);

@@ -94,6 +94,24 @@ TEST_F(SliceStoreTest, LoadsWaitForSlowReadersAndStartOldestRoundFirst) {
   EXPECT_TRUE(HasSlice(2, 0));
 }
 
+TEST_F(SliceStoreTest, QueriesOfSomeKeysWaitOnlyForTheirNodes) {
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    state_.directory->EditShards({GetKey(node), GetKey(node + 1)},
+                                 [node](wire::Shard& shard) { shard.set_query_node(node); });
+  }
+  const auto round = std::make_shared<Round>(*state_.rounds.front());
+  round->plan.mutable_items(0)->set_stream_id(1);
+  round->plan.mutable_items(0)->set_range_set(
+      round->range_pool.AddSet(RangeSet({GetKey(0), GetKey(2)})));
+  state_.rounds.front() = round;
+  StartLoad(1);
+  simulator_.RunFor(100ms);
+  ReadSlices(1, 1);
+  EXPECT_TRUE(HasSlice(1, 1));
+  ReadSlices(1, 2);
+  EXPECT_FALSE(HasSlice(1, kNodeCount - 1));
+}
+
 // A node that has no slice of round 1 asks for the later rounds first.
 TEST_F(SliceStoreTest, LoadDoesNotWaitForItemsOfLaterRounds) {
   for (const uint64_t round : {2, 3, 4, 1}) {
