@@ -381,3 +381,17 @@ Every test changed between `8097e3e` and `3dccce1` was compared with its predece
 | `test_monitor.py` | Stricter. The one metric that needs TLS is asserted in the secure test |
 | `scheduler_test.cc`, `slow_cpu_test.cc`, default group sizes | Their exact values follow documented changes of the rules. New tolerances are at most 0.6% |
 | Others | Renames, new signatures and additions |
+
+## 0.8.0
+
+An independent check with a recorder and a sequential model of its own, on a busy machine. The faults were kills, pauses, partitions, drains, handovers during drains, and empty and old disks.
+
+| Commit | Runs | Faults | Batches | Operations | Results | Exports |
+|---|---|---|---|---|---|---|
+| c56074e | 15 | 136 | 13,077 | 51.5 million | 8,995 | 562 |
+| 21d5c68 | 5 | 81 | 6,854 | 15.3 million | 4,739 | 267 |
+| 90951de, after which no product source changed | 29 | 373 | 21,750 | 83.7 million | 14,620 | 1,106 |
+
+It found no lost batch and no wrong row. On 0.7.0 it found six wrong results. It also found [stops of the rounds](bugs/repeated-queries-stall-rounds.md) and
+[a repetition that always failed](bugs/repetition-rejects-result-files.md). One run had no verdict, because of a race in the harness, and one with 40 MiB and 400 IOPS was right but exceeded its 120 s.
+The simulator's seeds 200000 to 200499 passed on c56074e.

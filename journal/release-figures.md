@@ -57,3 +57,23 @@ Three runs of `c529f0d`, and in brackets one of 0.3.2. Delays of the flood are m
 | `slow_disk` | 99, 98, 98 (95) | 5.3, 1.9, 5.8 (0.4) | 84, 82, 69 (133) | 0.85, 1.4, 1.2 (14.7) |
 
 Worse than 0.3.2 are one run's results after a lost host, the acknowledgements with a slow disk, and the time of a rolling restart: 288 to 301 s instead of 199.
+
+## What the fixes of 0.8.0 cost the flood
+
+0.7.0 (e6bcc50) and 90951de ran alternately, three times each, on an otherwise idle machine with 32 cores:
+
+```sh
+buftree bench flood --nodes 8 --profile hdd --mix steady --memory 128MiB --records-per-node 2000000 --result-delay-bound 25s \
+    --rate 1120000 --drain-seconds 5 --warmup-seconds 20 --seconds 40 --seed 77 --json
+```
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Completed per node and second, of 140,000 | 139,700, 140,000, 140,000 | 140,000, 140,000, 140,000 |
+| Operations per server CPU-second | 292,700, 264,100, 292,600 | 279,200, 280,700, 284,200 |
+| Acknowledgement p99, in ms | 99, 108, 98 | 95, 97, 96 |
+| Result delay p99, in s | 21.1, 20.6, 21.2 | 21.7, 19.5, 21.4 |
+| Bytes read per operation | 129, 137, 139 | 148, 136, 139 |
+| Bytes written per operation | 185, 187, 186 | 190, 187, 185 |
+
+No run had a mismatch or a repeated row. The median of operations per CPU-second is 4% lower, which is within the range of 0.7.0. The runs are short and below the peak, and have no patch, range deletion or aggregate.

@@ -13,4 +13,10 @@ Only the destinations that have some of an item's keys are its readers, for ever
 
 With six nodes of 64 MiB in two groups, and one node restarted every 6 s, the longest time without a closed round fell from 5.0 to 1.8 s, and 173 results arrived instead of 122. That is one run each, on a busy machine.
 
-Test: `SliceStoreTest.QueriesOfSomeKeysWaitOnlyForTheirNodes`.
+Test: `QuerySliceTest.QueriesOfSomeKeysWaitOnlyForTheirNodes`.
+
+## Still open
+
+The same check then saw a round stand still for 50 s, and for 16 s in a repetition, on ten nodes of 48 MiB without routing groups, under kills, pauses, drains and handovers. 0.7.0 has such stops too.
+The suspected cause is a second kind of reader that never asks: a node skips the queries of the rounds before its registration. `QuerySliceTest.QueriesDoNotWaitForANodeThatHasRestarted` shows that
+the segment is kept for such a node, but no run has confirmed that this causes the stops. No fix was tried.

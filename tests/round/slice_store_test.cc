@@ -4,6 +4,7 @@
 #include <format>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim_runtime/simulator.h"
@@ -94,18 +95,35 @@ TEST_F(SliceStoreTest, LoadsWaitForSlowReadersAndStartOldestRoundFirst) {
   EXPECT_TRUE(HasSlice(2, 0));
 }
 
-TEST_F(SliceStoreTest, QueriesOfSomeKeysWaitOnlyForTheirNodes) {
-  for (NodeId node = 0; node < kNodeCount; ++node) {
-    state_.directory->EditShards({GetKey(node), GetKey(node + 1)},
-                                 [node](wire::Shard& shard) { shard.set_query_node(node); });
+// The item of round 1 has queries for the nodes 0 and 1.
+class QuerySliceTest : public SliceStoreTest {
+ protected:
+  void LoadQueries() {
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      state_.directory->EditShards({GetKey(node), GetKey(node + 1)},
+                                   [node](wire::Shard& shard) { shard.set_query_node(node); });
+    }
+    const auto round = std::make_shared<Round>(*state_.rounds.front());
+    round->plan.mutable_items(0)->set_stream_id(1);
+    round->plan.mutable_items(0)->set_range_set(
+        round->range_pool.AddSet(RangeSet({GetKey(0), GetKey(2)})));
+    state_.rounds.front() = round;
+    StartLoad(1);
+    simulator_.RunFor(100ms);
   }
-  const auto round = std::make_shared<Round>(*state_.rounds.front());
-  round->plan.mutable_items(0)->set_stream_id(1);
-  round->plan.mutable_items(0)->set_range_set(
-      round->range_pool.AddSet(RangeSet({GetKey(0), GetKey(2)})));
-  state_.rounds.front() = round;
-  StartLoad(1);
-  simulator_.RunFor(100ms);
+};
+
+// Expected to fail; see docs/known-issues.md. A node skips the queries from before its
+// registration.
+TEST_F(QuerySliceTest, QueriesDoNotWaitForANodeThatHasRestarted) {
+  state_.nodes[1].set_registered_round(1);
+  LoadQueries();
+  ReadSlices(1, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(HasSlice(1, 1)), "HasSlice");
+}
+
+TEST_F(QuerySliceTest, QueriesOfSomeKeysWaitOnlyForTheirNodes) {
+  LoadQueries();
   ReadSlices(1, 1);
   EXPECT_TRUE(HasSlice(1, 1));
   ReadSlices(1, 2);

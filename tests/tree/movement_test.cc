@@ -70,7 +70,8 @@ TEST(TreeMovementTest, MergeThatOutrunsTheCommitsOnASmallDiskEnds) {
   harness.simulator.RunFor(std::chrono::seconds(120));
   EXPECT_LT(harness.file_system.GetCounters().written_bytes - written_bytes, 3 * used_bytes);
   harness.ExpectScanMatchesModel({}, harness.next_stamp);
-  runtime->Kill();
+  // It must not outlive the harness's simulator.
+  runtime.reset();
 }
 
 TEST(TreeMovementTest, ConcurrentPassesReadTheLeavesAboutOnce) {
