@@ -151,6 +151,10 @@ std::vector<std::string> ControlState::GetAddresses(std::span<const NodeId> node
   return addresses;
 }
 
+bool ControlState::IsStarved(NodeId node) const {
+  return std::ranges::binary_search(cluster.starved_nodes(), node);
+}
+
 NodeSpan ControlState::GetGroup(NodeId node) const {
   const uint32_t size = std::max(cluster.group_size(), 1U);
   const NodeId first = node / size * size;

@@ -28,7 +28,7 @@ namespace buftree {
 
 // The version of control log entries and snapshots, and of the rules that apply them.
 // An entry is always applied by the rules of its own version.
-constexpr uint32_t kControlFormatVersion = 7;
+constexpr uint32_t kControlFormatVersion = 8;
 
 // Returns an error unless this build can read an entry or snapshot of `version`.
 Status CheckControlFormatVersion(uint32_t version);
@@ -84,6 +84,8 @@ struct ControlState {
 
   bool IsUp(NodeId node) const;
   bool IsDown(NodeId node) const;
+  // Returns whether `node` is short of CPU time; see ClusterRecord.starved_nodes.
+  bool IsStarved(NodeId node) const;
   // Returns whether `node` is neither down nor draining.
   bool IsActiveAndNotDown(NodeId node) const;
   // Returns whether `node` is up and not draining.

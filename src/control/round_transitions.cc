@@ -253,6 +253,7 @@ void PlanRound(ControlState& state, const wire::PlanRound& command) {
   round->directory = state.directory;
   round->plan.set_number(cluster.planned_round() + 1);
   round->plan.set_start_stamp(cluster.planned_stamp());
+  *round->plan.mutable_starved_nodes() = cluster.starved_nodes();
   RoundPlanner planner(state, *round);
   planner.PlanCopies(command.byte_limit());
   planner.PlanUpdates(command.byte_limit());
@@ -278,6 +279,7 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   // Entries before version 6 lack both fields, so their segments have no fragments.
   cluster.set_max_data_fragment_count(progress.max_data_fragment_count());
   cluster.set_min_fragment_bytes(progress.min_fragment_bytes());
+  *cluster.mutable_starved_nodes() = progress.starved_nodes();
   // A coordinator that has just started does not know the limit yet.
   if (progress.state_limit_bytes() != 0) {
     cluster.set_state_limit_bytes(progress.state_limit_bytes());

@@ -61,6 +61,11 @@ class LogRecorder {
 #if __has_include("node/query_auditor.h")
         DrawVersion7Fields(command);
 #endif
+#if __has_include("node/loop_lag_meter.h")
+        if (command.has_record_progress() && DrawOneIn(2)) {
+          command.mutable_record_progress()->add_starved_nodes(DrawNode());
+        }
+#endif
       }
       RecordEntry(entry);
       if (index % kSnapshotInterval != 0) continue;
