@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "control/range_sizes.pb.h"
 
 namespace buftree {
@@ -107,7 +108,7 @@ uint64_t ChooseEndpointBytes(uint64_t total_bytes, size_t node_count, uint32_t s
   const uint64_t preferred_bytes = std::max({total_bytes / (kEndpointsPerNode * node_count),
                                              memory_bytes / kEndpointMemoryDivisor,
                                              memory_bytes / kStripeMemoryDivisor * stripe_count});
-  return std::max(std::min(preferred_bytes, kMaxEndpointBytes),
+  return std::max(std::min(preferred_bytes, ScaleDataBytes(kMaxEndpointBytes)),
                   total_bytes / kMaxFullEndpointCount);
 }
 

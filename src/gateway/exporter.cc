@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "base/error_reason.h"
 #include "base/parse_number.h"
 #include "control/lost_snapshot.h"
@@ -93,9 +94,9 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
 Task<Result<std::vector<ExportEndpoint>>> Exporter::DivideExport(uint64_t export_id,
                                                                  std::vector<KeyRange> ranges) {
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(export_id));
-  co_return co_await buftree::DivideExport(rpc_, state_,
-                                           state_.GetLayout(state_.FindLayoutId(pin.end_stamp())),
-                                           std::move(ranges), link_.options().process.memory_bytes);
+  co_return co_await buftree::DivideExport(
+      rpc_, state_, state_.GetLayout(state_.FindLayoutId(pin.end_stamp())), std::move(ranges),
+      ScaleDataBytes(link_.options().process.memory_bytes));
 }
 
 Task<Result<wire::ExportRecord>> Exporter::FindExport(uint64_t export_id) {
@@ -203,8 +204,9 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
     // The copy needs further rounds. No replica has applied `min_round`, so each one refuses, and
     // says whether its rounds are blocked.
     const Snapshot future_snapshot{.min_round = std::numeric_limits<uint64_t>::max()};
-    const auto probe = co_await ReadStoredRange(rpc_, state_, future_snapshot,
-                                                interval.GetStoredRanges().front(), kChunkBytes);
+    const auto probe =
+        co_await ReadStoredRange(rpc_, state_, future_snapshot, interval.GetStoredRanges().front(),
+                                 ScaleDataBytes(kChunkBytes));
     if (probe.status().IsExecutionError()) co_return probe;
     co_return MakeRefusal("the range is being copied");
   }
@@ -215,7 +217,8 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
   }
 
   BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin, interval, pair_id));
-  Result<ExportChunk> chunk = co_await merge->merger.ReadChunk(snapshot, kChunkBytes);
+  Result<ExportChunk> chunk =
+      co_await merge->merger.ReadChunk(snapshot, ScaleDataBytes(kChunkBytes));
   merge->idle_since = rpc_.runtime().GetTime();
   if (merge->merger.remaining_range().IsEmpty()) merges_.erase(merge);
   co_return chunk;
@@ -235,7 +238,8 @@ Task<Result<ExportChunk>> Exporter::ReadUnstripedRange(Snapshot snapshot, KeyRan
   }
   const Time start_time = rpc_.runtime().GetTime();
   const std::optional<NodeId> replica = co_await router_.ChooseReplica(range);
-  auto chunk = co_await ReadStoredRange(rpc_, state_, snapshot, range, kChunkBytes, replica);
+  auto chunk =
+      co_await ReadStoredRange(rpc_, state_, snapshot, range, ScaleDataBytes(kChunkBytes), replica);
   if (chunk.status().IsIOError()) {
     for (const NodeId node : nodes) prober.StartProbing(node, start_time);
   }
@@ -265,10 +269,12 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
     const auto partner = std::ranges::find(merges_, pair_id, &Merge::pair_id);
     if (partner != merges_.end()) return add_merge(partner->merger.memory_bytes());
   }
-  const size_t capacity_bytes = link_.options().process.memory_bytes / kMergeMemoryDivisor;
+  const size_t capacity_bytes =
+      ScaleDataBytes(link_.options().process.memory_bytes) / kMergeMemoryDivisor;
   const size_t merge_count = pair_id != 0 ? 2 : 1;
   const size_t reserved_bytes = std::min(
-      merge_count * kMergeBytesPerStripe * interval.striping->stripe_count(), capacity_bytes / 2);
+      merge_count * ScaleDataBytes(kMergeBytesPerStripe) * interval.striping->stripe_count(),
+      capacity_bytes / 2);
   const auto has_capacity = [&] {
     return CountMergeBytes(std::nullopt) + reserved_bytes <= capacity_bytes;
   };

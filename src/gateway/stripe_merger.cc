@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/data_scale.h"
 #include "round/stored_entries.h"
 
 namespace buftree {
@@ -45,9 +46,11 @@ Task<Status> StripeMerger::FillStripes(Snapshot snapshot) {
   std::vector<Task<>> reads;
   for (Stripe& stripe : stripes_) {
     if (stripe.remaining_range.IsEmpty() || stripe.GetBufferedBytes() > share_bytes) continue;
-    const bool has_spare_memory = byte_count + kStarvedReadBytes <= memory_bytes_ / 2;
+    const bool has_spare_memory =
+        byte_count + ScaleDataBytes(kStarvedReadBytes) <= memory_bytes_ / 2;
     const size_t byte_limit =
-        std::max(share_bytes, stripe.IsStarved() && has_spare_memory ? kStarvedReadBytes : 1);
+        std::max(share_bytes,
+                 stripe.IsStarved() && has_spare_memory ? ScaleDataBytes(kStarvedReadBytes) : 1);
     byte_count += byte_limit;
     reads.push_back(FillStripe(stripe, snapshot, byte_limit, status));
   }

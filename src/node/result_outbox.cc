@@ -286,7 +286,7 @@ Task<Result<std::vector<Bytes>>> ResultOutbox::LoadPayloads(Stream& stream) {
   const auto& queue = stream.queue;
   std::vector<Bytes> payloads;
   for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
-                              byte_count < kDeliveryBytes &&
+                              byte_count < ScaleDataBytes(kDeliveryBytes) &&
                               CanLoadChunk(*queue[payloads.size()]);) {
     Chunk& chunk = *queue[payloads.size()];
     SealChunk(chunk);

@@ -8,6 +8,8 @@ add_library(buftree_simulation STATIC copy_checker.cc cost_model.cc fault_inject
 foreach(name key_layout operation_pattern record record_stream zipf_sequence)
   target_sources(buftree_simulation PRIVATE ${PROJECT_SOURCE_DIR}/src/bench/${name}.cc)
 endforeach()
+target_sources(buftree_simulation PRIVATE scale_export.cc
+                                          ${PROJECT_SOURCE_DIR}/src/output/export_shares.cc)
 target_link_libraries(buftree_simulation PUBLIC buftree_sim_runtime buftree_coordinator
                                                 buftree_gateway buftree_node)
 use_precompiled_header(buftree_simulation)

@@ -137,6 +137,7 @@ void ScaleClients::StartLoad(uint64_t batch_size) {
 
 void ScaleClients::StartFlood(double operations_per_second, uint64_t batch_size,
                               double hot_fraction) {
+  is_flooding_ = true;
   const uint64_t operation_count = std::max<uint64_t>(ScaleDataBytes(batch_size), 5);
   const uint64_t lookup_count = operation_count * 2 / 5;
   const BatchShape shape{.insert_count = operation_count - lookup_count - lookup_count / 2,
@@ -274,7 +275,7 @@ Task<> ScaleClients::RunFlood(Client& client, BatchShape shape, Duration interva
     if (client.stream_id == 0) co_await Sleep(client.runtime(), kRetryDelay);
   }
   client.process->client_calls->Spawn(ReadResults(client));
-  for (;; next_time += interval) {
+  for (; is_flooding_; next_time += interval) {
     co_await Sleep(client.runtime(), std::max(next_time - GetTime(), Duration::zero()));
     client.process->client_calls->Spawn(SubmitFloodBatch(client, shape));
   }

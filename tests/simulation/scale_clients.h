@@ -68,6 +68,7 @@ class ScaleClients {
   // whether or not earlier ones have been acknowledged. `hot_fraction` of the inserts append to one
   // merchant.
   void StartFlood(double operations_per_second, uint64_t batch_size, double hot_fraction);
+  void StopFlood() { is_flooding_ = false; }
   // Prepares the table of `target`, and starts to insert one batch.
   void StartBurst(uint32_t gateway_id, uint64_t record_count, BurstTarget target);
   // Requests the status document once per `interval`, as a benchmark or a monitor does.
@@ -138,6 +139,7 @@ class ScaleClients {
   // The record indexes of each client that lookups ask for.
   bench::Interval looked_up_indexes_{};
   bool is_loading_ = false;
+  bool is_flooding_ = false;
   // Of the flood's batches that have not been acknowledged.
   std::multiset<Time> pending_start_times_;
   Statistics statistics_;

@@ -23,6 +23,7 @@ struct Schedule {
   uint32_t warmup_seconds = 3;
   uint32_t phase_seconds = 8;
   uint32_t burst_timeout_seconds = 40;
+  std::vector<size_t> export_thread_counts = {16};
 };
 
 void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
@@ -31,10 +32,13 @@ void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
   app.add_option("--phases", schedule.phases,
                  "In order. The flood goes on through the phases after it")
       ->delimiter(',')
-      ->check(CLI::IsMember({"idle", "load", "flood", "burst", "pauses", "restart"}));
+      ->check(CLI::IsMember({"idle", "load", "flood", "burst", "pauses", "restart", "export"}));
   app.add_option("--warmup-seconds", schedule.warmup_seconds, "Before a load or flood is measured");
   app.add_option("--seconds", schedule.phase_seconds, "The duration of a load or flood");
   app.add_option("--burst-timeout-seconds", schedule.burst_timeout_seconds);
+  app.add_option("--export-threads", schedule.export_thread_counts,
+                 "Per client. The table is exported once for each count")
+      ->delimiter(',');
   app.add_option("--seed", options.seed);
   app.add_option("--nodes", options.node_count)->check(CLI::Range(4, 4096));
   app.add_option("--group-size", options.group_size,
@@ -124,6 +128,13 @@ uint64_t RunPhases(const ScaleRunOptions& options, const Schedule& schedule) {
       run_workload(phase);
     } else if (phase == "burst") {
       print_report(phase, run.RunBurst(seconds(schedule.burst_timeout_seconds)));
+    } else if (phase == "export") {
+      for (const size_t thread_count : schedule.export_thread_counts) {
+        const ScaleExportReport report = run.RunExport(thread_count, seconds(300));
+        std::cout << std::format("export with {} threads\n", thread_count)
+                  << FormatScaleExportReport(report) << std::flush;
+        mismatch_count += report.mismatch_count;
+      }
     } else if (phase == "restart") {
       print_report(phase, run.RunHostRestart(seconds(8), seconds(8)));
     } else {

@@ -201,6 +201,14 @@ ScaleReport ScaleRun::RunHostRestart(Duration outage, Duration recovery) {
   return FinishPhase();
 }
 
+ScaleExportReport ScaleRun::RunExport(size_t thread_count, Duration timeout) {
+  clients_.StopFlood();
+  RunLoadDrain(timeout);
+  cluster_->simulator().RunFor(2 * options_.result_deadline);
+  return RunScaleExport(*cluster_, ScaleClients::kFloodTable, CountClientGateways(options_),
+                        thread_count, timeout);
+}
+
 void ScaleRun::ApplyLogEntry(const std::string& entry) {
   // This runs inside the coordinator, which must not pay for it.
   const WorkCounts coordinator_counts = thread_work_counts;

@@ -12,6 +12,7 @@
 
 #include "control/control_state.h"
 #include "simulation/scale_clients.h"
+#include "simulation/scale_export.h"
 #include "simulation/scale_report.h"
 #include "simulation/simulated_cluster.h"
 
@@ -72,6 +73,9 @@ class ScaleRun {
   ScaleReport RunPause(PauseTarget target, Duration pause, Duration recovery);
   // Kills the nodes of one host, runs for `outage`, restarts them, and runs for `recovery`.
   ScaleReport RunHostRestart(Duration outage, Duration recovery);
+  // Ends the load and the flood, waits for twice the result deadline, and exports the flood's table
+  // with `thread_count` endpoints at a time per client.
+  ScaleExportReport RunExport(size_t thread_count, Duration timeout);
 
  private:
   // What the control log has shown since the start of the phase.
