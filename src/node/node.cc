@@ -410,6 +410,7 @@ class NodeProcess final : public Node {
     AddCounter(report, "known_batch_count", state_.batches.size());
     AddCounter(report, "applied_round", local_->applied().round());
     AddCounter(report, "answered_round", local_->GetAnsweredRound());
+    AddCounter(report, "oldest_undelivered_round", outbox_.GetOldestUndeliveredRound());
   }
 
   const std::unique_ptr<Links> links_;

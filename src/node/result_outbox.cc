@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -22,9 +23,15 @@ constexpr Duration kMaxProbeDelay = milliseconds(400);
 // spooled. A faster one sets the sweep's pace instead, because spooling it would take the disk from
 // the sweep.
 constexpr Duration kSlowStreamTimeout = milliseconds(1000);
+// A stream that its gateway does not refuse is spooled only with this many bytes in memory. If many
+// have less, the delay is this node's own, and small reads of the spool would add to it.
+constexpr size_t kMinSpooledBytes = 128 * kKiB;
+constexpr Duration kRefusalLifetime = milliseconds(5000);
 constexpr size_t kDeliveryBytes = 512 * kKiB;
-// In a large cluster, a step of the sweep has only a few rows for each stream.
-constexpr size_t kSealedChunkBytes = 32 * kKiB;
+// In a large cluster, a step of the sweep has only a few rows for each stream. Open chunks are not
+// compressed, so they are smaller if they would take over a quarter of the memory.
+constexpr size_t kMinSealedChunkBytes = 8 * kKiB;
+constexpr size_t kMaxSealedChunkBytes = 32 * kKiB;
 constexpr size_t kMaxChunksPerDelivery = 256;
 // The spool may take this many times the outbox's memory from the disk reserve.
 constexpr size_t kReserveOutboxCount = 4;
@@ -84,6 +91,18 @@ void ResultOutbox::AddStreamFloors(wire::ProcessReport& report) const {
       floor->set_round(oldest.watermark_round);
     }
   }
+}
+
+uint64_t ResultOutbox::GetOldestUndeliveredRound() const {
+  const Time late_time =
+      rpc_.runtime().GetTime() - std::max(relay_.EstimateDeliveryTime(), kSlowStreamTimeout);
+  uint64_t round = UINT64_MAX;
+  for (const Stream& stream : std::views::values(streams_)) {
+    if (stream.queue.empty() || IsRefused(stream)) continue;
+    const Chunk& oldest = *stream.queue.front();
+    if (oldest.creation_time <= late_time) round = std::min(round, oldest.watermark_round + 1);
+  }
+  return round != UINT64_MAX ? round : 0;
 }
 
 Task<> ResultOutbox::CollectResults() {
@@ -159,7 +178,9 @@ void ResultOutbox::AddRows(QueueId id, uint64_t watermark_round, std::string row
     if (chunk->watermark_round <= watermark_round) break;
     chunk->watermark_round = watermark_round;
   }
-  const size_t sealed_bytes = ScaleDataBytes(kSealedChunkBytes);
+  const size_t sealed_bytes =
+      std::clamp(local_.memory().outbox_bytes / 2 / streams_.size(),
+                 ScaleDataBytes(kMinSealedChunkBytes), ScaleDataBytes(kMaxSealedChunkBytes));
   memory_bytes_ += rows.size();
   if (!queue.empty() && !queue.back()->open_rows.empty() && rows.size() < sealed_bytes) {
     queue.back()->open_rows += rows;
@@ -184,27 +205,55 @@ void ResultOutbox::LowerFloors(uint64_t stream_id, uint64_t watermark_round) {
 
 void ResultOutbox::SealChunk(Chunk& chunk) {
   if (chunk.packed != nullptr || chunk.handle) return;
-  memory_bytes_ -= chunk.open_rows.size();
+  chunk.row_bytes = chunk.open_rows.size();
+  memory_bytes_ -= chunk.row_bytes;
   chunk.packed = EncodePayload(std::exchange(chunk.open_rows, {}),
                                CompressesEntries(state_, rpc_.transport().GetAddress()));
   memory_bytes_ += chunk.packed->size();
 }
 
-std::vector<std::pair<uint64_t, std::shared_ptr<ResultOutbox::Chunk>>>
-ResultOutbox::SelectChunksToSpool() {
-  const size_t byte_limit = std::min(local_.memory().outbox_bytes / 2, kMaxIoRequestBytes);
-  std::vector<std::pair<uint64_t, std::shared_ptr<Chunk>>> chunks;
-  for (size_t byte_count = 0; const auto& [id, stream] : streams_) {
+bool ResultOutbox::IsRefused(const Stream& stream) const {
+  return stream.refusal_time + kRefusalLifetime > rpc_.runtime().GetTime();
+}
+
+std::vector<ResultOutbox::QueueId> ResultOutbox::ListStreamsToSpool() const {
+  // The refused streams that stay in memory leave half of it to the others.
+  const size_t share_bytes = local_.memory().outbox_bytes / 2 / streams_.size();
+  std::multimap<size_t, QueueId, std::greater<>> ids_by_bytes;
+  for (const auto& [id, stream] : streams_) {
     if (rpc_.runtime().GetTime() - stream.progress_time < kSlowStreamTimeout) continue;
-    for (const std::shared_ptr<Chunk>& chunk : stream.queue | std::views::reverse) {
-      if (chunk->handle || chunk->is_busy) continue;
-      SealChunk(*chunk);
-      byte_count += RoundUpToIoAlignment(chunk->packed->size());
-      if (!chunks.empty() && byte_count > byte_limit) return chunks;
-      chunks.emplace_back(id.stream_id, chunk);
+    size_t byte_count = 0;
+    for (const auto& chunk : stream.queue)
+      byte_count += chunk->is_busy ? 0 : chunk->GetMemoryBytes();
+    if (byte_count > ScaleDataBytes(kMinSpooledBytes) ||
+        (byte_count > share_bytes && IsRefused(stream))) {
+      ids_by_bytes.emplace(byte_count, id);
     }
   }
-  return chunks;
+  return {std::from_range, std::views::values(ids_by_bytes)};
+}
+
+std::vector<ResultOutbox::SpoolGroup> ResultOutbox::SelectChunksToSpool() {
+  // A small write leaves the other streams to grow, up to twice the mean.
+  const size_t byte_limit =
+      std::min(local_.memory().outbox_bytes / 8, ScaleDataBytes(kMaxIoRequestBytes));
+  std::vector<SpoolGroup> groups;
+  for (size_t byte_count = 0; const QueueId id : ListStreamsToSpool()) {
+    SpoolGroup group{id.stream_id};
+    for (const std::shared_ptr<Chunk>& chunk : streams_.at(id).queue | std::views::reverse) {
+      if (chunk->handle || chunk->is_busy) continue;
+      SealChunk(*chunk);
+      byte_count += chunk->packed->size();
+      // Only the first group is cut, since each group is read back with one request.
+      if (byte_count > byte_limit && !groups.empty()) return groups;
+      if (byte_count > byte_limit && !group.chunks.empty()) break;
+      group.chunks.push_front(chunk);
+    }
+    groups.push_back(std::move(group));
+    byte_count = RoundUpToIoAlignment(byte_count);
+    if (byte_count >= byte_limit) break;
+  }
+  return groups;
 }
 
 Task<bool> ResultOutbox::SpoolChunks() {
@@ -213,20 +262,22 @@ Task<bool> ResultOutbox::SpoolChunks() {
       spool_.byte_count() >= kReserveOutboxCount * local_.memory().outbox_bytes) {
     co_return false;
   }
-  const auto chunks = SelectChunksToSpool();
-  if (chunks.empty()) co_return false;
-  std::vector<Bytes> payloads;
-  for (const auto& [stream_id, chunk] : chunks) {
-    chunk->is_busy = true;
-    payloads.push_back(chunk->packed);
+  const std::vector<SpoolGroup> groups = SelectChunksToSpool();
+  if (groups.empty()) co_return false;
+  std::vector<std::vector<Bytes>> payloads;
+  for (const SpoolGroup& group : groups) {
+    payloads.emplace_back(std::from_range, std::views::transform(group.chunks, &Chunk::packed));
+    for (const std::shared_ptr<Chunk>& chunk : group.chunks) chunk->is_busy = true;
   }
   const auto handles = co_await spool_.WriteChunks(std::move(payloads));
-  for (size_t index = 0; const auto& [stream_id, chunk] : chunks) {
-    chunk->is_busy = false;
-    if (!handles.ok()) continue;
-    chunk->handle = (*handles)[index++];
-    throttle_.AddSpooledBytes(stream_id, static_cast<int64_t>(chunk->handle->size));
-    memory_bytes_ -= std::exchange(chunk->packed, nullptr)->size();
+  for (size_t index = 0; const SpoolGroup& group : groups) {
+    for (const std::shared_ptr<Chunk>& chunk : group.chunks) {
+      chunk->is_busy = false;
+      if (!handles.ok()) continue;
+      chunk->handle = (*handles)[index++];
+      throttle_.AddSpooledBytes(group.stream_id, static_cast<int64_t>(chunk->handle->size));
+      memory_bytes_ -= std::exchange(chunk->packed, nullptr)->size();
+    }
   }
   local_.changed().NotifyAll();
   co_return handles.ok();
@@ -264,12 +315,11 @@ Task<> ResultOutbox::DeliverStream(QueueId id) {
     }
     failure_count = 0;
     delay = kRetryDelay;
-    for (size_t index = 0; index < chunk_count; ++index) {
-      const Chunk& chunk = *queue.front();
-      stream.delivered_bytes += chunk.handle ? chunk.handle->size : chunk.packed->size();
-      for (const uint64_t item_id : chunk.answered_item_ids) RecordAnsweredItem(item_id);
-      RemoveFirstChunk(id);
+    for (const std::shared_ptr<Chunk>& chunk : queue | std::views::take(chunk_count)) {
+      stream.delivered_bytes += chunk->handle ? chunk->handle->size : chunk->packed->size();
+      for (const uint64_t item_id : chunk->answered_item_ids) RecordAnsweredItem(item_id);
     }
+    RemoveChunks(id, chunk_count);
     if (stream.delivered_bytes >= local_.memory().outbox_bytes / 4 / streams_.size()) {
       stream.progress_time = rpc_.runtime().GetTime();
       stream.delivered_bytes = 0;
@@ -283,25 +333,33 @@ bool ResultOutbox::CanLoadChunk(const Chunk& chunk) const {
 }
 
 Task<Result<std::vector<Bytes>>> ResultOutbox::LoadPayloads(Stream& stream) {
-  const auto& queue = stream.queue;
+  const size_t byte_limit = ScaleDataBytes(kDeliveryBytes);
   std::vector<Bytes> payloads;
-  for (size_t byte_count = 0; payloads.size() < std::min(queue.size(), kMaxChunksPerDelivery) &&
-                              byte_count < ScaleDataBytes(kDeliveryBytes) &&
-                              CanLoadChunk(*queue[payloads.size()]);) {
-    Chunk& chunk = *queue[payloads.size()];
-    SealChunk(chunk);
-    chunk.is_busy = true;
-    Result<Bytes> packed = chunk.packed;
-    if (chunk.handle) {
-      loaded_bytes_ += chunk.handle->size;
-      packed = co_await spool_.ReadChunk(*chunk.handle);
-    }
-    if (!packed.ok()) {
-      ReleaseChunks(stream, payloads.size() + 1);
-      co_return packed.status();
-    }
-    byte_count += GetPackedBytes(*packed, CompressesEntries(state_, rpc_.transport().GetAddress()));
-    payloads.push_back(*std::move(packed));
+  std::vector<ResultSpool::Handle> handles;
+  for (size_t byte_count = 0;
+       const auto& chunk : stream.queue | std::views::take(kMaxChunksPerDelivery)) {
+    const bool continues_read =
+        chunk->handle && !handles.empty() && chunk->handle->Follows(handles.back());
+    // A group in the spool that exceeds `byte_limit` takes a second request.
+    const size_t max_bytes = chunk->handle && !continues_read ? byte_limit / 2 : byte_limit;
+    if (!payloads.empty() && byte_count >= max_bytes) break;
+    if (!continues_read && !CanLoadChunk(*chunk)) break;
+    SealChunk(*chunk);
+    chunk->is_busy = true;
+    byte_count += chunk->row_bytes;
+    payloads.push_back(chunk->packed);
+    if (!chunk->handle) continue;
+    loaded_bytes_ += chunk->handle->size;
+    handles.push_back(*chunk->handle);
+  }
+  if (handles.empty()) co_return payloads;
+  Result<std::vector<Bytes>> loaded = co_await spool_.ReadChunks(std::move(handles));
+  if (!loaded.ok()) {
+    ReleaseChunks(stream, payloads.size());
+    co_return loaded.status();
+  }
+  for (auto next = loaded->begin(); Bytes& payload : payloads) {
+    if (payload == nullptr) payload = std::move(*next++);
   }
   co_return payloads;
 }
@@ -316,33 +374,39 @@ void ResultOutbox::ReleaseChunks(Stream& stream, size_t chunk_count) {
 
 Task<bool> ResultOutbox::SendPayloads(QueueId id, std::vector<Bytes> payloads,
                                       size_t& failure_count) {
-  if (state_.IsFenced(id.stream_id) || state_.FindGateway(id.stream_id) == nullptr) co_return false;
-  StreamRows rows{.stream_id = id.stream_id, .is_urgent = id.is_urgent};
-  rows.payloads = std::move(payloads);
-  const DeliveryOutcome outcome =
-      co_await relay_.DeliverRows(std::move(rows), failure_count, IsFilling());
-  if (outcome == wire::DeliverResults::OUTCOME_UNREACHABLE) ++failure_count;
-  co_return outcome == wire::DeliverResults::OUTCOME_ACCEPTED;
+  Stream& stream = streams_.at(id);
+  if (!state_.IsFenced(id.stream_id) && state_.FindGateway(id.stream_id) != nullptr) {
+    // Rows from the spool are late already.
+    const bool is_filling = IsFilling() || (!payloads.empty() && stream.queue.front()->handle);
+    StreamRows rows{.stream_id = id.stream_id, .is_urgent = id.is_urgent};
+    rows.payloads = std::move(payloads);
+    const DeliveryOutcome outcome =
+        co_await relay_.DeliverRows(std::move(rows), failure_count, is_filling);
+    if (outcome == wire::DeliverResults::OUTCOME_ACCEPTED) co_return true;
+    if (outcome == wire::DeliverResults::OUTCOME_UNREACHABLE) ++failure_count;
+  }
+  stream.refusal_time = rpc_.runtime().GetTime();
+  co_return false;
 }
 
-void ResultOutbox::RemoveFirstChunk(QueueId id) {
+void ResultOutbox::RemoveChunks(QueueId id, size_t chunk_count) {
   auto& queue = streams_.at(id).queue;
-  const Chunk& chunk = *queue.front();
-  if (chunk.handle) {
+  std::vector<ResultSpool::Handle> handles;
+  for (; chunk_count > 0; --chunk_count, queue.pop_front()) {
+    const Chunk& chunk = *queue.front();
+    memory_bytes_ -= chunk.GetMemoryBytes();
+    if (!chunk.handle) continue;
     throttle_.AddSpooledBytes(id.stream_id, -static_cast<int64_t>(chunk.handle->size));
-    scope_.Spawn(spool_.FreeChunk(*chunk.handle));
-  } else {
-    memory_bytes_ -= chunk.packed != nullptr ? chunk.packed->size() : chunk.open_rows.size();
+    handles.push_back(*chunk.handle);
   }
-  queue.pop_front();
+  if (!handles.empty()) scope_.Spawn(spool_.FreeChunks(std::move(handles)));
 }
 
 Task<> ResultOutbox::DiscardChunks(QueueId id, size_t chunk_count) {
   const auto& queue = streams_.at(id).queue;
-  for (; chunk_count > 0; --chunk_count) {
-    co_await local_.changed().WaitUntil([&] { return !queue.front()->is_busy; });
-    RemoveFirstChunk(id);
-  }
+  co_await local_.changed().WaitUntil(
+      [&] { return std::ranges::none_of(queue | std::views::take(chunk_count), &Chunk::is_busy); });
+  RemoveChunks(id, chunk_count);
   local_.changed().NotifyAll();
 }
 

@@ -36,6 +36,10 @@ class ResultOutbox {
   // Also lists the blocked queries, and the urgent items that the answered round does not cover.
   void AddProgress(wire::ProcessReport& report) const;
 
+  // Returns the oldest round whose rows are late although no gateway refuses them, as while the
+  // spool is read back; 0 if there is none.
+  uint64_t GetOldestUndeliveredRound() const;
+
   // These return whether no results have been taken from the tree for StallTimer::kTimeout, because
   // undelivered rows, or suspended queries, could not leave memory.
   bool IsStalledByRows() const { return row_timer_.IsStalled(); }
@@ -43,6 +47,8 @@ class ResultOutbox {
 
  private:
   struct Chunk {
+    size_t GetMemoryBytes() const { return packed != nullptr ? packed->size() : open_rows.size(); }
+
     // The rows answer queries of later rounds than this.
     uint64_t watermark_round = 0;
     Time creation_time{};
@@ -50,6 +56,8 @@ class ResultOutbox {
     std::string open_rows;
     // Null until the chunk is sealed, and once it is spooled.
     Bytes packed;
+    // Of the rows before their encoding, once the chunk is sealed.
+    size_t row_bytes = 0;
     std::optional<ResultSpool::Handle> handle;
     // A delivery or a spool write is using the chunk.
     bool is_busy = false;
@@ -74,6 +82,14 @@ class ResultOutbox {
     // When the stream last completed its share of a quarter of the outbox, and its bytes since.
     Time progress_time{};
     size_t delivered_bytes = 0;
+    // When a delivery was last not accepted.
+    Time refusal_time = Time::min();
+  };
+
+  struct SpoolGroup {
+    uint64_t stream_id = 0;
+    // In the order of the stream's queue.
+    std::deque<std::shared_ptr<Chunk>> chunks;
   };
 
   void AddStreamFloors(wire::ProcessReport& report) const;
@@ -86,9 +102,11 @@ class ResultOutbox {
   void SealChunk(Chunk& chunk);
   // Returns whether it has freed memory.
   Task<bool> SpoolChunks();
-  // Seals the latest chunks in memory of the slow streams, for one write. Returns them with their
-  // stream ids.
-  std::vector<std::pair<uint64_t, std::shared_ptr<Chunk>>> SelectChunksToSpool();
+  bool IsRefused(const Stream& stream) const;
+  // Returns the slow streams that are worth spooling, those with the most bytes in memory first.
+  std::vector<QueueId> ListStreamsToSpool() const;
+  // Seals the latest chunks in memory of those streams, for one write.
+  std::vector<SpoolGroup> SelectChunksToSpool();
   // Returns whether rows should be sent without waiting for more.
   bool IsFilling() const { return memory_bytes_ >= local_.memory().outbox_bytes / 4; }
   Task<> DeliverStream(QueueId id);
@@ -100,8 +118,8 @@ class ResultOutbox {
   void ReleaseChunks(Stream& stream, size_t chunk_count);
   // Returns whether the gateway has accepted `payloads`, which may be empty.
   Task<bool> SendPayloads(QueueId id, std::vector<Bytes> payloads, size_t& failure_count);
-  // REQUIRES: the first chunk is not busy.
-  void RemoveFirstChunk(QueueId id);
+  // REQUIRES: none of the first `chunk_count` chunks is busy.
+  void RemoveChunks(QueueId id, size_t chunk_count);
   Task<> DiscardChunks(QueueId id, size_t chunk_count);
 
   Rpc& rpc_;

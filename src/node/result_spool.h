@@ -17,18 +17,27 @@ namespace buftree {
 class ResultSpool {
  public:
   struct Handle {
+    // Returns whether this chunk directly follows `previous` in the same group.
+    bool Follows(const Handle& previous) const {
+      return !previous.is_last && previous.offset + previous.size == offset;
+    }
+
     uint64_t offset = 0;
     size_t size = 0;
     uint64_t checksum = 0;
+    // Of its group.
+    bool is_last = false;
   };
 
   // Empties any earlier spool. Blocks.
   static Result<ResultSpool> Open(Runtime& runtime, FileSystem& file_system);
 
-  // Writes all of `chunks` with one request, or none of them.
-  Task<Result<std::vector<Handle>>> WriteChunks(std::vector<Bytes> chunks);
-  Task<Result<Bytes>> ReadChunk(Handle handle);
-  Task<> FreeChunk(Handle handle);
+  // Writes all chunks with one request, or none of them, and returns their handles in order. The
+  // chunks of a group share pages, so they must be freed in order.
+  Task<Result<std::vector<Handle>>> WriteChunks(std::vector<std::vector<Bytes>> groups);
+  // These make one request for each sequence of `handles` that follow each other.
+  Task<Result<std::vector<Bytes>>> ReadChunks(std::vector<Handle> handles);
+  Task<> FreeChunks(std::vector<Handle> handles);
 
   uint64_t byte_count() const { return byte_count_; }
 

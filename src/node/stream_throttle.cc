@@ -145,8 +145,8 @@ Task<> StreamThrottle::KeepQueries(uint64_t stream_id, uint64_t watermark_round,
   std::optional<ResultSpool::Handle> handle;
   while (!handle && memory_bytes_ + packed.size() > local_.memory().outbox_bytes / 4 &&
          !state_.IsFenced(stream_id)) {
-    std::vector<Bytes> chunks = {EncodePayload(packed, /*is_compressed=*/true)};
-    const auto result = co_await spool_.WriteChunks(std::move(chunks));
+    std::vector<std::vector<Bytes>> groups = {{EncodePayload(packed, /*is_compressed=*/true)}};
+    const auto result = co_await spool_.WriteChunks(std::move(groups));
     if (result.ok()) {
       handle = result->front();
       std::string().swap(packed);
@@ -236,7 +236,7 @@ void StreamThrottle::UpdateStream(uint64_t stream_id, Stream& stream) {
 void StreamThrottle::DiscardPortions(Stream& stream) {
   for (const Portion& portion : std::exchange(stream.portions, {})) {
     memory_bytes_ -= portion.packed.size();
-    if (portion.handle) scope_.Spawn(spool_.FreeChunk(*portion.handle));
+    if (portion.handle) scope_.Spawn(spool_.FreeChunks({*portion.handle}));
   }
 }
 
@@ -262,10 +262,12 @@ Task<Result<std::string>> StreamThrottle::TakePortion(Stream& stream) {
   stream.portions.pop_front();
   memory_bytes_ -= portion.packed.size();
   if (!portion.handle) co_return std::move(portion.packed);
-  const Result<Bytes> payload = co_await spool_.ReadChunk(*portion.handle);
-  co_await spool_.FreeChunk(*portion.handle);
-  if (!payload.ok()) co_return payload.status();
-  BUFTREE_CO_ASSIGN(const Bytes packed, DecompressPayload(*payload, /*is_compressed=*/true));
+  const std::vector handles = {*portion.handle};
+  const Result<std::vector<Bytes>> payloads = co_await spool_.ReadChunks(handles);
+  co_await spool_.FreeChunks(handles);
+  if (!payloads.ok()) co_return payloads.status();
+  BUFTREE_CO_ASSIGN(const Bytes packed,
+                    DecompressPayload(payloads->front(), /*is_compressed=*/true));
   co_return packed->ToString();
 }
 

@@ -13,7 +13,7 @@ class SimulatedFileSystem::Handle final : public File {
   Handle(SimulatedFileSystem& disk, std::shared_ptr<FileImage> image)
       : disk_(disk), image_(std::move(image)), process_generation_(disk.process_generation_) {}
 
-  Status Read(uint64_t offset, std::span<char> output, IoTag /*tag*/) override {
+  Status Read(uint64_t offset, std::span<char> output, IoTag tag) override {
     BUFTREE_CHECK(IsIoAligned(offset, output));
     const std::scoped_lock lock(disk_.mutex_);
     ARROW_RETURN_NOT_OK(CheckOpen());
@@ -26,6 +26,9 @@ class SimulatedFileSystem::Handle final : public File {
     image_->Read(offset, output);
     disk_.counters_.read_bytes += output.size();
     disk_.counters_.read_count += CountRequests(output.size());
+    IoVolume& volume = disk_.counters_.reads_by_purpose[std::to_underlying(tag.purpose)];
+    volume.byte_count += output.size();
+    volume.request_count += CountRequests(output.size());
     return Status::OK();
   }
 

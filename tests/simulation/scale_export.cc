@@ -61,7 +61,8 @@ Task<> ReadEndpoint(SimulatedCluster::Process& process, ExportRun& run, KeyRange
   }
 }
 
-Task<> ReadShare(SimulatedCluster::Process& process, std::shared_ptr<ExportRun> run) {
+Task<> ReadShare(const Simulator& simulator, SimulatedCluster::Process& process,
+                 std::shared_ptr<ExportRun> run) {
   for (auto& ranges = run->unread_ranges[process.id]; !ranges.empty();) {
     const Time start_time = process.runtime->GetTime();
     KeyRange range = std::move(ranges.front());
@@ -70,14 +71,16 @@ Task<> ReadShare(SimulatedCluster::Process& process, std::shared_ptr<ExportRun> 
     run->report.longest_endpoint_seconds = std::max(
         run->report.longest_endpoint_seconds, ToSeconds(process.runtime->GetTime() - start_time));
   }
-  run->end_times[process.id] = process.runtime->GetTime();
+  run->end_times[process.id] = simulator.GetTime();
   --run->running_thread_count;
 }
 
 uint64_t SumReadBytes(SimulatedCluster& cluster) {
   uint64_t byte_count = 0;
   for (const auto& process : cluster.processes())
-    byte_count += process->disk.GetCounters().read_bytes;
+    byte_count += process->disk.GetCounters()
+                      .reads_by_purpose[std::to_underlying(IoPurpose::kExport)]
+                      .byte_count;
   return byte_count;
 }
 
@@ -108,8 +111,9 @@ ScaleExportReport RunScaleExport(SimulatedCluster& cluster, const std::string& t
   run->running_thread_count = client_count * thread_count;
   for (size_t index = 0; index < run->running_thread_count; ++index) {
     SimulatedCluster::Process& process = cluster.GetProcess(Role::kGateway, index % client_count);
-    process.runtime->Post(
-        [&process, run] { process.client_calls->Spawn(ReadShare(process, run)); });
+    process.runtime->Post([&cluster, &process, run] {
+      process.client_calls->Spawn(ReadShare(cluster.simulator(), process, run));
+    });
   }
   report.is_finished =
       cluster.simulator().RunUntil([&] { return run->running_thread_count == 0; }, timeout);

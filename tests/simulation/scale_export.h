@@ -20,7 +20,7 @@ struct ScaleExportReport {
   double longest_endpoint_seconds = 0;
   uint64_t endpoint_count = 0;
   uint64_t simulated_row_count = 0;
-  // The bytes that the disks have read meanwhile, over those of one copy.
+  // The bytes that the disks have read for the export, over those of one copy.
   double read_ratio = 0;
   // Of the gateways.
   uint64_t read_call_count = 0;

@@ -48,14 +48,31 @@ BlockedQueryList ListBlockedQueries(const ControlState& state, const ProcessMoni
   return blocked;
 }
 
-// Returns how long a stream has waited for the nodes to answer the batch. Rows that wait for a slow
+// Returns the round through which the nodes have answered all queries, and delivered the rows that
+// wait for no client.
+uint64_t GetDeliveredRound(const ControlState& state, const ProcessMonitor& monitor) {
+  uint64_t round = state.cluster.answered_round();
+  for (const NodeId node : std::views::keys(state.nodes)) {
+    const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
+    if (report == nullptr || !state.IsUp(node)) continue;
+    // The counter is among the last.
+    for (const wire::Counter& counter : report->counters() | std::views::reverse) {
+      if (counter.name() != "oldest_undelivered_round") continue;
+      if (counter.value() != 0) round = std::min(round, counter.value() - 1);
+      break;
+    }
+  }
+  return round;
+}
+
+// Returns how long a stream has waited for the nodes' rows of the batch. Rows that wait for a slow
 // client are not late. Cluster time continues across a takeover.
 Duration GetResultDelay(const ControlState& state, const wire::BatchRecord& batch,
-                        const BlockedQueryList& blocked) {
+                        uint64_t delivered_round, const BlockedQueryList& blocked) {
   uint64_t start_time = state.cluster.time();
   for (const wire::Subscription& subscription : batch.subscriptions()) {
     if (subscription.is_complete() || state.IsFenced(subscription.stream_id())) continue;
-    if (NeedsPass(subscription) || subscription.last_round() > state.cluster.answered_round() ||
+    if (NeedsPass(subscription) || subscription.last_round() > delivered_round ||
         HasBlockedQueries(blocked, batch, subscription.stream_id())) {
       start_time =
           std::min(start_time, std::max(subscription.creation_time(), batch.commit_time()));
@@ -94,10 +111,11 @@ void AddTableStatus(const ControlState& state, const ProcessMonitor& monitor, Js
   std::map<uint32_t, TableFigures> tables;
   AddSizes(state, monitor, tables);
   const BlockedQueryList blocked = ListBlockedQueries(state, monitor);
+  const uint64_t delivered_round = GetDeliveredRound(state, monitor);
   ResultFigures all_results;
   for (const uint64_t sequence : state.open_sequences) {
     const wire::BatchRecord& batch = state.batches.at(sequence);
-    const Duration delay = GetResultDelay(state, batch, blocked);
+    const Duration delay = GetResultDelay(state, batch, delivered_round, blocked);
     const Duration own_deadline(batch.urgency().result_deadline());
     const Duration batch_deadline = own_deadline > Duration::zero() ? own_deadline : deadline;
     all_results.AddBatch(delay, batch_deadline);
