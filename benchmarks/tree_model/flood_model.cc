@@ -82,7 +82,8 @@ Task<> FloodModel::TransferSegments(DiskChannel& (ModelDisk::*get_channel)(), do
 Task<> FloodModel::SubmitBatches() {
   while (true) {
     if (batches_.size() - committed_count_ < kMaxPendingBatchCount) {
-      scope_.Spawn(LogBatch(batches_.emplace_back(runtime_.GetTime())));
+      batches_.emplace_back(runtime_.GetTime());
+      scope_.Spawn(LogBatch(batches_.size() - 1));
     } else {
       ++dropped_count_;
     }
@@ -91,12 +92,16 @@ Task<> FloodModel::SubmitBatches() {
 }
 
 // The first of a segment's holders caches it, unless the cache is full of pending segments.
-Task<> FloodModel::LogBatch(Batch& batch) {
+Task<> FloodModel::LogBatch(uint64_t index) {
+  Batch& batch = batches_[index];
+  const double cache_bytes = kSegmentCacheFraction * options_.tree_memory_bytes;
+  // As in src/gateway/upload_window.cc, where uploads in progress add to the waiting batches.
+  const auto window_size = std::max<uint64_t>(cache_bytes / 2 / segment_bytes_, 2);
+  co_await changed_.WaitUntil([&] { return index < committed_count_ + window_size; });
   co_await TransferSegments(&ModelDisk::writes, options_.GetLogRedundancy() * segment_bytes_);
   const auto cached_count =
       std::ranges::count_if(batches_ | std::views::drop(GetAppliedCount()), &Batch::is_cached);
-  batch.is_cached = static_cast<double>(cached_count + 1) * segment_bytes_ <=
-                    kSegmentCacheFraction * options_.tree_memory_bytes;
+  batch.is_cached = static_cast<double>(cached_count + 1) * segment_bytes_ <= cache_bytes;
   batch.is_logged = true;
   changed_.NotifyAll();
 }

@@ -66,7 +66,7 @@ class FloodModel {
   // Reads or writes `bytes` on every node.
   Task<> TransferSegments(DiskChannel& (ModelDisk::*get_channel)(), double bytes);
   Task<> SubmitBatches();
-  Task<> LogBatch(Batch& batch);
+  Task<> LogBatch(uint64_t index);
   Task<> CommitBatches();
   Task<> ApplyBatches(ModelNode& node);
   Task<> AdvanceHorizon();

@@ -2,60 +2,72 @@
 
 #include <algorithm>
 #include <chrono>
-#include <utility>
+#include <ranges>
 
-#include "base/data_scale.h"
+#include "node/memory_plan.h"
 
 namespace buftree {
 namespace {
 
-// A commit that is next in its session and takes longer than this has waited for admission.
-constexpr Duration kCommitTimeout = std::chrono::milliseconds(150);
-constexpr Duration kLimitDuration = std::chrono::seconds(2);
-// The proposal may have failed, so its watch must end.
-constexpr Duration kWatchTimeout = std::chrono::seconds(30);
-// A pipeline of smaller batches fits in the caches.
-constexpr size_t kMinBatchBytes = kMiB;
-constexpr uint64_t kMinWindowSize = 4;
-constexpr uint64_t kNodesPerBatch = 2;
+// A window expires this long after the last commit of its session at this gateway has ended, so an
+// upload whose predecessors never arrive is not held forever.
+constexpr Duration kWindowLifetime = std::chrono::seconds(2);
+// One batch is uploaded while its predecessor waits for its commit.
+constexpr uint64_t kMinWindowSize = 2;
+// Waiting batches may take this fraction of the caches. Uploads and the backlog need the rest.
+constexpr uint64_t kCacheDivisor = 4;
 
 }  // namespace
 
-std::optional<uint64_t> UploadWindow::CountPredecessors(const BatchId& batch_id) const {
+uint64_t UploadWindow::CountPredecessors(const BatchId& batch_id) const {
   const auto session = state_.sessions.find(batch_id.session);
-  if (session == state_.sessions.end() || session->second.attempt() != batch_id.attempt ||
-      session->second.next_counter() > batch_id.counter) {
-    return std::nullopt;
+  if (session == state_.sessions.end() || session->second.attempt() != batch_id.attempt) return 0;
+  return batch_id.counter - std::min(batch_id.counter, session->second.next_counter());
+}
+
+bool UploadWindow::IsInWindow(const BatchId& batch_id) const {
+  const auto session = sessions_.find(batch_id.session);
+  return session == sessions_.end() || session->second.expiry_time <= runtime_.GetTime() ||
+         CountPredecessors(batch_id) < session->second.window_size.value_or(UINT64_MAX);
+}
+
+uint64_t UploadWindow::ComputeBudgetBytes() const {
+  uint64_t cache_bytes = 0;
+  for (const wire::NodeRecord& node : std::views::values(state_.nodes)) {
+    if (node.state() != wire::NODE_STATE_UP) continue;
+    cache_bytes += MemoryPlan(node.process().memory_bytes()).segment_cache_bytes;
   }
-  return batch_id.counter - session->second.next_counter();
+  return cache_bytes / kCacheDivisor / std::max<size_t>(state_.gateways.size(), 1);
 }
 
 Task<> UploadWindow::WaitForTurn(BatchId batch_id) {
-  const uint64_t window_size = std::max(kMinWindowSize, state_.nodes.size() / kNodesPerBatch);
-  while (CountPredecessors(batch_id).value_or(0) >= window_size) {
-    const auto limit = limit_end_times_.find(batch_id.session);
-    if (limit == limit_end_times_.end() || limit->second <= runtime_.GetTime()) break;
-    co_await changed_.Wait(limit->second - runtime_.GetTime());
-  }
+  while (!IsInWindow(batch_id)) co_await changed_.Wait(kWindowLifetime);
 }
 
-void UploadWindow::RecordProposal(BatchId batch_id, uint64_t packed_bytes) {
-  std::erase_if(limit_end_times_,
-                [this](const auto& entry) { return entry.second <= runtime_.GetTime(); });
-  if (packed_bytes >= ScaleDataBytes(kMinBatchBytes))
-    scope_.Spawn(WatchCommit(std::move(batch_id)));
+void UploadWindow::BeginCommit(const BatchId& batch_id, uint64_t stored_bytes) {
+  std::erase_if(sessions_, [now = runtime_.GetTime()](const auto& entry) {
+    return entry.second.expiry_time <= now;
+  });
+  Session& session = sessions_[batch_id.session];
+  // Only sessions above an equal share are limited, so small batches are not held behind a flood.
+  const uint64_t budget_bytes = ComputeBudgetBytes();
+  if (waiting_bytes_ > budget_bytes && session.waiting_bytes > budget_bytes / sessions_.size()) {
+    session.window_size = std::clamp(CountPredecessors(batch_id), kMinWindowSize,
+                                     session.window_size.value_or(UINT64_MAX));
+  } else if (session.window_size) {
+    ++*session.window_size;
+  }
+  ++session.commit_count;
+  session.waiting_bytes += stored_bytes;
+  session.expiry_time = Time::max();
+  waiting_bytes_ += stored_bytes;
 }
 
-Task<> UploadWindow::WatchCommit(BatchId batch_id) {
-  const Time end_time = runtime_.GetTime() + kWatchTimeout;
-  co_await changed_.WaitUntil([&] { return CountPredecessors(batch_id).value_or(0) == 0; },
-                              kWatchTimeout);
-  while (runtime_.GetTime() < end_time) {
-    if (co_await changed_.WaitUntil([&] { return !CountPredecessors(batch_id); }, kCommitTimeout)) {
-      break;
-    }
-    limit_end_times_[batch_id.session] = runtime_.GetTime() + kLimitDuration;
-  }
+void UploadWindow::EndCommit(const BatchId& batch_id, uint64_t stored_bytes) {
+  Session& session = sessions_.at(batch_id.session);
+  session.waiting_bytes -= stored_bytes;
+  waiting_bytes_ -= stored_bytes;
+  if (--session.commit_count == 0) session.expiry_time = runtime_.GetTime() + kWindowLifetime;
 }
 
 }  // namespace buftree

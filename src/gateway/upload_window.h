@@ -12,34 +12,44 @@
 
 namespace buftree {
 
-// Keeps the later batches of a session at the client while its commits wait for admission. Uploaded
-// at once, they would overflow the holders' caches and be read from the log again, which slows the
-// sweeps that cause the wait. See journal/standard-runs.md.
+// Keeps the later batches of a session at the client while the stored batches that wait for their
+// commits exceed this gateway's share of the holders' segment caches. Further ones would be read
+// from the log again, which slows the sweeps that cause the wait. See journal/overload.md.
 class UploadWindow {
  public:
   // `changed` is notified whenever `state` changes. Keeps the references.
   UploadWindow(Runtime& runtime, const ControlState& state, Notifier& changed)
-      : runtime_(runtime), state_(state), changed_(changed), scope_(runtime) {}
+      : runtime_(runtime), state_(state), changed_(changed) {}
 
-  // Returns once the batch is among the next few of its session, or no commit of that session has
-  // waited recently.
+  // Returns once the batch is within the window of its session, or that window has expired.
   Task<> WaitForTurn(BatchId batch_id);
 
-  // Call when the commit of a batch with `packed_bytes` is proposed.
-  void RecordProposal(BatchId batch_id, uint64_t packed_bytes);
+  // Call these before and after the commit of a batch whose segments have `stored_bytes`.
+  void BeginCommit(const BatchId& batch_id, uint64_t stored_bytes);
+  void EndCommit(const BatchId& batch_id, uint64_t stored_bytes);
 
  private:
-  // Returns the number of earlier batches that are not committed, or nothing if the batch is
-  // committed or its attempt is not the current one.
-  std::optional<uint64_t> CountPredecessors(const BatchId& batch_id) const;
-  Task<> WatchCommit(BatchId batch_id);
+  struct Session {
+    // Of the commits that have begun and not ended.
+    uint64_t commit_count = 0;
+    uint64_t waiting_bytes = 0;
+    // A batch with this many uncommitted predecessors is not read yet.
+    std::optional<uint64_t> window_size;
+    Time expiry_time = Time::max();
+  };
+
+  // Returns the number of earlier batches that are not committed, or 0 if the batch is committed or
+  // its attempt is not the current one.
+  uint64_t CountPredecessors(const BatchId& batch_id) const;
+  bool IsInWindow(const BatchId& batch_id) const;
+  uint64_t ComputeBudgetBytes() const;
 
   Runtime& runtime_;
   const ControlState& state_;
   Notifier& changed_;
-  // By session: until when its uploads are limited.
-  std::map<std::string, Time> limit_end_times_;
-  TaskScope scope_;
+  std::map<std::string, Session> sessions_;
+  // The sum over `sessions_`.
+  uint64_t waiting_bytes_ = 0;
 };
 
 }  // namespace buftree

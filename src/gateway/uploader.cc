@@ -146,6 +146,7 @@ Task<Status> Uploader::StoreSegment(uint64_t upload_id, Segment segment) {
   request.set_has_inserts(segment.has_inserts);
   request.set_is_copy(upload.is_copy);
   const int64_t byte_count = segment.contents->size();
+  upload.stored_bytes += byte_count;
   BUFTREE_CO_ASSIGN(const auto stored,
                     co_await writer_.WriteSegment(request, std::move(segment.contents)));
   if (stored.data_fragment_count != 0) {
@@ -186,8 +187,9 @@ Task<Result<uint64_t>> Uploader::CommitBatch(uint64_t upload_id, BatchId batch_i
   commit.set_owner(summary.owner);
   upload.urgency.ClassifyBatch(link_.state(), summary.result_deadline, commit);
   if (summary.touches_unreachable_ranges) commit.clear_avoided_ranges();
-  window_.RecordProposal(std::move(batch_id), CountUpdateBytes(commit.segments()));
+  window_.BeginCommit(batch_id, upload.stored_bytes);
   const auto outcome = co_await link_.Execute(std::move(proposal), std::move(summary.is_cancelled));
+  window_.EndCommit(batch_id, upload.stored_bytes);
   EndUpload(upload_id);
   co_return outcome.Map([](const wire::Outcome& value) { return value.sequence(); });
 }

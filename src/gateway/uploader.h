@@ -47,6 +47,8 @@ class Uploader {
     SampleReservoir query_samples;
     UrgencyClassifier urgency;
     uint64_t compressed_update_bytes = 0;
+    // Of the segments of updates and of queries.
+    uint64_t stored_bytes = 0;
     bool has_dense_samples = false;
     bool is_copy = false;
     // Whether a segment was not stored, because `batch_id` was saved.
