@@ -1,0 +1,90 @@
+# Where the time goes in the standard run
+
+[Benchmarks](../docs/internals/benchmarks.md#where-the-time-goes) defines the rows.
+
+## 0.8.0
+
+One run, on 8 cores of a virtual machine with 32 AMD EPYC cores. The others were saturated by compilers and tests. The data was on a tmpfs, and the caps were the nodes' own.
+It sustained 170,000 operations/s per node within both bounds, which is 57% of the limit. No result and no exported row had a mismatch.
+
+```sh
+benchmarks/standard-run DATA OUTPUT --nodes 8 --profile hdd --mix steady --rate 1360000 \
+    --drain-seconds 10 --warmup-seconds 800 --seconds 600 --check-export
+python -m benchmarks.time_table standard OUTPUT --bandwidth-mib 32
+```
+
+| Offered per node and second | Limit | Acknowledged | Completed | Acknowledgement p50, s | p99 | Result p50, s | p99 | Commits waited for | Window |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 170,000 | 297,000 | 170,000 | 165,321 | 0.113 | 0.262 | 156 | 182 | - | 1799580168 1799580868 |
+
+| Seconds | Limit | Half | 90% | Last | Request p50 | Request p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load: acknowledged | 101 | 266 | 266 | 266 | 0.93 | 1.41 |
+| Load: applied | 101 | 266 | 267 | 267 | - | - |
+| Load: written | 101 | 274 | 274 | 274 | - | - |
+| Commit | - | 0.112 | 0.112 | 0.112 | 0.112 | 0.249 |
+| Superstep 1: a relay's fetch | - | - | - | - | - | - |
+| Superstep 2: a node's fetch | - | 0.00843 | 0.00864 | 0.00864 | - | - |
+| Superstep 3: a round's wait for the tree | - | 0.00172 | 0.00278 | 0.00278 | - | - |
+| Round: applied | 0.00248 | 0.02 | 0.04 | 0.04 | 0.063 | 0.16 |
+| Sweep: answered | 72.7 | 141 | 155 | 155 | 127 | 154 |
+| Results: delivered | 72.7 | 156 | 156 | 156 | 156 | 182 |
+| Export: read | 58.9 | 86.9 | 97.2 | 97.2 | - | - |
+| Export: received | 58.9 | 98.5 | 98.5 | 98.5 | 98.5 | 98.5 |
+
+The limits use the whole disk cap of every node, 32 MiB/s in each direction.
+The load writes each stored byte of both copies once. The sweep and the export read one copy once.
+An operation of the flood reads 113 bytes, and writes as many. A round needs no
+disk: each of its operations takes 365 ns, on all cores of the nodes.
+
+| Percent: median / 90th percentile / largest | Load, 267 s | Flood, 600 s | Export, 98 s |
+| --- | --- | --- | --- |
+| Machine: computing | 25 | 55 | 25 |
+| Machine: kernel (sending, disk calls) | 14 | 23 | 12 |
+| Machine: stolen | 1 | 0 | 0 |
+| Machine: idle | 60 | 21 | 64 |
+| Machine: other programs, within the first two | 2 | 3 | 2 |
+| `gateway` processes: running | 40 | 84 | 48 |
+| `gateway` processes: waiting for a core | 33 | 102 | 42 |
+| `bench` processes: running | 29 | 128 | 92 |
+| `bench` processes: waiting for a core | 33 | 213 | 55 |
+| `coordinator` processes: running | 21 | 28 | 10 |
+| `coordinator` processes: waiting for a core | 35 | 69 | 15 |
+| `etcd` processes: running | 21 | 25 | 10 |
+| `etcd` processes: waiting for a core | 36 | 70 | 17 |
+| Node: computing | 15 / 15 / 15 | 28 / 28 / 28 | 10 / 10 / 10 |
+| Node: kernel (sending, disk calls) | 8 / 8 / 8 | 13 / 15 / 15 | 4 / 4 / 4 |
+| Node: waiting for a core | 12 / 13 / 13 | 35 / 37 / 37 | 8 / 10 / 10 |
+| Disk: reading | 3 / 4 / 4 | 74 / 79 / 79 | 99 / 100 / 100 |
+| Disk: writing | 100 / 100 / 100 | 63 / 66 / 66 | 0 / 1 / 1 |
+| Disk: log, of the bytes read | 18 / 24 / 24 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Disk: spooled results, of the bytes read | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Rounds: waiting for the next round | 6 / 11 / 11 | 62 / 64 / 64 | 100 / 100 / 100 |
+| Rounds: fetching and inserting | 5 / 9 / 9 | 34 / 35 / 35 | 0 / 0 / 0 |
+| Rounds: waiting for the tree | 88 / 93 / 93 | 4 / 7 / 7 | 0 / 0 / 0 |
+| Tree: without credit for updates | 1 / 4 / 4 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Sweep: waiting for delivery | 0 / 0 / 0 | 0 / 1 / 1 | 0 / 0 / 0 |
+| Commits: waiting for `backlog` | 78 | - | - |
+
+| Phase | Last machine | Likely cause | Stolen | Waiting for a core | Waiting for the tree | Work over the median | CPU per byte over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load: applied | host2 | none of its own | 1% | 12% | 88% | 1.00 | 1.01 |
+| Load: applied | host0 | none of its own | 1% | 12% | 86% | 1.00 | 1.00 |
+| Load: written | host0 | none of its own | 1% | 12% | 86% | 1.00 | 1.00 |
+| Load: written | host3 | none of its own | 1% | 12% | 79% | 1.00 | 1.01 |
+| Superstep 2: a node's fetch | host3 | none of its own | 0% | 35% | 4% | 1.00 | 1.00 |
+| Superstep 2: a node's fetch | host1 | none of its own | 0% | 36% | 6% | 1.01 | 1.02 |
+| Superstep 3: a round's wait for the tree | host1 | none of its own | 0% | 36% | 6% | 1.01 | 1.02 |
+| Superstep 3: a round's wait for the tree | host2 | none of its own | 0% | 35% | 5% | 1.00 | 0.99 |
+| Round: applied | host1 | none of its own | 0% | 36% | 6% | 1.01 | 1.02 |
+| Round: applied | host2 | none of its own | 0% | 35% | 5% | 1.00 | 0.99 |
+| Sweep: answered | host0 | none of its own | 0% | 36% | 4% | 1.02 | 1.01 |
+| Sweep: answered | host1 | none of its own | 0% | 36% | 6% | 1.00 | 1.02 |
+| Export: read | host0 | none of its own | 0% | 9% | 0% | 1.03 | 0.98 |
+| Export: read | host1 | none of its own | 0% | 9% | 0% | 1.00 | 1.02 |
+
+- **The disks' caps are the limit, and there is no tail.** The last host ends every phase within 12% of the median one, and none has a cause of its own. The cores are 21% idle.
+- **The flood** reads and writes 176 B per operation, 89% of each cap, where the limit counts 113. So only fewer bytes per operation raise the rate. Written: the log 73, flushes 52, merges 43, spilled queries 7.
+  Read: the sweep 122, merges 44, spilled queries 8.
+- **The load** takes 2.6 times its limit with the writes at their cap, because the limit counts one write per stored byte. The log, a flush and part of a merge each write it.
+- **The export** takes 1.7 times its limit with the reads at their cap. It begins right after the flood, so it reads the buffers' obsolete versions and shares the disks with merges.
