@@ -50,8 +50,8 @@ class AlignedBuffer {
 };
 
 // On a capped disk, each class has a guaranteed share; see IoQueue. kRepair restores missing
-// copies.
-enum class IoPriority : uint8_t { kLog, kForeground, kBackground, kRepair };
+// copies, and kMerge reads the input of a merge.
+enum class IoPriority : uint8_t { kLog, kForeground, kBackground, kRepair, kMerge };
 
 // What a request is counted as.
 enum class IoPurpose : uint8_t {

@@ -77,8 +77,8 @@ class IoQueue {
   TokenBucket byte_bucket_;
   TokenBucket request_bucket_;
   // Indexed by IoPriority.
-  std::array<PriorityClass, 4> classes_{
-      {{.weight = 16}, {.weight = 4}, {.weight = 1}, {.weight = 4}}};
+  std::array<PriorityClass, 5> classes_{
+      {{.weight = 16}, {.weight = 4}, {.weight = 1}, {.weight = 4}, {.weight = 12}}};
   Nanoseconds virtual_time_{0};
   uint64_t next_id_ = 0;
 };

@@ -49,8 +49,10 @@ class BufferTreeImpl final : public BufferTree {
         checkpointer_(context_, store_, std::move(manifest), std::move(contents.checkpoint.state)),
         merger_(context_, store_),
         queries_(context_, store_.blocked_ranges()),
-        sweeper_(context_, store_, merger_, queries_,
-                 [this](const KeyRange& range) { return dispatcher_.BeginPassMerge(range); }),
+        sweeper_(
+            context_, store_, merger_, queries_,
+            [this](const KeyRange& range) { return dispatcher_.IsPassMergeDue(range); },
+            [this](const KeyRange& range) { return dispatcher_.BeginPassMerge(range); }),
         urgent_passes_(context_, store_, queries_),
         scanner_(context_, store_, false),
         repair_scanner_(context_, store_, true),

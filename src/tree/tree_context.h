@@ -56,6 +56,11 @@ class TreeContext {
            (has_open_scans ? 0 : limits.scan_read_bytes) +
            (ScaleToWorkingMemory(GetUnusedFilterBytes()) / limits.pass_count);
   }
+  // Writes are the scarcer resource of a merge, so it reads ahead of the other passes to keep them
+  // busy. That would take a repair's share.
+  IoPriority GetMergeReadPriority() const {
+    return has_open_repairs ? IoPriority::kForeground : IoPriority::kMerge;
+  }
   // A repair's scan divides the passes' memory with them equally, so its reads are as large.
   size_t GetRepairReadBytes() const {
     return ScaleToWorkingMemory(limits.pass_read_bytes) * limits.pass_count /

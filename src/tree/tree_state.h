@@ -84,6 +84,8 @@ struct TreeState {
   // In [0, 1). It shortens the pauses of a first cycle, so that the nodes deliver results in turn.
   double phase = 0;
   SweepState sweep;
+  // Follows a longer cycle at once, up to the deadline, and a shorter one slowly.
+  Duration peak_cycle_duration{0};
   // See SustainedRate.
   double sustained_update_rate = 0;
   std::vector<QueryProgress> batches;

@@ -64,6 +64,11 @@ TEST(IoQueueTest, OneRepairRequestAtATimeGetsItsShare) {
   EXPECT_NEAR(rates[0], 200.0 * 4 / 9, 1);
 }
 
+TEST(IoQueueTest, OneSmallMergeRequestAtATimeGetsItsShare) {
+  const auto rates = MeasureRates(kHddLimits, {{kMerge, kMiB / 4}, {kForeground, kMiB}});
+  EXPECT_NEAR(rates[0] / 4, 32.0 * 12 / 16, 0.1);
+}
+
 TEST(IoQueueTest, SmallAndLargeRequestsReachBothCapsTogether) {
   const auto rates = MeasureRates(kHddLimits, {{kLog, 4 * kKiB}, {kForeground, kMiB, 4}});
   EXPECT_NEAR(rates[0] + rates[1], 200, 2);

@@ -92,6 +92,36 @@ TEST(TreeMovementTest, ConcurrentPassesReadTheLeavesAboutOnce) {
             statistics.leaf_bytes * 5 / 4);
 }
 
+TEST(TreeMovementTest, PassMergesALeafParentWhoseFirstKeysAreNoLongerRead) {
+  constexpr uint64_t kRecordCount = 6000;
+  constexpr uint64_t kDeletedCount = 1500;
+  TreeHarness harness(1, MakeOptions(kMemoryBytes));
+  const auto look_up_keys = [&](uint64_t begin) {
+    for (uint64_t number = begin; number < kRecordCount; number += 5) {
+      harness.Lookup(MakeKey(number));
+    }
+    harness.AwaitResults();
+  };
+  harness.WriteRecords(0, kRecordCount, kValueBytes);
+  harness.Settle();
+  ASSERT_EQ(harness.tree().GetStatistics().height, 2);
+  look_up_keys(0);
+  for (uint64_t number = 0; number < kDeletedCount; ++number) {
+    harness.Write(MakeKey(number), std::nullopt);
+  }
+  // A steady rate of updates prevents the merges of an idle tree.
+  for (int step = 0; step < 3 * 45; ++step) {
+    const uint64_t begin = kDeletedCount + (step % 45 * 100);
+    harness.WriteRecords(begin, begin + 100, kValueBytes);
+    harness.simulator.RunFor(std::chrono::milliseconds(20));
+  }
+  harness.Checkpoint("written");
+  harness.tree().AdvanceHorizon(harness.next_stamp);
+  ASSERT_GT(harness.tree().GetStatistics().buffered_bytes, kDeletedCount * kValueBytes);
+  look_up_keys(kDeletedCount);
+  EXPECT_EQ(harness.tree().GetStatistics().buffered_bytes, 0);
+}
+
 TEST(TreeMovementTest, RangesOverOneHotKeyNeedFewPasses) {
   TreeHarness harness(1, MakeOptions(256 * kKiB));
   harness.WriteRecords(0, 1000, 100);

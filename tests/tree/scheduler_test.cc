@@ -46,6 +46,7 @@ void SetCycle(TreeState& state, int cycle_seconds) {
                  .update_rate = 200e3,
                  .pass_duration = seconds(5),
                  .pass_end_time = seconds(1000)};
+  state.peak_cycle_duration = seconds(cycle_seconds);
   // A pass reads a whole cycle's updates, of which half have arrived on average.
   state.cycle_bytes = state.swept_bytes =
       state.sweep.dense_bytes - (200e3 * 50 * cycle_seconds / 4);
@@ -209,6 +210,21 @@ TEST(SchedulerTest, SweepPausesOnlyIfProbesCostMore) {
   EXPECT_GT(PlanJobs(state).pass_time, state.sweep.pass_end_time);
   state.stored_bytes = 500e9;
   EXPECT_EQ(PlanJobs(state).pass_time, Time());
+}
+
+TEST(SchedulerTest, BusyDiskRaisesTheSweptRatioOnlyBesideAnotherMerge) {
+  TreeState state = MakeState();
+  SetCycle(state, 90);
+  state.batches = {{state.sweep.pass_end_time - seconds(45), 0.5}};
+  SetRatio(state.nodes[0], 0.7);
+  EXPECT_FALSE(ShouldMergeInPass(state, 0));
+  SetRatio(state.nodes[0], 0.9);
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
+  state.merge_count = 1;
+  SetRatio(state.nodes[0], 2);
+  EXPECT_FALSE(ShouldMergeInPass(state, 0));
+  SetRatio(state.nodes[0], 2.5);
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
 }
 
 TEST(SchedulerTest, SweepThatIsBehindKeepsOnePassThatOnlyReads) {

@@ -25,6 +25,17 @@ TEST(TreeModelTest, HoldsTheRateWithinBothBounds) {
   EXPECT_LE(report.space_ratio, 2.6);
 }
 
+TEST(TreeModelTest, HoldsARateThatNeedsNearlyAllOfBothCaps) {
+  constexpr double kRate = 190'000;
+  FloodModel model(kOptions);
+  model.RunPhase(kRate, 3 * kBound);
+  const PhaseReport report = model.RunPhase(kRate, 3 * kBound);
+  EXPECT_EQ(report.dropped_count, 0);
+  EXPECT_LE(report.acknowledgement_p99, 1);
+  EXPECT_LE(report.result_delay_p99, kBound.count());
+  EXPECT_LE(report.space_ratio, 3);
+}
+
 TEST(TreeModelTest, OverloadLowersOnlyTheAdmittedRate) {
   FloodModel model(kOptions);
   model.RunPhase(0.8 * kPeakRate, 2 * kBound);

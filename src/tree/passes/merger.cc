@@ -102,12 +102,11 @@ Task<> Merger::MergeRange(Merge& merge, const KeyRange& range) {
   TombstoneList tombstones = std::exchange(snapshot, {}).tombstones;
   MergingCursor cursor(std::move(sources), range, context_.GetPassReadBytes(), context_.limits,
                        std::move(tombstones));
-  // A merge that is due reads as fast as the sweep, so that it soon returns its pass.
   const IoPriority priority =
       merge.plan.is_optional ? IoPriority::kBackground : IoPriority::kForeground;
-  cursor.context().priority = priority;
   cursor.context().purpose = IoPurpose::kMerge;
   for (bool has_more = true; has_more && !merge.is_cancelled;) {
+    cursor.context().priority = merge.plan.is_optional ? priority : context_.GetMergeReadPriority();
     has_more =
         co_await Offload(context_.runtime, [&] { return output.writer().CopyVersions(cursor); });
     if (!cursor.status().ok()) {

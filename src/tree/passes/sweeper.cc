@@ -48,6 +48,12 @@ Run FindLargestRun(const VersionStore& store, const KeyRange& range) {
   return Run(largest->Copy(range));
 }
 
+uint64_t EstimateBytes(const VersionStore& store, const RangeSet& ranges) {
+  uint64_t byte_count = 0;
+  for (const KeyRange& range : ranges) byte_count += store.EstimateBytes(range);
+  return byte_count;
+}
+
 // Returns the part of a pass's memory that is for reading its queries.
 size_t ComputeQueryReadBytes(const QueryBatch& batch, const RangeSnapshot& snapshot,
                              size_t pass_read_bytes) {
@@ -61,11 +67,12 @@ size_t ComputeQueryReadBytes(const QueryBatch& batch, const RangeSnapshot& snaps
 }  // namespace
 
 Sweeper::Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries,
-                 BeginMerge begin_merge)
+                 IsMergeDue is_merge_due, BeginMerge begin_merge)
     : context_(context),
       store_(store),
       merger_(merger),
       queries_(queries),
+      is_merge_due_(std::move(is_merge_due)),
       begin_merge_(std::move(begin_merge)),
       scope_(context.runtime) {}
 
@@ -188,8 +195,14 @@ Task<std::optional<std::string>> Sweeper::SweepRange(KeyRange range, bool takes_
   } else if (plan->has_queries) {
     if (pass.is_blocked) plan->dense_ranges = {};
     if (!takes_only_returned) {
-      for (const KeyRange& dense : plan->dense_ranges)
-        record.dense_bytes += store_.EstimateBytes(dense);
+      // RecordSweep would split off the other keys, and the pass could then merge neither part.
+      // Where deletes advance in key order, every cycle finds further keys that no query needs.
+      if (plan->probes.empty() && !plan->dense_ranges.IsEmpty() &&
+          2 * EstimateBytes(store_, plan->dense_ranges) >= store_.EstimateBytes(range) &&
+          is_merge_due_(range)) {
+        plan->dense_ranges = RangeSet(range);
+      }
+      record.dense_bytes += static_cast<double>(EstimateBytes(store_, plan->dense_ranges));
       if (!is_tree_small) record.dense_ranges = plan->dense_ranges;
       store_.RecordSweep(range, record.dense_ranges);
     }
@@ -245,6 +258,8 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
   for (bool has_more = true; has_more && (output || !pass.is_discarded);) {
     MergeOutput* active_output = output && !merge->is_cancelled ? &*output : nullptr;
     const std::shared_ptr<const QuerySuspensionPolicy> filter = filter_;
+    const IoPriority priority =
+        active_output != nullptr ? context_.GetMergeReadPriority() : IoPriority::kForeground;
     has_more = co_await Offload(context_.runtime, [&] {
       if (!join) {
         const size_t query_bytes = ComputeQueryReadBytes(batch, snapshot, read_bytes);
@@ -260,6 +275,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
         versions->context().purpose = IoPurpose::kSweep;
         if (merge == nullptr) versions->context().needed_ranges = std::move(plan.needed_ranges);
       }
+      versions->context().priority = priority;
       join->SetFilter(filter);
       return is_blocked ? !join->FinishQueries(false) : RunStep(*versions, *join, active_output);
     });

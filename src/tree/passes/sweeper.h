@@ -23,11 +23,13 @@ namespace buftree::tree {
 // Passes start in key order, and several may run at once.
 class Sweeper {
  public:
-  // Returns a merge for a pass that reads the whole of a range to carry out, or null.
+  // Returns whether a pass that reads the whole of a range should merge it.
+  using IsMergeDue = std::function<bool(const KeyRange&)>;
+  // Returns the merge for such a pass to carry out, or null.
   using BeginMerge = std::function<Merge*(const KeyRange&)>;
 
   Sweeper(TreeContext& context, VersionStore& store, Merger& merger, QueryBuffer& queries,
-          BeginMerge begin_merge);
+          IsMergeDue is_merge_due, BeginMerge begin_merge);
 
   // Starts the next pass. Returns false if no query waits for one.
   bool StartPass();
@@ -86,6 +88,7 @@ class Sweeper {
   VersionStore& store_;
   Merger& merger_;
   QueryBuffer& queries_;
+  IsMergeDue is_merge_due_;
   BeginMerge begin_merge_;
   SweepMeter meter_;
   // Where the latest pass that has started ends.

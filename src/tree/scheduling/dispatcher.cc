@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kBurstTime = std::chrono::seconds(2);
 // The speed of a sweep that takes less of the deadline delays no result.
 constexpr int kMinMeasuredCycleDivisor = 4;
+// The merge ratios take two deadlines to fall from their maximum. If they fell with the cycle, the
+// buffers of a flood would become a merge debt as soon as its queries end.
+constexpr int kPeakCycleDecayDivisor = 8;
 
 uint64_t ComputeSweepSpeed(const TreeState& state) {
   const std::chrono::duration<double> duration = state.sweep.dense_duration;
@@ -210,7 +213,12 @@ void Dispatcher::UpdateState() {
     state_.swept_bytes = EstimateBytes(store_, store_.swept_ranges());
     state_.cycle_bytes = EstimateBytes(store_, meter.CollectDenseRanges());
   }
-  state_.sweep = meter.GetState(context_.runtime.GetTime());
+  const Time now = context_.runtime.GetTime();
+  state_.sweep = meter.GetState(now);
+  const Duration elapsed = now - std::exchange(state_time_, now);
+  state_.peak_cycle_duration =
+      std::max(std::min(state_.sweep.cycle_duration, state_.result_deadline),
+               state_.peak_cycle_duration - (elapsed / kPeakCycleDecayDivisor));
   state_.reclaimed_fraction = merger_.reclaimed_fraction();
   state_.merge_speed = merger_.merge_speed();
   state_.is_idle = context_.is_idle && !context_.has_open_repairs;
@@ -312,13 +320,18 @@ std::optional<MergePlan> Dispatcher::PlanMerge() const {
   return std::nullopt;
 }
 
-Merge* Dispatcher::BeginPassMerge(const KeyRange& range) {
+bool Dispatcher::IsPassMergeDue(const KeyRange& range) {
   const TreeNode& node = store_.nodes().FindLeafParent(range.lower);
   if (node.range != range || store_.damaged_ranges().Overlaps(range.lower, range.upper)) {
-    return nullptr;
+    return false;
   }
   UpdateState();
-  if (!ShouldMergeInPass(state_, std::ranges::find(nodes_, &node) - nodes_.begin())) return nullptr;
+  return ShouldMergeInPass(state_, std::ranges::find(nodes_, &node) - nodes_.begin());
+}
+
+Merge* Dispatcher::BeginPassMerge(const KeyRange& range) {
+  if (!IsPassMergeDue(range)) return nullptr;
+  const TreeNode& node = store_.nodes().FindLeafParent(range.lower);
   std::optional<MergePlan> plan =
       PlanLeafMerge(store_, merger_.busy_ranges(), range, GetEndStamp(node));
   if (!plan) return nullptr;

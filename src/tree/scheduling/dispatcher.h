@@ -38,7 +38,8 @@ class Dispatcher {
   // Returns once the caller may start a merge of `ranges`, which then precedes the planned ones.
   Task<> WaitForMergePass(RangeSet ranges);
 
-  // See Sweeper::BeginMerge.
+  // See Sweeper::IsMergeDue and Sweeper::BeginMerge.
+  bool IsPassMergeDue(const KeyRange& range);
   Merge* BeginPassMerge(const KeyRange& range);
 
  private:
@@ -73,6 +74,7 @@ class Dispatcher {
   SnapshotCompactor compactor_{context_, store_};
   uint64_t compaction_tick_count_ = 0;
   TreeState state_;
+  Time state_time_{0};
   // In the order of `state_.nodes`, and valid while the store has `change_count_`.
   std::vector<const TreeNode*> nodes_;
   uint64_t change_count_ = UINT64_MAX;

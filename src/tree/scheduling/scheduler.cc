@@ -21,9 +21,12 @@ constexpr double kSweptMergeRatio = 0.8;
 constexpr double kUnsweptMergeRatio = 1.2;
 constexpr double kUnsweptRatioIncrease = 1.3;
 // Once a cycle of the sweep takes this fraction of the deadline, the disk is worth more than space.
-// The ratios then grow with the cycle, by up to this factor.
+// The ratios then grow with the cycle, and reach these factors at the second fraction; see
+// journal/merges-at-the-write-cap.md.
 constexpr double kBusyCycleFraction = 0.6;
-constexpr double kMaxRatioFactor = 1.4;
+constexpr double kSaturatedCycleFraction = 0.85;
+constexpr double kMaxSweptRatioFactor = 3;
+constexpr double kMaxUnsweptRatioFactor = 2;
 // Buffers that are all due must fit in the free disk space and their own, but the ratios fall no
 // further than this.
 constexpr double kShortSpaceRatio = 0.5;
@@ -73,18 +76,28 @@ double GetRewriteBytes(const TreeState& state, const NodeState& node) {
   return std::max(node.leaf_bytes - node.deleted_bytes, 0.0) + state.extent_bytes;
 }
 
-double GetDueWeight(const TreeState& state, const NodeState& node) {
+double ComputeRatioFactor(const TreeState& state, bool is_swept) {
+  const double cycle_fraction = Seconds(state.peak_cycle_duration) / state.result_deadline;
+  const double position =
+      (cycle_fraction - kBusyCycleFraction) / (kSaturatedCycleFraction - kBusyCycleFraction);
+  return std::lerp(1, is_swept ? kMaxSweptRatioFactor : kMaxUnsweptRatioFactor,
+                   std::clamp(position, 0.0, 1.0));
+}
+
+double GetDueWeight(const TreeState& state, const NodeState& node, double ratio_factor) {
   const double swept_fraction = state.swept_bytes / std::max(state.stored_bytes, 1.0);
-  const double cycle_fraction = Seconds(state.sweep.cycle_duration) / state.result_deadline;
   const double ratio =
       (node.is_swept ? kSweptMergeRatio
                      : kUnsweptMergeRatio + (kUnsweptRatioIncrease * swept_fraction)) *
-      std::clamp(cycle_fraction / kBusyCycleFraction, 1.0, kMaxRatioFactor) /
-      std::sqrt(std::clamp(state.reclaimed_fraction, kMinReclaimedFraction, 1.0));
+      ratio_factor / std::sqrt(std::clamp(state.reclaimed_fraction, kMinReclaimedFraction, 1.0));
   const double usable_bytes = state.available_bytes + state.stored_bytes - state.leaf_bytes;
   const double max_ratio =
       std::max(usable_bytes / std::max(state.leaf_bytes, 1.0), kShortSpaceRatio);
   return GetRewriteBytes(state, node) * std::min(ratio, max_ratio);
+}
+
+double GetDueWeight(const TreeState& state, const NodeState& node) {
+  return GetDueWeight(state, node, ComputeRatioFactor(state, node.is_swept));
 }
 
 double GetLoad(const TreeState& state, const NodeState& node) {
@@ -291,12 +304,13 @@ Schedule PlanJobs(const TreeState& state) {
 bool ShouldMergeInPass(const TreeState& state, size_t node_index) {
   if (ShouldAnswerAtOnce(state)) return false;
   const NodeState& node = state.nodes[node_index];
+  const double load = GetLoad(state, node);
   // A buffer that would be full before the next pass needs a merge with reads of its own.
-  const double due_load = node.fullness >= 0.8 ? ComputeFullBufferLoad(state, node)
-                          : MustLeavePassToReads(state, ComputePace(state))
-                              ? 1
-                              : ComputeDueLoad(state, true);
-  return GetLoad(state, node) >= due_load;
+  if (node.fullness >= 0.8) return load >= ComputeFullBufferLoad(state, node);
+  if (MustLeavePassToReads(state, ComputePace(state))) return load >= 1;
+  // This merge uses writes that would be idle, so it does not wait for the ratio of a busy disk.
+  return node.mergeable_weight >= GetDueWeight(state, node, /*ratio_factor=*/1) ||
+         load >= ComputeDueLoad(state, true);
 }
 
 }  // namespace buftree::tree

@@ -1,0 +1,1 @@
+# Merges at the write cap
