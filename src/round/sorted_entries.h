@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/key_range.h"
@@ -25,20 +26,35 @@ class SortedEntries {
                                    size_t byte_limit, std::string& output) const;
 
   size_t GetMemoryBytes() const {
-    return packed_.capacity() + (offsets_.capacity() + range_indexes_.capacity()) * 4;
+    return packed_.capacity() + slots_.capacity() * sizeof(Slot) +
+           range_indexes_.capacity() * sizeof(uint32_t);
   }
 
  private:
-  size_t GetEntryCount() const { return offsets_.size() - 1; }
-  Entry GetEntry(size_t index) const { return ReadEntry(packed_.data() + offsets_[index]); }
-  // Returns the first index from `first_index` on whose entry is not `is_before`. The cost is
-  // logarithmic in the distance.
+  // An entry's offset and the first 12 bytes of its key, padded with zeros. A range has only a few
+  // entries in a large cluster, and a search that read them would take a cache miss per step.
+  struct Slot {
+    Slot(std::string_view key, uint32_t offset);
+    unsigned __int128 GetPrefix() const { return static_cast<unsigned __int128>(high) << 64 | low; }
+
+    uint64_t high = 0;
+    uint32_t low = 0;
+    uint32_t offset;
+  };
+
+  size_t GetEntryCount() const { return slots_.size() - 1; }
+  size_t GetOffset(size_t index) const { return slots_[index].offset; }
+  Entry GetEntry(size_t index) const { return ReadEntry(packed_.data() + GetOffset(index)); }
+  // Returns the first index from `first_index` on that is not `is_before`. The cost is logarithmic
+  // in the distance.
   template <typename Predicate>
   size_t FindIndex(size_t first_index, Predicate is_before) const;
+  // Returns the first index from `first_index` on whose key is at least `key`.
+  size_t FindKey(size_t first_index, std::string_view key) const;
 
   std::string packed_;
   // Of each entry, and of the end.
-  std::vector<uint32_t> offsets_;
+  std::vector<Slot> slots_;
   std::vector<uint32_t> range_indexes_;
 };
 

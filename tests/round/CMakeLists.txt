@@ -4,3 +4,7 @@ add_executable(transfer_benchmark transfer_benchmark.cc ../record/block_samples.
 target_include_directories(transfer_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(transfer_benchmark PRIVATE buftree_bench buftree_input buftree_round)
 use_precompiled_header(transfer_benchmark)
+
+add_executable(slice_benchmark slice_benchmark.cc)
+target_link_libraries(slice_benchmark PRIVATE buftree_round)
+use_precompiled_header(slice_benchmark)
