@@ -4,6 +4,7 @@
 
 #ifdef BUFTREE_USES_TCMALLOC
 #include <link.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -11,11 +12,12 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <new>
 #include <span>
 #include <vector>
 
 #include <gperftools/malloc_extension.h>
-#include <gperftools/malloc_hook.h>
+#include <gperftools/tcmalloc.h>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -33,6 +35,8 @@ constexpr uint64_t kMinBytesWithSpareMemory = 128 * kMiB;
 constexpr uint64_t kStaticBytes = 8 * kMiB;
 // About this much code returns soon after it has been released.
 constexpr uint64_t kMinCodeBytes = 16 * kMiB;
+// Until LimitHeap is called, and in clients.
+constexpr size_t kAllowanceBytesWithoutLimit = 64 * kKiB;
 constexpr int kMaxReleaseAttemptCount = 64;
 // A measurement takes a system call.
 constexpr std::chrono::milliseconds kCodeMeasurementInterval(20);
@@ -78,6 +82,9 @@ int AddReadOnlyPages(dl_phdr_info* library, size_t /*size*/, void* ranges) {
   return 0;
 }
 
+// What this thread may allocate before it checks the heap.
+constinit thread_local size_t allowance_bytes = 0;
+
 // Thread-safe. Only its constructor allocates.
 class HeapLimiter {
  public:
@@ -89,14 +96,8 @@ class HeapLimiter {
     ReleaseCodePages();
   }
 
-  // Runs after an allocation, and before its memory is touched.
-  void CountAllocation(size_t size) {
-    static constinit thread_local size_t unchecked_bytes = 0;
-    unchecked_bytes += size;
-    if (unchecked_bytes < check_interval_bytes_) [[likely]] {
-      return;
-    }
-    unchecked_bytes = 0;
+  void CheckHeap() {
+    allowance_bytes = check_interval_bytes_;
     ReleaseExcess();
   }
 
@@ -153,6 +154,24 @@ class HeapLimiter {
 // Never deleted, because threads may allocate until the process ends.
 constinit HeapLimiter* heap_limiter = nullptr;
 
+// Checks after the allocation, and before its memory is touched.
+template <typename Function>
+[[gnu::noinline]] auto AllocateAndCheck(Function allocate) {
+  const auto result = allocate();
+  allowance_bytes = kAllowanceBytesWithoutLimit;
+  if (heap_limiter != nullptr) heap_limiter->CheckHeap();
+  return result;
+}
+
+template <typename Function>
+auto CountAllocation(size_t size, Function allocate) {
+  if (size >= allowance_bytes) [[unlikely]] {
+    return AllocateAndCheck(allocate);
+  }
+  allowance_bytes -= size;
+  return allocate();
+}
+
 void ConfigureAllocator(uint64_t memory_bytes) {
   MallocExtension& allocator = *MallocExtension::instance();
   const bool has_spare_memory = memory_bytes >= kMinBytesWithSpareMemory;
@@ -167,8 +186,6 @@ void ConfigureAllocator(uint64_t memory_bytes) {
   allocator.SetNumericProperty("tcmalloc.min_per_thread_cache_bytes", cache_bytes / 32);
   allocator.SetMemoryReleaseRate(0);
   heap_limiter = new HeapLimiter(memory_bytes);
-  BUFTREE_CHECK(MallocHook::AddNewHook(
-      [](const void* /*memory*/, size_t size) { heap_limiter->CountAllocation(size); }));
 }
 #else
 // A sanitizer has its own allocator.
@@ -184,3 +201,52 @@ void LimitHeap(uint64_t memory_bytes) {
 }
 
 }  // namespace buftree
+
+#ifdef BUFTREE_USES_TCMALLOC
+// These replace tcmalloc's allocation functions in the whole process. While it has a hook, every
+// allocation takes its slow path. Memory is freed by its own functions.
+// NOLINTBEGIN(misc-new-delete-overloads, readability-inconsistent-declaration-parameter-name)
+using buftree::CountAllocation;
+
+void* operator new(size_t size) {
+  return CountAllocation(size, [=] { return tc_new(size); });
+}
+void* operator new(size_t size, const std::nothrow_t&) noexcept {
+  return CountAllocation(size, [=] { return tc_new_nothrow(size, std::nothrow); });
+}
+void* operator new(size_t size, std::align_val_t alignment) {
+  return CountAllocation(size, [=] { return tc_new_aligned(size, alignment); });
+}
+void* operator new(size_t size, std::align_val_t alignment, const std::nothrow_t&) noexcept {
+  return CountAllocation(size,
+                         [=] { return tc_new_aligned_nothrow(size, alignment, std::nothrow); });
+}
+void* operator new[](size_t size) { return operator new(size); }
+void* operator new[](size_t size, const std::nothrow_t& tag) noexcept {
+  return operator new(size, tag);
+}
+void* operator new[](size_t size, std::align_val_t alignment) {
+  return operator new(size, alignment);
+}
+void* operator new[](size_t size, std::align_val_t alignment, const std::nothrow_t& tag) noexcept {
+  return operator new(size, alignment, tag);
+}
+
+void* malloc(size_t size) noexcept {
+  return CountAllocation(size, [=] { return tc_malloc(size); });
+}
+void* calloc(size_t count, size_t size) noexcept {
+  return CountAllocation(count * size, [=] { return tc_calloc(count, size); });
+}
+void* realloc(void* memory, size_t size) noexcept {
+  return CountAllocation(size, [=] { return tc_realloc(memory, size); });
+}
+void* memalign(size_t alignment, size_t size) noexcept {
+  return CountAllocation(size, [=] { return tc_memalign(alignment, size); });
+}
+void* aligned_alloc(size_t alignment, size_t size) noexcept { return memalign(alignment, size); }
+int posix_memalign(void** memory, size_t alignment, size_t size) noexcept {
+  return CountAllocation(size, [=] { return tc_posix_memalign(memory, alignment, size); });
+}
+// NOLINTEND(misc-new-delete-overloads, readability-inconsistent-declaration-parameter-name)
+#endif
