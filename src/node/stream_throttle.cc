@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kUpdateInterval = std::chrono::milliseconds(100);
 // While a stream waits only for the sweep, which would otherwise idle.
 constexpr Duration kShortUpdateInterval = std::chrono::milliseconds(10);
+// Bounds the time for which the tree goes on answering the queries of a fenced stream.
+constexpr Duration kFenceSearchIntervalPerStream = std::chrono::milliseconds(8);
+constexpr Duration kMaxFenceSearchInterval = std::chrono::seconds(2);
 constexpr Duration kSpoolRetryDelay = std::chrono::milliseconds(250);
 
 constexpr Duration kMinWaitShare = std::chrono::seconds(1);
@@ -74,17 +77,17 @@ void StreamThrottle::RecordRows(uint64_t stream_id, size_t byte_count) {
   Stream& stream = GetStream(stream_id);
   stream.row_bytes += byte_count;
   period_row_bytes_ += byte_count;
-  CheckShare(stream);
+  CheckShare(stream_id, stream);
 }
 
 void StreamThrottle::RecordWait(uint64_t stream_id, Duration duration) {
   Stream& stream = GetStream(stream_id);
   stream.wait_duration += duration;
   if (stream.ExceedsCredit()) period_wait_duration_ += duration;
-  CheckShare(stream);
+  CheckShare(stream_id, stream);
 }
 
-void StreamThrottle::CheckShare(Stream& stream) {
+void StreamThrottle::CheckShare(uint64_t stream_id, Stream& stream) {
   if (stream.exceeds_share || !stream.ExceedsCredit()) return;
   const uint64_t credit_bytes = stream.credit_bytes + stream.previous_credit_bytes;
   const uint64_t other_bytes = period_row_bytes_ - stream.row_bytes;
@@ -96,6 +99,7 @@ void StreamThrottle::CheckShare(Stream& stream) {
   // Until the next round, nothing waits for resumed queries.
   if (IsAnswered(state_.cluster.planned_round())) return;
   stream.exceeds_share = true;
+  throttled_ids_.insert(stream_id);
   ++suspension_count_;
   UpdateFilter();
   changed_.NotifyAll();
@@ -125,6 +129,7 @@ void StreamThrottle::AddSpooledBytes(uint64_t stream_id, int64_t byte_count) {
   }
   if (stream.exceeds_quota || stream.spooled_bytes <= ComputeSpoolQuota(stream)) return;
   stream.exceeds_quota = true;
+  throttled_ids_.insert(stream_id);
   ++suspension_count_;
   UpdateFilter();
 }
@@ -134,6 +139,7 @@ Task<> StreamThrottle::KeepQueries(uint64_t stream_id, uint64_t watermark_round,
   Stream& stream = GetStream(stream_id);
   stream.watermark_round =
       std::min(stream.watermark_round.value_or(watermark_round), watermark_round);
+  throttled_ids_.insert(stream_id);
   // The last portion of a stream stays in memory until it is worth a request, as far as that fits.
   if (!stream.portions.empty() && !stream.portions.back().handle &&
       stream.portions.back().packed.size() + packed.size() <= local_.memory().credit_bytes) {
@@ -170,7 +176,8 @@ std::optional<uint64_t> StreamThrottle::GetFloorRound(uint64_t stream_id) const 
 }
 
 void StreamThrottle::AddStreamFloors(wire::ProcessReport& report) const {
-  for (const auto& [stream_id, stream] : streams_) {
+  for (const uint64_t stream_id : throttled_ids_) {
+    const Stream& stream = streams_.at(stream_id);
     if (!stream.watermark_round) continue;
     wire::StreamFloor& floor = *report.add_stream_floors();
     floor.set_stream_id(stream_id);
@@ -181,13 +188,14 @@ void StreamThrottle::AddStreamFloors(wire::ProcessReport& report) const {
 Task<> StreamThrottle::UpdateRepeatedly() {
   while (true) {
     co_await changed_.WaitUntil([this] { return !streams_.empty(); });
-    const bool has_waiting_stream =
-        std::ranges::any_of(streams_ | std::views::values, [](const Stream& stream) {
-          return !stream.exceeds_quota && (stream.exceeds_share || !stream.portions.empty());
-        });
+    const bool has_waiting_stream = std::ranges::any_of(throttled_ids_, [this](uint64_t stream_id) {
+      const Stream& stream = streams_.at(stream_id);
+      return !stream.exceeds_quota && (stream.exceeds_share || !stream.portions.empty());
+    });
     co_await changed_.Wait(has_waiting_stream ? kShortUpdateInterval : kUpdateInterval);
     if (IsAnswered(period_round_)) BeginPeriod();
-    for (auto& [stream_id, stream] : streams_) UpdateStream(stream_id, stream);
+    for (const uint64_t stream_id : throttled_ids_) UpdateStream(stream_id, streams_.at(stream_id));
+    std::erase_if(throttled_ids_, [this](uint64_t id) { return !streams_.at(id).IsThrottled(); });
     UpdateFilter();
   }
 }
@@ -209,6 +217,7 @@ void StreamThrottle::BeginPeriod() {
     return stream.previous_credit_bytes == 0 && stream.spooled_bytes == 0 &&
            !stream.watermark_round;
   });
+  std::erase_if(throttled_ids_, [this](uint64_t id) { return !streams_.contains(id); });
 }
 
 void StreamThrottle::UpdateStream(uint64_t stream_id, Stream& stream) {
@@ -245,12 +254,22 @@ void StreamThrottle::UpdateFilter() {
   for (const wire::CancelledQueries& queries : state_.cluster.cancelled_queries()) {
     filter.cancelled_stamps.emplace(queries.first_stamp(), queries.end_stamp());
   }
-  for (const auto& [stream_id, stream] : streams_) {
+  const auto add_stream = [&](uint64_t stream_id) {
+    const auto stream = streams_.find(stream_id);
+    if (stream == streams_.end()) return;
     if (state_.IsFenced(stream_id)) {
       filter.cancelled_streams.insert(stream_id);
-    } else if (stream.IsSuspended()) {
+    } else if (stream->second.IsSuspended()) {
       filter.suspended_streams.insert(stream_id);
     }
+  };
+  if (const Time now = runtime_.GetTime(); now >= fence_search_time_) {
+    fence_search_time_ = now + std::min(kFenceSearchIntervalPerStream * std::ssize(streams_),
+                                        kMaxFenceSearchInterval);
+    std::ranges::for_each(std::views::keys(streams_), add_stream);
+  } else {
+    std::ranges::for_each(filter_.cancelled_streams, add_stream);
+    std::ranges::for_each(throttled_ids_, add_stream);
   }
   if (filter == filter_) return;
   filter_ = std::move(filter);

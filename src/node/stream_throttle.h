@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -78,11 +79,12 @@ class StreamThrottle {
 
     bool ExceedsCredit() const { return row_bytes > credit_bytes + previous_credit_bytes; }
     bool IsSuspended() const { return exceeds_share || exceeds_quota; }
+    bool IsThrottled() const { return IsSuspended() || watermark_round; }
   };
 
   Stream& GetStream(uint64_t stream_id);
   bool IsAnswered(uint64_t round) const;
-  void CheckShare(Stream& stream);
+  void CheckShare(uint64_t stream_id, Stream& stream);
   uint64_t ComputeSpoolQuota(const Stream& stream) const;
   Task<> UpdateRepeatedly();
   void BeginPeriod();
@@ -99,6 +101,11 @@ class StreamThrottle {
   QueryRepeater& repeater_;
   // The streams that may have queries in the tree or here, or rows in the spool.
   std::map<uint64_t, Stream> streams_;
+  // Includes those that are throttled. Periodic work visits only these, because a large cluster has
+  // hundreds of streams.
+  std::set<uint64_t> throttled_ids_;
+  // When UpdateFilter next searches all streams for fenced ones.
+  Time fence_search_time_{};
   // A period ends when the queries up to this round have left the tree, so it is about one cycle
   // of the sweep.
   uint64_t period_round_ = 0;
