@@ -1,6 +1,7 @@
 #include "net/tcp_connection.h"
 
 #include <algorithm>
+#include <cstring>
 #include <iterator>
 #include <ranges>
 #include <utility>
@@ -28,7 +29,7 @@ auto TcpConnection::MakeCompletion(void (TcpConnection::*on_transferred)(size_t)
 void TcpConnection::AttachStream(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
   ++counters_.connection_count;
-  ReadPrefix();
+  ReadAhead();
   WriteQueuedBuffers();
 }
 
@@ -82,19 +83,32 @@ void TcpConnection::HandleWrite(size_t size) {
   WriteQueuedBuffers();
 }
 
-void TcpConnection::ReadPrefix() {
-  stream_->Read(asio::buffer(&prefix_, sizeof(prefix_)),
-                MakeCompletion(&TcpConnection::HandlePrefix));
+void TcpConnection::ReadAhead() {
+  std::char_traits<char>::move(read_ahead_buffer_.data(), buffered_.data(), buffered_.size());
+  stream_->ReadSome(asio::buffer(read_ahead_buffer_) + buffered_.size(),
+                    MakeCompletion(&TcpConnection::HandleReadAhead));
 }
 
-void TcpConnection::HandlePrefix(size_t size) {
+void TcpConnection::HandleReadAhead(size_t size) {
   CountReceivedBytes(size);
-  if (const Status status = ValidateFramePrefix(prefix_, channel_); !status.ok()) {
-    handlers_.on_error(status);
-    return;
+  buffered_ = {read_ahead_buffer_.data(), buffered_.size() + size};
+  while (buffered_.size() >= sizeof prefix_) {
+    std::memcpy(&prefix_, buffered_.data(), sizeof prefix_);
+    buffered_.remove_prefix(sizeof prefix_);
+    if (const Status status = ValidateFramePrefix(prefix_, channel_); !status.ok()) {
+      handlers_.on_error(status);
+      return;
+    }
+    if (buffered_.size() < prefix_.body_size) {
+      budget_.ReserveReceive(prefix_.body_size,
+                             [self = shared_from_this()] { return self->BeginBody(); });
+      return;
+    }
+    body_ = buffered_.substr(0, prefix_.body_size);
+    buffered_.remove_prefix(prefix_.body_size);
+    if (!DeliverFrame()) return;
   }
-  budget_.ReserveReceive(prefix_.body_size,
-                         [self = shared_from_this()] { return self->BeginBody(); });
+  ReadAhead();
 }
 
 bool TcpConnection::BeginBody() {
@@ -103,7 +117,7 @@ bool TcpConnection::BeginBody() {
   // Waiting for memory was not the peer's silence.
   time_since_receive_ = {};
   body_.resize_and_overwrite(prefix_.body_size, [](char*, size_t size) { return size; });
-  body_offset_ = 0;
+  body_offset_ = std::exchange(buffered_, {}).copy(body_.data(), body_.size());
   ReadBody();
   return true;
 }
@@ -119,14 +133,18 @@ void TcpConnection::HandleBody(size_t size) {
     ReadBody();
     return;
   }
-  Result<Frame> frame = DecodeFrame(prefix_, MakeBytes(std::exchange(body_, {})));
   budget_.ReleaseReceive(std::exchange(reserved_receive_bytes_, 0));
+  if (DeliverFrame()) ReadAhead();
+}
+
+bool TcpConnection::DeliverFrame() {
+  Result<Frame> frame = DecodeFrame(prefix_, MakeBytes(std::exchange(body_, {})));
   if (!frame.ok()) {
     handlers_.on_error(frame.status());
-    return;
+    return false;
   }
-  ReadPrefix();
   handlers_.on_frame(std::move(*frame));
+  return !is_closed_;
 }
 
 void TcpConnection::CountReceivedBytes(size_t size) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/runtime.h"
 #include "net/byte_stream.h"
@@ -52,11 +54,13 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
 
   void WriteQueuedBuffers();
   void HandleWrite(size_t size);
-  void ReadPrefix();
-  void HandlePrefix(size_t size);
+  void ReadAhead();
+  void HandleReadAhead(size_t size);
   bool BeginBody();
   void ReadBody();
   void HandleBody(size_t size);
+  // Returns false if the connection is closed afterwards.
+  bool DeliverFrame();
   void CountReceivedBytes(size_t size);
 
   const Channel channel_;
@@ -74,6 +78,10 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   size_t send_offset_ = 0;
   size_t queued_bytes_ = 0;
 
+  // One read takes a frame's prefix and what follows it, which is all of most requests.
+  std::array<char, 256> read_ahead_buffer_;
+  // The part of it that has been received and not yet used.
+  std::string_view buffered_;
   FramePrefix prefix_{};
   std::string body_;
   size_t body_offset_ = 0;
