@@ -210,7 +210,6 @@ Task<> ClusterLink::Register() {
 
 Task<> ClusterLink::SendReports() {
   co_await changed().WaitUntil([this] { return incarnation_ != 0; });
-  wire::SendReports::Response previous_response;
   for (uint64_t report_number = 1;; ++report_number) {
     wire::SendReports request;
     wire::ProcessReport& report = *request.add_reports();
@@ -230,15 +229,7 @@ Task<> ClusterLink::SendReports() {
         prober_.ForgetFailures(node);
       }
     }
-    if (response.ok()) {
-      // The clients of a gateway that cannot reach these nodes will try this gateway next.
-      for (const NodeId node : response->body.reporting_nodes()) {
-        if (!std::ranges::binary_search(previous_response.reporting_nodes(), node)) {
-          prober_.StartProbing(node, rpc_.runtime().GetTime());
-        }
-      }
-      previous_response = response->body;
-    }
+    if (response.ok()) prober_.RecordSuspectedNodes(response->body.reporting_nodes());
     co_await Sleep(rpc_.runtime(), GetCounterInterval(state()));
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <ranges>
+#include <utility>
 
 #include "control/calls.pb.h"
 #include "control/control_timeouts.h"
@@ -15,6 +16,11 @@ constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
 constexpr Duration kMinFailureDuration = std::chrono::seconds(7);
 // A pause of this gateway fails one probe, however long it lasts.
 constexpr int kMinFailureCount = 3;
+// Every gateway probes a suspected node, over four new connections. With many gateways, that would
+// stall a node that was only slow, so the suspicion must first last one more report for each this
+// many of them. A node that has stalled once is listed for about three reports of 1,000 nodes.
+constexpr size_t kGatewaysPerSuspicion = 50;
+constexpr size_t kMaxSuspicionCount = 6;
 
 }  // namespace
 
@@ -28,6 +34,16 @@ NodeProber::NodeProber(Rpc& rpc, const ControlState& state, uint32_t gateway_id)
 void NodeProber::StartProbing(NodeId node, Time start_time) {
   if (links_.try_emplace(node, Link{{start_time}, {start_time}}).second) {
     scope_.Spawn(ProbeNode(node));
+  }
+}
+
+void NodeProber::RecordSuspectedNodes(std::span<const NodeId> nodes) {
+  const size_t required_count =
+      std::min(1 + state_.gateways.size() / kGatewaysPerSuspicion, kMaxSuspicionCount);
+  std::map<NodeId, size_t> previous_counts = std::exchange(suspicion_counts_, {});
+  for (const NodeId node : nodes) {
+    const size_t count = suspicion_counts_[node] = previous_counts[node] + 1;
+    if (count == required_count) StartProbing(node, rpc_.runtime().GetTime());
   }
 }
 

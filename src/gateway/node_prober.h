@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "base/task.h"
@@ -22,6 +23,10 @@ class NodeProber {
 
   // `start_time` is that of the failed call that gave the reason, or else the current time.
   void StartProbing(NodeId node, Time start_time);
+
+  // Takes the nodes for which the coordinator has lately heard of a failed probe. The clients of a
+  // gateway that cannot reach them will try this gateway next, so it probes them in advance.
+  void RecordSuspectedNodes(std::span<const NodeId> nodes);
 
   // Omits the nodes for which no probe has failed.
   std::vector<NodeId> ListProbedNodes() const;
@@ -57,6 +62,8 @@ class NodeProber {
   const uint32_t gateway_id_;
   // A node is present for as long as its ProbeNode task runs.
   std::map<NodeId, Link> links_;
+  // The number of consecutive calls of RecordSuspectedNodes that have named each node.
+  std::map<NodeId, size_t> suspicion_counts_;
   Time last_success_time_ = Time::min();
   TaskScope scope_;
 };
