@@ -135,6 +135,21 @@ TEST_P(FrameShapeTest, DeliversEveryFrameShapeInBothDirections) {
   ExpectDelivery(client, client.address, client, {"to itself"});
 }
 
+TEST_P(FrameShapeTest, SeparatesFramesThatArriveTogether) {
+  const TlsContext tls = GetParam() ? MakeContext("authority", {"127.0.0.1"}) : nullptr;
+  Endpoint& client = AddEndpoint({.tls = tls});
+  const Endpoint& server = AddEndpoint({.tls = tls});
+  SeededRandom random(1);
+  // The reads end at every offset of a prefix and of a short body.
+  std::vector<std::string> headers(3000);
+  for (std::string& header : headers) {
+    header = random.GenerateString(random.GenerateBelow(random.GenerateBool(0.1) ? 600 : 60));
+    client.transport->Send(server.address, {header});
+  }
+  RunUntil([&] { return server.frames.size() == headers.size(); });
+  EXPECT_TRUE(std::ranges::equal(server.frames, headers, {}, &Frame::header));
+}
+
 TEST_F(TcpTransportTest, DeliversToItsOwnAddressWithoutASocket) {
   Endpoint& endpoint = AddEndpoint();
   ExpectDelivery(endpoint, endpoint.address, endpoint, MakeBulkFrame(kMiB));
