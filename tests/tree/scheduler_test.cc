@@ -143,13 +143,19 @@ TEST(SchedulerTest, SweepLimitCorrectsTheLatestRateInProportionToTheError) {
   EXPECT_NEAR(PlanJobs(state).sweep_limit, 183.7e3, 1e3);
 }
 
-TEST(SchedulerTest, LateSweepReportsAtLeastTheSustainedRateAndHoldsNoUpdateBack) {
+TEST(SchedulerTest, LateSweepReportsNearlyTheSustainedRateAndHoldsNoUpdateBack) {
   TreeState state = MakeState();
-  SetCycle(state, 120);
-  EXPECT_LT(PlanJobs(state).sweep_limit, 180e3);
-  state.sustained_update_rate = 180e3;
-  EXPECT_EQ(PlanJobs(state).sweep_limit, 180e3);
+  SetCycle(state, 114);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 200e3 / (1.2 * 1.2), 1);
+  state.sustained_update_rate = 200e3;
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 176e3, 100);
   EXPECT_EQ(PlanJobs(state).merge_limit, kUnlimitedRate);
+}
+
+TEST(SchedulerTest, ShortCycleRaisesTheLimitByHalfOfItsMargin) {
+  TreeState state = MakeState();
+  SetCycle(state, 76);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 223.6e3, 100);
 }
 
 TEST(SchedulerTest, LateQueriesLowerTheLimitBeforeACycleIsLate) {
@@ -169,7 +175,7 @@ TEST(SchedulerTest, MergeDebtLowersTheLimitBeforeACycleIsLate) {
   state.nodes[0].fullness = 1.05;
   EXPECT_NEAR(PlanJobs(state).sweep_limit, 200e3 / (1.3 * 1.3), 1);
   state.sustained_update_rate = 180e3;
-  EXPECT_EQ(PlanJobs(state).sweep_limit, 180e3);
+  EXPECT_NEAR(PlanJobs(state).sweep_limit, 180e3, 1);
   SetCycle(state, 50);
   EXPECT_EQ(PlanJobs(state).sweep_limit, kUnlimitedRate);
 }
@@ -295,7 +301,7 @@ class SustainedRateTest : public testing::Test {
  protected:
   void AddSamples(double update_rate, double cycle_load, int second_count) {
     for (int index = 0; index < second_count; ++index) {
-      sustained_.AddSample(update_rate, cycle_load, /*has_late_queries=*/false, now_ += seconds(1));
+      sustained_.AddSample(update_rate, cycle_load, now_ += seconds(1));
     }
   }
 
@@ -303,31 +309,34 @@ class SustainedRateTest : public testing::Test {
   Time now_{};
 };
 
-TEST_F(SustainedRateTest, RateCountsOnlyAfterADeadlineOnTime) {
-  AddSamples(1000, 0.9, 90);
-  EXPECT_EQ(sustained_.rate(), 0);
-  AddSamples(1500, 0.9, 90);
-  EXPECT_EQ(sustained_.rate(), 1000);
-  AddSamples(10, 0.1, 500);
-  EXPECT_EQ(sustained_.rate(), 1000);
-}
-
-TEST_F(SustainedRateTest, DeadlineCountsFromTheStartOfTheFlood) {
+TEST_F(SustainedRateTest, RateCountsFromTheStartOfTheFlood) {
   AddSamples(0, 0, 30);
-  AddSamples(1000, 0.9, 101);
-  EXPECT_EQ(sustained_.rate(), 1000);
+  AddSamples(1000, 0.9, 10);
+  EXPECT_DOUBLE_EQ(sustained_.rate(), 1000);
 }
 
-TEST_F(SustainedRateTest, OverloadDoesNotLowerTheRate) {
+TEST_F(SustainedRateTest, LowOfferDoesNotLowerTheRate) {
   AddSamples(1000, 0.9, 150);
-  AddSamples(1500, 2, 500);
-  EXPECT_EQ(sustained_.rate(), 1000);
+  AddSamples(10, 0.1, 500);
+  EXPECT_DOUBLE_EQ(sustained_.rate(), 1000);
 }
 
-TEST_F(SustainedRateTest, LostCapacityLowersTheRateGradually) {
-  AddSamples(1000, 0.9, 150);
-  for (int index = 0; index < 100; ++index) AddSamples(sustained_.rate(), 1.25, 1);
-  EXPECT_NEAR(sustained_.rate(), 800, 1);
+TEST_F(SustainedRateTest, ShortOverloadHardlyRaisesTheRate) {
+  AddSamples(1000, 0.9, 1000);
+  AddSamples(1500, 0.9, 50);
+  EXPECT_LT(sustained_.rate(), 1100);
+}
+
+TEST_F(SustainedRateTest, OneLateCycleHardlyLowersTheRate) {
+  AddSamples(1000, 0.9, 1000);
+  AddSamples(800, 1.05, 100);
+  EXPECT_GT(sustained_.rate(), 920);
+}
+
+TEST_F(SustainedRateTest, LostCapacityReplacesTheRateWithinTwoDeadlines) {
+  AddSamples(1000, 0.9, 1000);
+  AddSamples(500, 1.5, 200);
+  EXPECT_NEAR(sustained_.rate(), 500, 5);
 }
 
 }  // namespace

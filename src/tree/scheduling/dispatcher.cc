@@ -238,8 +238,7 @@ void Dispatcher::UpdateSchedule() {
   next_merge_ = PlanMerge();
   context_.is_sweep_late = schedule_.is_sweep_late;
   const Time now = context_.runtime.GetTime();
-  sustained_rate_.AddSample(state_.sweep.update_rate, schedule_.cycle_load, schedule_.is_sweep_late,
-                            now);
+  sustained_rate_.AddSample(state_.sweep.update_rate, schedule_.cycle_load, now);
   state_.sustained_update_rate = sustained_rate_.rate();
   credit_.SetRate(schedule_.merge_limit, kBurstTime, now);
   WatchCredit();

@@ -60,9 +60,14 @@ constexpr double kWorkMargin = 0.3;
 // Updates are limited so that a cycle takes this fraction of the deadline. A result also waits
 // for one pass.
 constexpr double kMaxCycleFraction = 0.95;
-// The limit falls by this many percent for each percent by which the cycle exceeds that. It rises
-// only in proportion, because the cost of more updates shows a cycle later.
+// The limit and its floor fall by this many percent for each percent by which the cycle exceeds
+// that. Both rise by less, because the cost of more updates shows only cycles later; see
+// journal/overload.md.
 constexpr double kLateLimitExponent = 2;
+constexpr double kLateFloorExponent = 0.7;
+constexpr double kEarlyLimitExponent = 0.5;
+// For the floor, a higher debt than this counts as a late cycle.
+constexpr double kMaxSustainedDebt = 0.8;
 // A cycle that defers merges is shorter than the next one, which has to run them. So the debt above
 // the first value adds to the cycle's load, times the second; see journal/commit-pacing.md.
 constexpr double kMinDeferredDebt = 0.5;
@@ -218,18 +223,25 @@ Seconds PredictCycle(const TreeState& state) {
   return cycle + (sweep.dense_duration * ((next_bytes / sweep.dense_bytes) - 1));
 }
 
+double CorrectRate(double rate, double load, double late_exponent) {
+  return rate / std::pow(load, load > 1 ? late_exponent : kEarlyLimitExponent);
+}
+
 // Corrects the rate of the latest cycle by the margin that the next one leaves. The merge debt,
-// and waiting queries that will be late, show an overload before a whole cycle does.
+// and waiting queries that will be late, show an overload before a whole cycle does. A smaller
+// correction of the sustained rate is the floor, since one late cycle is no lack of capacity.
 double ComputeSweepLimit(const TreeState& state, double cycle_load, double merge_debt,
                          Seconds result_delay) {
   if (cycle_load < kUnlimitedCycleFraction / kMaxCycleFraction) return kUnlimitedRate;
-  double load = cycle_load + (kCycleLoadPerDebt * std::max(merge_debt - kMinDeferredDebt, 0.0));
-  if (result_delay > state.result_deadline) {
-    load = std::max(load, result_delay / state.result_deadline);
-  }
-  if (load > 1) load = std::pow(load, kLateLimitExponent);
+  const double query_load =
+      result_delay > state.result_deadline ? result_delay / state.result_deadline : 0;
+  const double deferred_load = kCycleLoadPerDebt * std::max(merge_debt - kMinDeferredDebt, 0.0);
   return std::max(
-      {state.sweep.update_rate / load, state.sustained_update_rate,
+      {CorrectRate(state.sweep.update_rate, std::max(cycle_load + deferred_load, query_load),
+                   kLateLimitExponent),
+       CorrectRate(state.sustained_update_rate,
+                   std::max({cycle_load, merge_debt / kMaxSustainedDebt, query_load}),
+                   kLateFloorExponent),
        kMinTurnover * state.record_count / Seconds(state.sweep.cycle_duration).count()});
 }
 

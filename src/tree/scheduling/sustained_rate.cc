@@ -7,29 +7,24 @@
 namespace buftree::tree {
 namespace {
 
-// A cycle with more than this multiple of the sustained rate is an overload.
-constexpr double kOverloadFactor = 1.05;
-// In one deadline, the rate falls by this many percent for each percent that the cycle is late.
-constexpr double kDecayExponent = 1;
+// The time constant of the mean, in deadlines, is the first value over this power of a load above
+// 1. So a cycle that is 10% late hardly changes it, and one that is 50% late replaces the mean.
+constexpr double kTimeConstant = 3;
+constexpr double kLateExponent = 6;
+// A cycle that is on time below this fraction of the mean shows the offer, and not the capacity.
+constexpr double kLowOfferFraction = 0.75;
 
 }  // namespace
 
-void SustainedRate::AddSample(double update_rate, double cycle_load, bool has_late_queries,
-                              Time now) {
-  const bool is_late = cycle_load > 1;
-  if (is_late && update_rate <= kOverloadFactor * rate_) {
-    const std::chrono::duration<double> elapsed = now - sample_time_.value_or(now);
-    rate_ = std::min(rate_, kOverloadFactor * update_rate) /
-            std::pow(cycle_load, kDecayExponent * (elapsed / result_deadline_));
-  }
-  min_window_rate_ = std::min(min_window_rate_, update_rate);
-  const bool is_on_time = !is_late && !has_late_queries && sample_time_.has_value();
+void SustainedRate::AddSample(double update_rate, double cycle_load, Time now) {
+  const double elapsed =
+      std::chrono::duration<double>(now - sample_time_.value_or(now)) / result_deadline_;
   sample_time_ = now;
-  // A window that cannot raise the rate restarts at once.
-  if (is_on_time && min_window_rate_ > rate_ && now - window_start_time_ < result_deadline_) return;
-  if (is_on_time) rate_ = std::max(rate_, min_window_rate_);
-  window_start_time_ = now;
-  min_window_rate_ = update_rate;
+  weight_ *=
+      std::exp(-elapsed * std::pow(std::max(cycle_load, 1.0), kLateExponent) / kTimeConstant);
+  if (elapsed <= 0 || (cycle_load <= 1 && update_rate <= kLowOfferFraction * rate_)) return;
+  weight_ += elapsed;
+  rate_ = std::lerp(rate_, update_rate, elapsed / weight_);
 }
 
 }  // namespace buftree::tree
