@@ -17,7 +17,7 @@ std::vector<NodeId> GetAggregators(const ControlState& state, NodeId node) {
   std::vector<NodeId> nodes;
   const NodeSpan group = state.GetGroup(node);
   for (NodeId member = group.first; group.Contains(member); ++member) {
-    if (state.IsDown(member)) continue;
+    if (state.IsDown(member) || state.IsStarved(member)) continue;
     if (nodes.size() < 2) nodes.push_back(member);
     if (!state.SharesHost(member, {nodes.data(), 1})) {
       nodes.back() = member;

@@ -149,7 +149,7 @@ bool SegmentWriter::CheckIsSlow(Copy& copy) {
 bool SegmentWriter::IsAvoided(NodeId node, const NodeLoad& load) const {
   const wire::NodeRecord& record = link_.state().nodes.at(node);
   // A joining node may have a closed port.
-  return record.state() != wire::NODE_STATE_UP ||
+  return record.state() != wire::NODE_STATE_UP || link_.state().IsStarved(node) ||
          rpc_.IsSuspected<wire::StoreSegment>(record.process().address()) ||
          rpc_.runtime().GetTime() < load.avoidance_end_time;
 }

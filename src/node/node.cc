@@ -22,6 +22,7 @@
 #include "node/dropped_tables.h"
 #include "node/fence_writer.h"
 #include "node/local_replica.h"
+#include "node/loop_lag_meter.h"
 #include "node/query_auditor.h"
 #include "node/query_repeater.h"
 #include "node/range_measurer.h"
@@ -290,6 +291,8 @@ class NodeProcess final : public Node {
     usage_.set_backfilled_bytes(backfiller_.backfilled_bytes());
     usage_.set_cpu_microseconds(options_.measure_usage().cpu_microseconds);
     usage_.set_applied_bytes(applier_.applied_bytes());
+    usage_.set_loop_lag_sample_count(loop_lag_.sample_count());
+    usage_.set_loop_lag_microseconds(loop_lag_.total_lag().count());
   }
 
   void MeasureDiskSpeed() {
@@ -407,6 +410,8 @@ class NodeProcess final : public Node {
     AddCounter(report, "decoded_bytes", slice_server_.loader().decoded_bytes());
     AddCounter(report, "relayed_bytes", slice_server_.loader().relayed_bytes());
     AddCounter(report, "hedge_count", rpc_.GetCounters().hedge_count);
+    AddCounter(report, "loop_lag_sample_count", usage_.loop_lag_sample_count());
+    AddCounter(report, "loop_lag_microseconds", usage_.loop_lag_microseconds());
     AddCounter(report, "known_batch_count", state_.batches.size());
     AddCounter(report, "applied_round", local_->applied().round());
     AddCounter(report, "answered_round", local_->GetAnsweredRound());
@@ -449,6 +454,7 @@ class NodeProcess final : public Node {
   SetAsideCopies set_aside_copies_;
   TablePurger purger_{rpc_, *local_, applier_, holder_.log(), spool_};
   DiskMonitor disk_monitor_;
+  LoopLagMeter loop_lag_{rpc_.runtime(), state_, links_->control.changed()};
   ResultOutbox outbox_;
   BackupHolder backup_holder_;
   Uplink uplink_;

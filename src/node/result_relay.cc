@@ -75,14 +75,18 @@ std::vector<std::string> ResultRelay::ChooseRelays(const wire::GatewayRecord& ga
                                                    size_t failure_count) const {
   if (failure_count % kRouteCount == kRouteCount - 1) return {};
   std::vector<NodeId> relays;
-  if (state_.cluster.group_size() != 0) relays = state_.GetGroupMembers(local_.id());
+  if (state_.cluster.group_size() != 0) {
+    relays = ListRelays(state_, local_.id(), state_.cluster.starved_nodes());
+  }
+  size_t base_index = relays.empty() ? 0 : FindRelayIndex(state_, relays, gateway.process().id());
   // Once the routes within a group have failed, they alternate with routes through any node.
   const bool uses_any_node = relays.size() <= 1 || failure_count / kRouteCount % 2 == 1;
   if (uses_any_node && rpc_.IsSuspected<wire::DeliverResults>(gateway.process().address())) {
     relays = state_.ChooseNodes({}, rpc_.runtime().GenerateRandom());
+    base_index = gateway.process().id();
   }
   if (relays.empty()) return {};
-  const size_t first_index = (gateway.process().id() + failure_count % kRouteCount) % relays.size();
+  const size_t first_index = (base_index + failure_count % kRouteCount) % relays.size();
   if (relays[first_index] == local_.id()) return {};
   std::ranges::rotate(relays, relays.begin() + static_cast<ptrdiff_t>(first_index));
   std::erase(relays, local_.id());

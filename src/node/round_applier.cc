@@ -23,6 +23,8 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 // Failed fetches between two log messages.
 constexpr int kWarningInterval = 100;
+// After this many failed calls to the relays without a part in between, holders are asked too.
+constexpr int kMaxRelayFailureCount = 3;
 // After this many failed fetches without a part in between, the round counts as blocked.
 constexpr int kMinBlockedFailureCount = 20;
 constexpr Duration kTreeWarningInterval = std::chrono::seconds(5);
@@ -92,8 +94,9 @@ const wire::RoundItem& GetItem(const Round& round, uint32_t item_index) {
 }
 
 // Returns none without the routing level.
-std::vector<NodeId> ListRelays(const ControlState& state, NodeId node) {
-  return state.cluster.group_size() != 0 ? state.GetGroupMembers(node) : std::vector<NodeId>();
+std::vector<NodeId> ListRoundRelays(const ControlState& state, const Round& round, NodeId node) {
+  if (state.cluster.group_size() == 0) return {};
+  return ListRelays(state, node, round.plan.starved_nodes());
 }
 
 // A control log whose replay numbers the rounds differently would make the node skip updates.
@@ -245,7 +248,7 @@ Task<> RoundApplier::ApplyRound(const Round& round) {
 
 void RoundApplier::CreateFetchers(Progress& progress) {
   const Round& round = progress.round;
-  const std::vector<NodeId> relays = ListRelays(state_, local_.id());
+  const std::vector<NodeId> relays = ListRoundRelays(state_, round, local_.id());
   std::map<NodeId, std::vector<uint32_t>> items_by_source;
   const bool takes_updates = !progress.ranges.GetAssignedRanges(false).IsEmpty();
   // A plan lists its updates before its queries.
@@ -257,7 +260,7 @@ void RoundApplier::CreateFetchers(Progress& progress) {
     NodeId source = local_.id();
     if (const wire::SegmentRecord* segment = FindLiveSegment(state_, item)) {
       source = relays.empty() ? GetFirstHolder(state_, *segment)
-                              : relays[FindRelayIndex(state_, relays, *segment)];
+                              : relays[FindRelayIndex(state_, relays, segment->holders(0))];
     }
     items_by_source[source].push_back(index);
   }
@@ -314,7 +317,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
     if (item_count == 0) co_return;
 
     const Time start_time = rpc_.runtime().GetTime();
-    auto parts = co_await FetchParts(progress, fetcher, item_count, failure_count > 0);
+    auto parts = co_await FetchParts(progress, fetcher, item_count);
     if (!parts.ok()) {
       ++progress.failure_counts[&fetcher];
       if (++failure_count % kWarningInterval == 0) {
@@ -360,7 +363,7 @@ Task<> RoundApplier::RunFetcher(Progress& progress, SliceFetcher& fetcher) {
 
 Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& progress,
                                                               SliceFetcher& fetcher,
-                                                              size_t item_count, bool has_failed) {
+                                                              size_t item_count) {
   wire::FetchSlices request;
   request.set_round(progress.round.plan.number());
   request.set_destination(local_.id());
@@ -370,15 +373,18 @@ Task<Result<std::vector<SlicePart>>> RoundApplier::FetchParts(const Progress& pr
   // resets it.
   if (const wire::SegmentRecord* segment =
           FindLiveSegment(state_, GetItem(progress.round, fetcher.item_indexes().front()))) {
-    sources = ListRelays(state_, local_.id());
+    sources = ListRoundRelays(state_, progress.round, local_.id());
     if (!sources.empty()) {
-      sources = ListRelayCandidates(state_, sources, FindRelayIndex(state_, sources, *segment));
+      sources = ListRelayCandidates(state_, sources,
+                                    FindRelayIndex(state_, sources, segment->holders(0)));
       request.set_first_relay(sources.front());
       request.set_is_compressed(sources.front() != local_.id());
     }
     // If relays on two hosts are briefly silent, this node is probably the slow one. A call to a
     // holder would cost it a connection, and the holder a decode, for one small slice.
-    if (sources.empty() || has_failed) {
+    const auto failures = progress.failure_counts.find(&fetcher);
+    if (sources.empty() ||
+        (failures != progress.failure_counts.end() && failures->second >= kMaxRelayFailureCount)) {
       for (const NodeId holder : segment->holders()) {
         if (!std::ranges::contains(sources, holder)) sources.push_back(holder);
       }

@@ -80,9 +80,8 @@ class RoundApplier {
   Task<> RunWorkers(Progress& progress);
   Task<> RunWorker(Progress& progress);
   Task<> RunFetcher(Progress& progress, SliceFetcher& fetcher);
-  // `has_failed`: an earlier call of `fetcher` has failed.
   Task<Result<std::vector<SlicePart>>> FetchParts(const Progress& progress, SliceFetcher& fetcher,
-                                                  size_t item_count, bool has_failed);
+                                                  size_t item_count);
   // Returns whether a subscription counts on this node for the queries of `item`.
   bool IsAwaited(const Round& round, const wire::RoundItem& item) const;
   bool IsNeeded(const Round& round, const wire::RoundItem& item) const;

@@ -4,13 +4,30 @@
 
 namespace buftree {
 
+std::vector<NodeId> ListRelays(const ControlState& state, NodeId node,
+                               std::span<const NodeId> starved_nodes) {
+  std::vector<NodeId> members = state.GetGroupMembers(node);
+  const auto is_starved = [&](NodeId member) {
+    return std::ranges::binary_search(starved_nodes, member);
+  };
+  if (!std::ranges::all_of(members, is_starved)) std::erase_if(members, is_starved);
+  return members;
+}
+
 size_t FindRelayIndex(const ControlState& state, std::span<const NodeId> members,
-                      const wire::SegmentRecord& segment) {
+                      uint32_t peer_id) {
   const NodeSpan group = state.GetGroup(members.front());
-  const NodeId relay = group.first + segment.holders(0) % group.count;
-  const auto member = std::ranges::lower_bound(members, relay);
-  return member != members.end() && *member == relay ? static_cast<size_t>(member - members.begin())
-                                                     : relay % members.size();
+  const size_t position = peer_id % group.count;
+  const size_t row = peer_id / group.count;
+  // The second choice does not depend on the other members, so their changes open no connections.
+  for (const size_t offset : {size_t{0}, 1 + (row % std::max(group.count - 1, 1U))}) {
+    const auto relay = static_cast<NodeId>(group.first + ((position + offset) % group.count));
+    const auto member = std::ranges::lower_bound(members, relay);
+    if (member != members.end() && *member == relay) {
+      return static_cast<size_t>(member - members.begin());
+    }
+  }
+  return (position + row) % members.size();
 }
 
 std::vector<NodeId> ListRelayCandidates(const ControlState& state, std::span<const NodeId> members,

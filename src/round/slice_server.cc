@@ -127,14 +127,15 @@ void SliceServer::PrefetchNextRound(const Round& round) {
 }
 
 std::vector<uint32_t> SliceServer::ListRelayedItems(const Round& round) const {
-  const std::vector<NodeId> members = state_.GetGroupMembers(options_.node);
+  const std::vector<NodeId> members = ListRelays(state_, options_.node, round.plan.starved_nodes());
   if (members.empty()) return {};
   SliceRanges ranges(round, GetGroupDestination(state_, options_.node));
   std::vector<uint32_t> item_indexes;
   for (int index = 0; index < round.plan.items_size(); ++index) {
     const wire::RoundItem& item = round.plan.items(index);
     const wire::SegmentRecord* segment = FindLiveSegment(state_, item);
-    if (segment != nullptr && members[FindRelayIndex(state_, members, *segment)] == options_.node &&
+    if (segment != nullptr &&
+        members[FindRelayIndex(state_, members, segment->holders(0))] == options_.node &&
         !ranges.GetRanges(item).IsEmpty()) {
       item_indexes.push_back(index);
     }

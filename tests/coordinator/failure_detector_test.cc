@@ -74,6 +74,12 @@ TEST_P(FailureDetectorTest, SilentHostIsDownAfterTheNodeTimeout) {
   for (const auto& [node, time] : down_times) EXPECT_EQ(time, kNodeTimeout + kStep) << node;
 }
 
+TEST_P(FailureDetectorTest, StarvedNodeIsDownAfterTenNodeTimeouts) {
+  state_.cluster.add_starved_nodes(5);
+  EXPECT_THAT(RunFor(10 * kNodeTimeout, {5}), IsEmpty());
+  EXPECT_THAT(RunFor(kStep, {5}), ElementsAre(Key(5)));
+}
+
 TEST_P(FailureDetectorTest, PauseOfTheCoordinatorIsNoSilence) {
   EXPECT_THAT(RunFor(seconds(60), {5}, /*step=*/seconds(20)), IsEmpty());
   EXPECT_THAT(RunFor(kNodeTimeout, {5}), ElementsAre(Key(5)));

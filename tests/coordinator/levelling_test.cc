@@ -103,15 +103,15 @@ class LevellingTest : public PlacementFixture {
 
 TEST_F(LevellingTest, SlowDiskLosesAllQueriesAndGetsNoneBack) {
   StartCluster();
-  loads_.at(2).has_slow_disk = true;
-  for (const wire::Command& command : MoveQueriesOffSlowDisks(state_, loads_))
+  loads_.at(2).sheds_queries = true;
+  for (const wire::Command& command : MoveQueriesOffSlowNodes(state_, loads_))
     ApplyCommand(command);
   EXPECT_TRUE(state_.directory->GetRanges(Directory::ReplicaRole::kQueryNode, {2}).IsEmpty());
-  EXPECT_THAT(MoveQueriesOffSlowDisks(state_, loads_), IsEmpty());
+  EXPECT_THAT(MoveQueriesOffSlowNodes(state_, loads_), IsEmpty());
   SetBytes(2, 1, 0);
   AdvanceRound();
   EXPECT_THAT(PlanMoves(), IsEmpty());
-  loads_.at(2).has_slow_disk = false;
+  loads_.at(2).sheds_queries = false;
   EXPECT_THAT(PlanMoves(), testing::Contains(testing::Field(&Move::to, 2)));
 }
 

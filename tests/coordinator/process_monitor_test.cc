@@ -2,6 +2,8 @@
 
 #include <array>
 #include <chrono>
+#include <map>
+#include <memory>
 #include <string>
 
 #include <gtest/gtest.h>
@@ -193,6 +195,82 @@ TEST_F(FullDiskExclusionTest, EndsWithTheLastTable) {
   state_.directory->EditShards({}, [](wire::Shard& shard) { shard.clear_replicas(); });
   EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
   EXPECT_EQ(SendReports(), wire::NODE_STATE_UP);
+}
+
+// Four routing groups of two nodes, and 40 full rounds. The first group has the only shard.
+class TrailingGroupTest : public testing::Test {
+ protected:
+  static constexpr NodeId kNodeCount = 8;
+  static constexpr uint64_t kPlannedRound = 40;
+
+  TrailingGroupTest() {
+    state_.cluster.set_group_size(2);
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      state_.nodes[node].set_state(wire::NODE_STATE_UP);
+      state_.nodes[node].mutable_process()->set_memory_bytes(256 * kMiB);
+    }
+    state_.directory->EditShards({}, [](wire::Shard& shard) {
+      for (const NodeId node : {0, 1}) shard.add_replicas()->set_node(node);
+      shard.set_query_node(0);
+    });
+    for (uint64_t number = 1; number <= kPlannedRound; ++number) {
+      const auto round = std::make_shared<Round>();
+      round->plan.set_number(number);
+      round->plan.set_planned_bytes(number * monitor_.GetRoundBytes());
+      state_.rounds.push_back(round);
+    }
+    state_.cluster.set_planned_round(kPlannedRound);
+    state_.cluster.set_planned_bytes(kPlannedRound * monitor_.GetRoundBytes());
+    state_.cluster.set_committed_bytes((kPlannedRound + 1) * monitor_.GetRoundBytes());
+  }
+
+  // The first `trailing_count` nodes are `lag_round_count` behind, and the others are current.
+  bool CanPlanRound(NodeId trailing_count, uint64_t lag_round_count) {
+    now_ += seconds(1);
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      wire::ProcessReport report;
+      report.set_id(node);
+      report.set_report_number(now_.count());
+      report.set_applied_round(kPlannedRound - (node < trailing_count ? lag_round_count : 0));
+      monitor_.RecordReport(report, now_);
+    }
+    return monitor_.CanPlanRound(monitor_.ComputeProgress().closed_round(), now_);
+  }
+
+  ControlState state_;
+  CoordinatorOptions options_;
+  ProcessMonitor monitor_{state_, options_};
+  Time now_{};
+};
+
+TEST_F(TrailingGroupTest, FullRoundsArePlannedUpToTheLagLimit) {
+  EXPECT_FALSE(CanPlanRound(2, 17));
+  EXPECT_TRUE(CanPlanRound(2, 16));
+  EXPECT_EQ(monitor_.FindLeadingRound(kPlannedRound - 16), kPlannedRound);
+}
+
+TEST_F(TrailingGroupTest, SmallerRoundsWaitForTheWindow) {
+  state_.cluster.set_committed_bytes(state_.cluster.committed_bytes() - 1);
+  EXPECT_FALSE(CanPlanRound(2, options_.round_window));
+  EXPECT_TRUE(CanPlanRound(2, options_.round_window - 1));
+}
+
+TEST_F(TrailingGroupTest, WindowAppliesIfManyNodesTrail) {
+  EXPECT_FALSE(CanPlanRound(3, options_.round_window));
+}
+
+TEST_F(TrailingGroupTest, StarvedNodeStallsLater) {
+  state_.cluster.add_starved_nodes(0);
+  state_.cluster.set_closed_round(kPlannedRound);
+  monitor_.StartTerm(now_);
+  std::map<NodeId, Time> joining_times;
+  while (now_ < seconds(25)) {
+    CanPlanRound(2, 1);
+    for (const wire::Command& command : monitor_.DetectStateChanges(now_)) {
+      joining_times.try_emplace(command.set_node_state().node(), now_);
+    }
+  }
+  EXPECT_EQ(joining_times, (std::map<NodeId, Time>{{1, seconds(17)}}));
 }
 
 }  // namespace

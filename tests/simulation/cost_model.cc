@@ -197,20 +197,42 @@ void CostModel::StartCharging() {
     // minimum.
     const double step = host_machines_.size() == 1 ? 0.5 : static_cast<double>(index % 4) / 3;
     host_machines_[index].SetSpeed(options_.speed * (1 + spread * step) / (1 + spread / 2));
-    if (index == 0 || index > options_.slow_host_count) continue;
-    SimulatedMachine& machine = host_machines_[index];
-    machine.SetSpeed(machine.speed() * options_.slow_host_speed);
-    if (options_.max_steal_duration > Duration::zero()) {
-      StealCpuTime(machine, SeededRandom(options_.steal_seed + index), /*is_stopped=*/false);
-    }
+  }
+  for (size_t count = 0; count < options_.slow_host_count; ++count) {
+    const size_t index = 1 + (count * options_.slow_host_stride);
+    if (index >= host_machines_.size()) break;
+    SlowHost(index, SeededRandom(options_.steal_seed + index));
   }
 }
 
-void CostModel::StealCpuTime(SimulatedMachine& machine, SeededRandom random, bool is_stopped) {
+void CostModel::SlowHost(size_t index, SeededRandom random) {
+  while (!slow_host_indexes_.insert(index).second) index = (index + 1) % host_machines_.size();
+  SimulatedMachine& machine = host_machines_[index];
+  const double speed = machine.speed();
+  machine.SetSpeed(speed * options_.slow_host_speed);
+  Time end_time = Time::max();
+  if (const Duration mean = options_.slow_duration; mean > Duration::zero()) {
+    const Duration duration = random.GenerateDuration(mean / 2, mean * 3 / 2);
+    end_time = simulator_.GetTime() + duration;
+    simulator_.Schedule(duration, [this, index, speed, seed = random.Generate()] {
+      host_machines_[index].SetSpeed(speed);
+      host_machines_[index].SetStopped(false);
+      slow_host_indexes_.erase(index);
+      SlowHost(seed % host_machines_.size(), SeededRandom(seed));
+    });
+  }
+  if (options_.max_steal_duration > Duration::zero()) {
+    StealCpuTime(machine, random, /*is_stopped=*/false, end_time);
+  }
+}
+
+void CostModel::StealCpuTime(SimulatedMachine& machine, SeededRandom random, bool is_stopped,
+                             Time end_time) {
+  if (simulator_.GetTime() >= end_time) return;
   machine.SetStopped(is_stopped);
   const Duration duration(random.Generate() % options_.max_steal_duration.count());
-  simulator_.Schedule(duration, [this, &machine, random, is_stopped] {
-    StealCpuTime(machine, random, !is_stopped);
+  simulator_.Schedule(duration, [this, &machine, random, is_stopped, end_time] {
+    StealCpuTime(machine, random, !is_stopped, end_time);
   });
 }
 

@@ -37,6 +37,10 @@ struct CostModelOptions {
   // This many hosts, from the second one on, have `slow_host_speed` times their speed. They are
   // also stopped for half of the time, in random intervals of up to `max_steal_duration`.
   uint32_t slow_host_count = 0;
+  // The distance between the indexes of two successive slow hosts.
+  uint32_t slow_host_stride = 1;
+  // If positive, each of them is slow only for 0.5 to 1.5 times this long, and then a random one.
+  Duration slow_duration{};
   double slow_host_speed = 1;
   Duration max_steal_duration{};
   // The intervals depend on nothing else, so that two builds can be compared.
@@ -91,8 +95,10 @@ class CostModel {
   class CappedDiskRuntime;
   class MeteredTransport;
 
+  // Slows the host at `index`, or the next one that is not slow.
+  void SlowHost(size_t index, SeededRandom random);
   // Alternates between stopping and resuming `machine`.
-  void StealCpuTime(SimulatedMachine& machine, SeededRandom random, bool is_stopped);
+  void StealCpuTime(SimulatedMachine& machine, SeededRandom random, bool is_stopped, Time end_time);
   double TakeCost(ProcessUsage& usage);
   void ChargeFrame(const Frame& frame, uint64_t call_id);
   void RecordControlCall(uint64_t call_id);
@@ -100,6 +106,7 @@ class CostModel {
   Simulator& simulator_;
   const CostModelOptions options_;
   std::deque<SimulatedMachine> host_machines_;
+  std::set<size_t> slow_host_indexes_;
   SimulatedMachine coordinator_machine_;
   std::map<std::string, ProcessUsage> usage_by_process_;
   std::map<std::string, double> cpu_nanoseconds_by_process_;

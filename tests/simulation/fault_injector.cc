@@ -72,6 +72,11 @@ void FaultInjector::EnableQueryFaults() {
   }
 }
 
+void FaultInjector::EnableStarvation() {
+  enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size() + 1,
+                         {"starved host", &FaultInjector::StarveHost});
+}
+
 Task<> FaultInjector::Run(Duration duration) {
   const Time end_time = cluster_.simulator().GetTime() + duration;
   const Duration max_gap = random_.GenerateDuration(seconds(1), seconds(8));
@@ -198,6 +203,22 @@ Task<> FaultInjector::PauseProcess() {
   if (process.IsRunning()) process.runtime->Pause();
   co_await Wait();
   if (process.IsRunning()) process.runtime->Resume();
+}
+
+Task<> FaultInjector::StarveHost() {
+  const auto nodes = GetHostProcesses(random_.GenerateBelow(cluster_.shape().host_count), false);
+  const Duration max_pause = random_.GenerateDuration(milliseconds(50), seconds(2));
+  const Time end_time = cluster_.simulator().GetTime() + random_.GenerateDuration({}, seconds(30));
+  while (cluster_.simulator().GetTime() < end_time) {
+    for (Process* node : nodes) {
+      if (node->IsRunning()) node->runtime->Pause();
+    }
+    co_await Sleep(cluster_.runtime(), random_.GenerateDuration({}, max_pause));
+    for (Process* node : nodes) {
+      if (node->IsRunning()) node->runtime->Resume();
+    }
+    co_await Sleep(cluster_.runtime(), random_.GenerateDuration({}, max_pause / 2));
+  }
 }
 
 Task<> FaultInjector::CutHostPower() {

@@ -25,6 +25,8 @@ class FaultInjector {
   void EnableDrains();
   // Adds the faults that take waiting queries from their nodes, as often as all others together.
   void EnableQueryFaults();
+  // Adds hosts whose nodes run in short intervals only, as often as all other faults together.
+  void EnableStarvation();
 
   // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away,
   // and a drain remains if an unfenced term refuses to cancel it.
@@ -64,6 +66,7 @@ class FaultInjector {
   Task<> KillProcess();
   Task<> InterruptWrite();
   Task<> PauseProcess();
+  Task<> StarveHost();
   Task<> CutHostPower();
   Task<> CutAllPower();
   Task<> PartitionNetwork();

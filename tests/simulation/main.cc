@@ -39,6 +39,7 @@ int main(int argument_count, char** arguments) {
   unsigned thread_count = std::thread::hardware_concurrency();
   bool has_drains = false;
   bool has_readers = false;
+  bool has_starvation = false;
   bool is_verbose = false;
   bool stops_at_failure = false;
   app.add_option("--seed", first_seed, "The first seed");
@@ -46,6 +47,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--threads", thread_count, "The number of seeds to run at once");
   app.add_flag("--drains", has_drains, "Also drain and erase nodes, and keep uploads open");
   app.add_flag("--readers", has_readers, "Also read large batches twice, and take queries away");
+  app.add_flag("--starvation", has_starvation, "Also starve hosts of CPU time, in routing groups");
   app.add_flag("--verbose", is_verbose, "Print the faults and the processes' logs");
   app.add_flag("--stop-at-failure", stops_at_failure, "Exit after the first seed that fails");
   CLI11_PARSE(app, argument_count, arguments);
@@ -60,7 +62,8 @@ int main(int argument_count, char** arguments) {
   const auto run_seeds = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
       abort_message = std::format("seed {}: aborted\n", seed);
-      const buftree::ScenarioReport report = buftree::RunScenario(seed, has_drains, has_readers);
+      const buftree::ScenarioReport report =
+          buftree::RunScenario(seed, has_drains, has_readers, has_starvation);
       const std::scoped_lock lock(mutex);
       for (const auto& [name, count] : report.counts) counts[name] += count;
       failure_count += report.violations.empty() ? 0 : 1;

@@ -61,6 +61,11 @@ void AddOptions(CLI::App& app, ScaleRunOptions& options, Schedule& schedule) {
   app.add_option("--speed-spread", costs.speed_spread, "The fastest host over the slowest")
       ->check(CLI::Range(1.0, 100.0));
   app.add_option("--slow-hosts", costs.slow_host_count, "From the second host on");
+  app.add_option("--slow-host-stride", costs.slow_host_stride, "Between their indexes")
+      ->check(CLI::PositiveNumber);
+  app.add_option_function<uint32_t>(
+      "--slow-seconds", [&costs](uint32_t count) { costs.slow_duration = seconds(count); },
+      "After this long on average, a slow host recovers and a random one becomes slow");
   app.add_option("--slow-host-speed", costs.slow_host_speed, "Relative to the other hosts")
       ->check(CLI::PositiveNumber);
   app.add_option_function<uint32_t>(

@@ -27,10 +27,12 @@ std::string FormatScaleReport(const ScaleReport& report) {
     text += std::format(" {}={:.1f}", method, count);
   }
   text += std::format(
-      "\n  control   takeovers={} false_down={} moves={} layout_changes={} entries={} shards={} "
+      "\n  control   takeovers={} false_down={} starved={} starvation_changes={} moves={} "
+      "layout_changes={} entries={} shards={} "
       "batches={} new_segments={} "
       "scanned_shards/entry={:.1f} scanned_segments/entry={:.1f}\n",
-      report.takeover_count, report.false_down_count, report.move_count, report.layout_change_count,
+      report.takeover_count, report.false_down_count, report.starved_node_count,
+      report.starvation_change_count, report.move_count, report.layout_change_count,
       report.entry_count, report.shard_count, report.batch_count, report.new_segment_count,
       report.scanned_shards_per_entry, report.scanned_segments_per_entry);
   text += std::format(

@@ -45,6 +45,9 @@ struct ScaleReport {
   uint64_t takeover_count = 0;
   // Times that a node which was never killed was declared down.
   uint64_t false_down_count = 0;
+  // At the end of the phase, and the entries that have changed that set.
+  uint64_t starved_node_count = 0;
+  uint64_t starvation_change_count = 0;
   uint64_t move_count = 0;
   uint64_t layout_change_count = 0;
   uint64_t entry_count = 0;

@@ -213,6 +213,7 @@ void ScaleRun::ApplyLogEntry(const std::string& entry) {
   // This runs inside the coordinator, which must not pay for it.
   const WorkCounts coordinator_counts = thread_work_counts;
   const uint64_t closed_round = state_.cluster.closed_round();
+  const auto starved_nodes = state_.cluster.starved_nodes();
   const bool is_applied = ApplyEntry(state_, entry).ok();
   thread_work_counts = coordinator_counts;
   wire::ControlEntry parsed;
@@ -220,6 +221,9 @@ void ScaleRun::ApplyLogEntry(const std::string& entry) {
   BUFTREE_CHECK(is_applied && is_parsed);
 
   ++log_counts_.entry_count;
+  if (!std::ranges::equal(starved_nodes, state_.cluster.starved_nodes())) {
+    ++log_counts_.starvation_change_count;
+  }
   for (const wire::Command& command : parsed.commands()) {
     if (command.has_start_term()) ++log_counts_.takeover_count;
     const wire::CommitBatch& commit = command.client_request().commit_batch();
@@ -276,6 +280,8 @@ ScaleReport ScaleRun::FinishPhase(bool is_finished) {
       .cross_group_shard_fraction = ComputeCrossGroupShardFraction(state_),
       .takeover_count = log_counts_.takeover_count,
       .false_down_count = log_counts_.false_down_count,
+      .starved_node_count = static_cast<uint64_t>(state_.cluster.starved_nodes_size()),
+      .starvation_change_count = log_counts_.starvation_change_count,
       .move_count = log_counts_.move_count,
       .layout_change_count = log_counts_.layout_change_count,
       .entry_count = log_counts_.entry_count,

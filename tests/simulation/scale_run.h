@@ -83,6 +83,7 @@ class ScaleRun {
     uint64_t entry_count = 0;
     uint64_t takeover_count = 0;
     uint64_t false_down_count = 0;
+    uint64_t starvation_change_count = 0;
     uint64_t move_count = 0;
     uint64_t layout_change_count = 0;
     uint64_t max_batch_operation_count = 0;

@@ -74,7 +74,7 @@ TreeOptions GenerateTreeOptions(SeededRandom& random) {
   return options;
 }
 
-ClusterShape GenerateShape(SeededRandom random) {
+ClusterShape GenerateShape(SeededRandom random, bool is_routed) {
   ClusterShape shape{.coordinator = GenerateCoordinatorOptions(random),
                      .tree = GenerateTreeOptions(random)};
   shape.host_count = shape.coordinator.replication_factor + random.GenerateBelow(3);
@@ -91,18 +91,21 @@ ClusterShape GenerateShape(SeededRandom random) {
   shape.slow_work_probability = PickOne(random, {0.0, 0.002, 0.02});
   shape.coordinator.max_data_fragment_count = PickOne<uint32_t>(random, {1, 2, 3, 3});
   shape.coordinator.min_fragment_bytes = PickOne<uint32_t>(random, {64, 64, 1024});
+  if (is_routed && shape.coordinator.group_size == 0) {
+    shape.coordinator.group_size = random.GenerateBetween(2, 6);
+  }
   return shape;
 }
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, bool has_drains, bool has_readers)
+  Scenario(uint64_t seed, bool has_drains, bool has_readers, bool has_starvation)
       : has_drains_(has_drains),
         has_readers_(has_readers),
         changes_tables_(seed % 4 >= 2),
         has_selections_(seed % 3 != 1),
         purges_(seed % 5 == 4),
-        cluster_(seed, GenerateShape(SeededRandom(~seed))),
+        cluster_(seed, GenerateShape(SeededRandom(~seed), /*is_routed=*/has_starvation)),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1,
                    /*updates_columns=*/seed % 7 < 3),
@@ -114,6 +117,7 @@ class Scenario {
     }
     if (has_drains) injector_.EnableDrains();
     if (has_readers) injector_.EnableQueryFaults();
+    if (has_starvation) injector_.EnableStarvation();
     cluster_.store().SetObserver([this](const std::string& entry) { CheckEntry(entry); });
   }
 
@@ -168,6 +172,7 @@ class Scenario {
     for (const SimulatedClient& client : clients_) {
       report.counts["repeated aggregates"] += client.repeated_batch_count();
     }
+    report.counts["starved nodes"] = starved_nodes_.size();
     report.counts["stripings"] = striping_ids_.size();
     report.counts["unstripings"] = unstriping_ids_.size();
     report.counts.insert_range(event_counts_);
@@ -181,6 +186,7 @@ class Scenario {
   // Processes check only the shards that an entry edits.
   void CheckEntry(const std::string& entry) {
     Status status = ApplyEntry(control_state_, entry).status();
+    starved_nodes_.insert_range(control_state_.cluster.starved_nodes());
     LogHolderSet();
     fault_model_.RecordEntry(control_state_, injector_.faults(), cluster_.simulator().GetTime());
     status &= CheckShards(control_state_);
@@ -552,6 +558,7 @@ class Scenario {
   std::map<std::string, uint64_t> event_counts_;
   std::set<uint32_t> striping_ids_;
   std::set<uint32_t> unstriping_ids_;
+  std::set<NodeId> starved_nodes_;
   SimulatedCluster cluster_;
   SeededRandom& random_;
   WorkloadGenerator generator_;
@@ -628,8 +635,8 @@ SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count
   return batch;
 }
 
-ScenarioReport RunScenario(uint64_t seed, bool has_drains, bool has_readers) {
-  return Scenario(seed, has_drains, has_readers).Run();
+ScenarioReport RunScenario(uint64_t seed, bool has_drains, bool has_readers, bool has_starvation) {
+  return Scenario(seed, has_drains, has_readers, has_starvation).Run();
 }
 
 }  // namespace buftree

@@ -46,11 +46,12 @@ struct ScenarioReport {
 // Runs a cluster of a random shape under load and random faults, lets it recover, and checks the
 // history. The outcome depends on the arguments alone. `has_drains` adds drains and slow uploads.
 // `has_readers` adds large query batches with several readers, first loads under aggregates, and
-// FaultInjector::EnableQueryFaults.
+// FaultInjector::EnableQueryFaults. `has_starvation` adds starved hosts, and the routing level.
 // Odd seeds also delete ranges and expire keys, and those below 3 modulo 7 update some columns.
 // Seeds that are 2 or 3 modulo 4 also have atomic batches, added columns and named snapshots.
 // Those that are 0 or 2 modulo 3 also read with filters, aggregates and descending ranges.
 // Those that are 4 modulo 5 also purge.
-ScenarioReport RunScenario(uint64_t seed, bool has_drains = false, bool has_readers = false);
+ScenarioReport RunScenario(uint64_t seed, bool has_drains = false, bool has_readers = false,
+                           bool has_starvation = false);
 
 }  // namespace buftree

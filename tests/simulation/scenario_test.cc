@@ -76,6 +76,18 @@ TEST_P(ReaderScenarioTest, KeepsEveryPromiseWhileQueriesLoseTheirNodes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReaderScenarioTest, testing::Range<uint64_t>(0, kSeedCount / 6));
 
+class StarvationScenarioTest : public ScenarioTest {};
+
+TEST_P(StarvationScenarioTest, KeepsEveryPromiseWhileNodesLoseTheirSharedWork) {
+  ScenarioReport report = RunScenario(GetParam(), /*has_drains=*/false, /*has_readers=*/false,
+                                      /*has_starvation=*/true);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["batches"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StarvationScenarioTest,
+                         testing::Range<uint64_t>(0, kSeedCount / 6));
+
 TEST(ScenarioReplayTest, SeedDeterminesEveryEvent) {
   spdlog::set_level(spdlog::level::critical);
   const uint64_t trace_hash = RunScenario(7).trace_hash;

@@ -39,8 +39,8 @@ Task<> Balancer::Run() {
     RemoveRetiredReplicas(commands);
     ReplaceHolders(commands);
     if (std::ranges::any_of(std::views::keys(state_.nodes),
-                            [this](NodeId node) { return monitor_.GetDiskCapacity(node) < 1; })) {
-      commands.append_range(MoveQueriesOffSlowDisks(state_, ComputeNodeLoads(state_, monitor_)));
+                            [this](NodeId node) { return monitor_.ShedsQueries(node); })) {
+      commands.append_range(MoveQueriesOffSlowNodes(state_, ComputeNodeLoads(state_, monitor_)));
     }
     co_await sequencer_.ProposeAll(std::move(commands));
     std::vector<Task<>> tasks;

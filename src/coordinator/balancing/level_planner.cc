@@ -37,7 +37,7 @@ LevelPlanner::LevelPlanner(const ControlState& state, const NodeLoads& loads,
                            const CoordinatorOptions& options)
     : state_(state), loads_(loads), levels_(levels), traffic_(traffic), options_(options) {
   for (const auto& [node, load] : loads) {
-    if (!state.IsDown(node) && !load.has_slow_disk) continue;
+    if (!state.IsDown(node) && !load.sheds_queries) continue;
     for (const size_t index : load.shard_indexes) {
       substitutes_.insert_range(GetLastingNodes(state.directory->GetShard(index)));
     }
@@ -154,7 +154,7 @@ std::vector<Move> LevelPlanner::PlanMoves(Move::Kind kind, size_t max_count,
   std::map<NodeId, RankedNodes> targets_by_group;
   for (const auto& [node, level] : levels_) {
     const NodeLoad& load = loads_.at(node);
-    if (!level.is_current || (moves_data ? load.incoming_count > 0 : load.has_slow_disk)) continue;
+    if (!level.is_current || (moves_data ? load.incoming_count > 0 : load.sheds_queries)) continue;
     if (!excluded_sources.contains(node)) sources.emplace(GetLevel(kind, node).lower, node);
     if (!load.is_target || level.is_lagging || IsHandingOverQueries(state_, node)) continue;
     targets.emplace(GetLevel(kind, node).upper, node);

@@ -51,16 +51,16 @@ wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& 
   return command;
 }
 
-std::vector<wire::Command> MoveQueriesOffSlowDisks(const ControlState& state,
+std::vector<wire::Command> MoveQueriesOffSlowNodes(const ControlState& state,
                                                    const NodeLoads& loads) {
   std::vector<wire::Command> commands;
   for (const auto& [slow_node, load] : loads) {
-    if (!load.has_slow_disk) continue;
+    if (!load.sheds_queries) continue;
     for (const size_t index : load.shard_indexes) {
       const wire::Shard& shard = state.directory->GetShard(index);
       std::vector<NodeId> nodes = GetLastingNodes(shard);
       const auto substitute = std::ranges::find_if(nodes, [&](NodeId node) {
-        return !loads.at(node).has_slow_disk && loads.at(node).is_target;
+        return !loads.at(node).sheds_queries && loads.at(node).is_target;
       });
       if (substitute == nodes.end() || nodes.front() != slow_node) continue;
       std::iter_swap(nodes.begin(), substitute);

@@ -38,8 +38,8 @@ std::optional<std::vector<NodeId>> ApplyMove(const ControlState& state, const wi
 
 wire::Command MakeSetReplicas(const KeyRange& range, const std::vector<NodeId>& nodes);
 
-// Returns the commands that move all queries of the nodes with slow disks to other replicas.
-std::vector<wire::Command> MoveQueriesOffSlowDisks(const ControlState& state,
+// Returns the commands that move the queries of the nodes that shed them to other replicas.
+std::vector<wire::Command> MoveQueriesOffSlowNodes(const ControlState& state,
                                                    const NodeLoads& loads);
 
 uint64_t GetMaxMoveBytes(const NodeLoad& source, const CoordinatorOptions& options);

@@ -71,7 +71,7 @@ NodeLoads ComputeNodeLoads(const ControlState& state, const ProcessMonitor& moni
     NodeLoad& load = loads[node];
     const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
     load.capacity = std::min(monitor.GetDiskCapacity(node), monitor.GetCpuCapacity(node));
-    load.has_slow_disk = monitor.GetDiskCapacity(node) < 1;
+    load.sheds_queries = monitor.ShedsQueries(node);
     load.needs_replacement = monitor.NeedsReplacement(node);
     if (report == nullptr) continue;
     load.is_disk_space_low = report->is_disk_space_low();

@@ -21,8 +21,8 @@ struct NodeLoad {
   // The speed of its sweep as a fraction of an ordinary node's, at most 1. It limits only its share
   // of queries.
   double sweep_capacity = 1;
-  // Such a node gets no queries that another replica can answer.
-  bool has_slow_disk = false;
+  // See ProcessMonitor::ShedsQueries.
+  bool sheds_queries = false;
   // Whether it has reported, is up and active, and has disk space.
   bool is_target = false;
   bool is_disk_space_low = false;

@@ -131,7 +131,9 @@ std::vector<NodeId> FailureDetector::FindSilentNodes(Duration step) {
                                    [&](NodeId id) { return !IsLate(nodes_.at(id)); })) {
       process.observed_silence_duration += step;
     }
-    if (process.observed_silence_duration > GetNodeTimeout()) silent_nodes.push_back(node);
+    const Duration timeout =
+        state_.IsStarved(node) ? kOverloadTimeouts * node_timeout_ : GetNodeTimeout();
+    if (process.observed_silence_duration > timeout) silent_nodes.push_back(node);
   }
   return silent_nodes;
 }

@@ -17,7 +17,8 @@ namespace buftree {
 // Silence is not counted while the coordinator itself lags, or while no aggregator could have
 // forwarded a node's report. While many hosts are late at once, the cause is more likely overload
 // than failure. One host then fails at a time, after three timeouts, or after ten if late reports
-// keep arriving.
+// keep arriving. A starved node also has ten: no round waits for it, and its failure would repeat
+// the queries of all open batches.
 class FailureDetector {
  public:
   // In ascending order.

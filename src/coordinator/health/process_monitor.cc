@@ -17,10 +17,14 @@ namespace {
 constexpr uint64_t kMaxLagRounds = 16;
 // A node that trails by no more than this many rounds does not limit the cluster.
 constexpr uint64_t kToleratedLagRounds = 2;
+// The leading round excludes this fraction of the nodes. A holder can cut a segment down to the
+// slices of as many.
+constexpr int kTrailingNodeDivisor = 3;
 // While a node catches up, new rounds are planned at no more than 3/4 of its pace.
 constexpr uint64_t kCatchUpDivisor = 4;
 // In units of node_timeout.
 constexpr int kStallTimeouts = 5;
+constexpr int kStarvedStallTimeouts = 20;
 // In one entry of the control log. Any further ones hold the answered round back.
 constexpr int kMaxBlockedIntervals = 1024;
 // Shorter silences are common on a busy machine, and never move a node's queries.
@@ -52,6 +56,7 @@ void ProcessMonitor::StartTerm(Time now) {
   start_time_ = last_detection_time_ = now;
   failure_detector_.StartTerm(now);
   restarts_.StartTerm();
+  starvation_.StartTerm(now);
 }
 
 void ProcessMonitor::RecordReport(wire::ProcessReport report, Time now) {
@@ -303,6 +308,8 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   progress.set_min_fragment_bytes(options_.min_fragment_bytes);
   progress.set_state_limit_bytes(view_limit_bytes_);
   progress.set_coordinator_limit_bytes(control_state_limit_bytes_);
+  progress.mutable_starved_nodes()->Assign(starvation_.starved_nodes().begin(),
+                                           starvation_.starved_nodes().end());
 
   if (const auto& nodes = state_.cluster.query_handover().nodes(); !nodes.empty()) {
     progress.set_handover_delivered_round(std::ranges::min(
@@ -339,9 +346,28 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   return progress;
 }
 
+uint64_t ProcessMonitor::FindLeadingRound(uint64_t closed_round) const {
+  if (state_.cluster.group_size() == 0 || options_.awaits_all_nodes) return closed_round;
+  std::vector<uint64_t> rounds;
+  for (const NodeId node : std::views::keys(state_.nodes)) {
+    if (state_.IsUp(node)) rounds.push_back(GetAppliedRound(node));
+  }
+  if (rounds.empty()) return closed_round;
+  const auto leading = rounds.begin() + std::ssize(rounds) / kTrailingNodeDivisor;
+  std::ranges::nth_element(rounds, leading);
+  return std::max(*leading, closed_round);
+}
+
 bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {
-  if (state_.cluster.planned_round() >= closed_round + options_.round_window) return false;
+  const wire::ClusterRecord& cluster = state_.cluster;
   const uint64_t lag_limit = GetLagLimit();
+  // A group that trails pays the latency of each round, so it can catch up only with full ones.
+  if (cluster.planned_round() >= closed_round + options_.round_window &&
+      (cluster.committed_bytes() - cluster.planned_bytes() < GetRoundBytes() ||
+       GetLagBytes(closed_round) > lag_limit ||
+       cluster.planned_round() >= FindLeadingRound(closed_round) + options_.round_window)) {
+    return false;
+  }
   return std::ranges::none_of(state_.nodes, [&](const auto& entry) {
     const Process* process = FindProcess(wire::ROLE_NODE, entry.first);
     if (process == nullptr || state_.IsDown(entry.first)) return false;
@@ -363,7 +389,8 @@ wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit,
   }
   if (IsPausedTooLong(node) && HasAvailableReplicas(node)) return wire::NODE_STATE_JOINING;
   const uint64_t applied_round = process.report.applied_round();
-  if (IsStalledSince(process.progress_time)) {
+  const int timeout_count = state_.IsStarved(node) ? kStarvedStallTimeouts : 0;
+  if (IsStalledSince(process.progress_time, timeout_count * options_.node_timeout)) {
     process.target_round = state_.cluster.closed_round();
     process.lag_allowance_bytes = GetLagBytes(applied_round);
     return wire::NODE_STATE_JOINING;
@@ -392,7 +419,7 @@ uint64_t ProcessMonitor::FindDueRound() const {
              : 0;
 }
 
-void ProcessMonitor::SummarizeReports() {
+void ProcessMonitor::SummarizeReports(Time now) {
   std::vector<const wire::ProcessReport*> reports;
   uint64_t memory_bytes = options_.process.memory_bytes;
   result_deadline_ = {};
@@ -407,6 +434,7 @@ void ProcessMonitor::SummarizeReports() {
     if (gateway.is_up()) memory_bytes = std::min(memory_bytes, gateway.process().memory_bytes());
   }
   slow_disks_.Update(reports);
+  starvation_.Update(reports, GetRoundBytes(), now);
   slow_cpus_.Update(reports, FindDueRound());
   const auto compute_limit = [&](uint64_t bytes) {
     return options_.control_state_limit_bytes > 0
@@ -474,6 +502,14 @@ bool ProcessMonitor::IsDelayingResults(const wire::ProcessReport& report,
              3 * (planned_round - healthy_answered_round);
 }
 
+double ProcessMonitor::GetCpuCapacity(NodeId node) const {
+  return std::min(slow_cpus_.GetCapacity(node), starvation_.GetCapacity(node));
+}
+
+bool ProcessMonitor::ShedsQueries(NodeId node) const {
+  return GetDiskCapacity(node) < 1 || starvation_.IsOverloaded(node);
+}
+
 wire::DiskFault ProcessMonitor::GetDiskFault(NodeId node) const {
   const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
   return report != nullptr ? report->disk_fault() : wire::DISK_FAULT_NONE;
@@ -528,7 +564,7 @@ AdmissionLimits ProcessMonitor::GetAdmissionLimits() const {
 
 std::vector<wire::Command> ProcessMonitor::DetectStateChanges(Time now) {
   if (now >= next_summary_time_) {
-    SummarizeReports();
+    SummarizeReports(now);
     next_summary_time_ = now + kSummaryInterval;
   }
   if (now - std::exchange(last_detection_time_, now) > options_.node_timeout / 2) start_time_ = now;

@@ -17,6 +17,7 @@
 #include "coordinator/health/restart_loop_detector.h"
 #include "coordinator/health/slow_cpu_detector.h"
 #include "coordinator/health/slow_disk_detector.h"
+#include "coordinator/health/starvation_detector.h"
 
 namespace buftree {
 
@@ -67,6 +68,9 @@ class ProcessMonitor {
   // Omits the fields that change too often to warrant an entry: the time and the insert limit.
   wire::RecordProgress ComputeProgress() const;
 
+  // Returns the round from which the backlog counts. With the routing level that is the one which
+  // most nodes have applied, so that the delays of different groups overlap instead of adding up.
+  uint64_t FindLeadingRound(uint64_t closed_round) const;
   // Returns whether the window and every node's lag admit another round.
   bool CanPlanRound(uint64_t closed_round, Time now) const;
 
@@ -81,7 +85,9 @@ class ProcessMonitor {
   // Returns the speed of the node's disk as a fraction of the median if it is slow, and else 1.
   double GetDiskCapacity(NodeId node) const { return slow_disks_.GetCapacity(node); }
   // The same for its CPU, if that limits the cluster.
-  double GetCpuCapacity(NodeId node) const { return slow_cpus_.GetCapacity(node); }
+  double GetCpuCapacity(NodeId node) const;
+  // Returns whether `node` should get no queries that another replica can answer.
+  bool ShedsQueries(NodeId node) const;
   SlowDiskDetector& slow_disks() { return slow_disks_; }
 
  private:
@@ -130,7 +136,7 @@ class ProcessMonitor {
   wire::NodeState ChooseNodeState(NodeId node, uint64_t lag_limit, Time now);
   // Returns the round that a node must have applied not to limit the cluster.
   uint64_t FindDueRound() const;
-  void SummarizeReports();
+  void SummarizeReports(Time now);
   void SelectExcludedNodes(const std::vector<const wire::ProcessReport*>& reports);
   bool IsDelayingResults(const wire::ProcessReport& report, uint64_t healthy_answered_round) const;
   // Returns whether the other replicas would probably answer sooner than the silent `node`.
@@ -154,6 +160,7 @@ class ProcessMonitor {
   Time next_summary_time_{};
   SlowDiskDetector slow_disks_;
   SlowCpuDetector slow_cpus_;
+  StarvationDetector starvation_{state_};
   Duration result_deadline_{};
   uint64_t control_state_limit_bytes_ = 0;
   uint64_t view_limit_bytes_ = 0;

@@ -227,7 +227,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
     }
     is_fenced = AddFenceCommands(entry);
   }
-  admission_.Update(state_, closed_round, admission_limits, now);
+  admission_.Update(state_, monitor_.FindLeadingRound(closed_round), admission_limits, now);
   disk_admission_.ForgetFlushedShares();
   tombstone_admission_.StartEntry();
   DeferExpiredProposals(now);

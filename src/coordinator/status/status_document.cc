@@ -119,6 +119,7 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     Json& process = processes.emplace_back(DescribeProcess("node", node.process(), name, report));
     process["is_slow"] = monitor.GetDiskCapacity(id) < 1;
     process["capacity_percent"] = std::lround(100 * monitor.GetDiskCapacity(id));
+    process["is_starved"] = state.IsStarved(id);
     process["disk_fault"] = kDiskFaultNames.at(monitor.GetDiskFault(id));
     process["stall"] = kStallNames.at(std::to_underlying(monitor.GetStall(id)));
     process["is_port_closed"] = monitor.HasClosedPort(id);
