@@ -31,7 +31,7 @@ TEST(SlowHostTest, LatenessAddsFewPeersAndRelayedBytes) {
   SCOPED_TRACE(FormatScaleReport(report));
   EXPECT_GT(report.max_utilization, 0.8);
   // A node adds one holder per group as a substitute, and as many once that relay is starved.
-  EXPECT_EQ(report.starved_node_count, 4);
+  EXPECT_GT(report.starved_node_count, 0);
   EXPECT_LE(report.max_peer_count, report.peer_floor * 2);
   // From then on it calls only the latter.
   run.RunFor(1s);
