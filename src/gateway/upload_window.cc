@@ -9,9 +9,11 @@
 namespace buftree {
 namespace {
 
-// A window expires this long after the last commit of its session at this gateway has ended, so an
-// upload whose predecessors never arrive is not held forever.
-constexpr Duration kWindowLifetime = std::chrono::seconds(2);
+// An upload is held no longer than this without any commit of its session at this gateway, because
+// its predecessors may never arrive.
+constexpr Duration kIdleTimeout = std::chrono::seconds(2);
+// A window outlasts a failed attempt, after which the client sends all pending batches again.
+constexpr Duration kWindowLifetime = std::chrono::minutes(1);
 // One batch is uploaded while its predecessor waits for its commit.
 constexpr uint64_t kMinWindowSize = 2;
 // Waiting batches may take this fraction of the caches. Uploads and the backlog need the rest.
@@ -25,10 +27,13 @@ uint64_t UploadWindow::CountPredecessors(const BatchId& batch_id) const {
   return batch_id.counter - std::min(batch_id.counter, session->second.next_counter());
 }
 
-bool UploadWindow::IsInWindow(const BatchId& batch_id) const {
-  const auto session = sessions_.find(batch_id.session);
-  return session == sessions_.end() || session->second.expiry_time <= runtime_.GetTime() ||
-         CountPredecessors(batch_id) < session->second.window_size.value_or(UINT64_MAX);
+bool UploadWindow::MustWait(const BatchId& batch_id, Time arrival_time) const {
+  const auto entry = sessions_.find(batch_id.session);
+  if (entry == sessions_.end()) return false;
+  const Session& session = entry->second;
+  return CountPredecessors(batch_id) >= session.window_size.value_or(UINT64_MAX) &&
+         (session.commit_count != 0 ||
+          runtime_.GetTime() < std::max(arrival_time, session.commit_end_time) + kIdleTimeout);
 }
 
 uint64_t UploadWindow::ComputeBudgetBytes() const {
@@ -41,13 +46,15 @@ uint64_t UploadWindow::ComputeBudgetBytes() const {
 }
 
 Task<> UploadWindow::WaitForTurn(BatchId batch_id) {
-  while (!IsInWindow(batch_id)) co_await changed_.Wait(kWindowLifetime);
+  const Time arrival_time = runtime_.GetTime();
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return entry.second.commit_count == 0 &&
+           arrival_time - entry.second.commit_end_time >= kWindowLifetime;
+  });
+  while (MustWait(batch_id, arrival_time)) co_await changed_.Wait(kIdleTimeout);
 }
 
 void UploadWindow::BeginCommit(const BatchId& batch_id, uint64_t stored_bytes) {
-  std::erase_if(sessions_, [now = runtime_.GetTime()](const auto& entry) {
-    return entry.second.expiry_time <= now;
-  });
   Session& session = sessions_[batch_id.session];
   // Only sessions above an equal share are limited, so small batches are not held behind a flood.
   const uint64_t budget_bytes = ComputeBudgetBytes();
@@ -59,7 +66,6 @@ void UploadWindow::BeginCommit(const BatchId& batch_id, uint64_t stored_bytes) {
   }
   ++session.commit_count;
   session.waiting_bytes += stored_bytes;
-  session.expiry_time = Time::max();
   waiting_bytes_ += stored_bytes;
 }
 
@@ -67,7 +73,8 @@ void UploadWindow::EndCommit(const BatchId& batch_id, uint64_t stored_bytes) {
   Session& session = sessions_.at(batch_id.session);
   session.waiting_bytes -= stored_bytes;
   waiting_bytes_ -= stored_bytes;
-  if (--session.commit_count == 0) session.expiry_time = runtime_.GetTime() + kWindowLifetime;
+  session.commit_end_time = runtime_.GetTime();
+  if (--session.commit_count == 0 && !session.window_size) sessions_.erase(batch_id.session);
 }
 
 }  // namespace buftree

@@ -21,7 +21,7 @@ class UploadWindow {
   UploadWindow(Runtime& runtime, const ControlState& state, Notifier& changed)
       : runtime_(runtime), state_(state), changed_(changed) {}
 
-  // Returns once the batch is within the window of its session, or that window has expired.
+  // Returns once the batch is within the window of its session, or that session is idle here.
   Task<> WaitForTurn(BatchId batch_id);
 
   // Call these before and after the commit of a batch whose segments have `stored_bytes`.
@@ -35,13 +35,13 @@ class UploadWindow {
     uint64_t waiting_bytes = 0;
     // A batch with this many uncommitted predecessors is not read yet.
     std::optional<uint64_t> window_size;
-    Time expiry_time = Time::max();
+    Time commit_end_time{};
   };
 
   // Returns the number of earlier batches that are not committed, or 0 if the batch is committed or
   // its attempt is not the current one.
   uint64_t CountPredecessors(const BatchId& batch_id) const;
-  bool IsInWindow(const BatchId& batch_id) const;
+  bool MustWait(const BatchId& batch_id, Time arrival_time) const;
   uint64_t ComputeBudgetBytes() const;
 
   Runtime& runtime_;

@@ -144,6 +144,20 @@ TEST_F(UploadWindowTest, NewAttemptReleasesTheUploadsOfTheOldOne) {
   EXPECT_THAT(waiting_counters_, IsEmpty());
 }
 
+TEST_F(UploadWindowTest, WindowLimitsTheAttemptAfterFailedCommits) {
+  BeginCommits(0, 6);
+  for (uint64_t counter = 0; counter < 6; ++counter) {
+    window_.EndCommit({"a", 1, counter}, batch_bytes_);
+  }
+  simulator_.RunFor(10s);
+  state_.sessions["a"].set_attempt(2);
+  for (uint64_t counter = 0; counter < 8; ++counter) scope_.Spawn(AwaitTurn({"a", 2, counter}));
+  simulator_.RunFor(1s);
+  window_.BeginCommit({"a", 2, 0}, batch_bytes_);
+  simulator_.RunFor(10s);
+  EXPECT_THAT(waiting_counters_, ElementsAre(6, 7));
+}
+
 TEST_F(UploadWindowTest, FailedCommitsLimitUploadsForABoundedTime) {
   BeginCommits(0, 6);
   StartUploads(9, 10);
