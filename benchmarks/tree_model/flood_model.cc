@@ -183,7 +183,7 @@ void FloodModel::UpdatePacer() {
     const uint64_t update_count = pacing.update_count - loaded_update_counts_[index];
     rates.push_back({index, *pacing.sweep_limit * node.applied_count() / update_count});
   }
-  pacer_.Update(rates, options_.GetResultDeadline(), runtime_.GetTime());
+  pacer_.Update(rates, nodes_.size(), options_.GetResultDeadline(), runtime_.GetTime());
 }
 
 uint64_t FloodModel::GetAppliedCount() const {

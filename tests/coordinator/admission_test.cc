@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <deque>
+#include <vector>
 
 #include <gtest/gtest.h>
 
@@ -123,6 +124,24 @@ TEST_F(AdmissionTest, LowestSustainableRatePacesUpdatesAndNotQueries) {
   limits_.sustainable_rates.pop_back();
   Flood(1);
   EXPECT_NEAR(Flood(10), 90, 1);
+}
+
+TEST_F(AdmissionTest, RateFarBelowTheMedianIsRaisedByAtMostAFifth) {
+  limits_.result_deadline = seconds(30);
+  for (uint32_t node = 0; node < 8; ++node) state_.nodes[node].set_state(wire::NODE_STATE_UP);
+  // The nodes that are not listed report no limit.
+  const auto measure_rate = [&](const std::vector<double>& mebibytes_per_second) {
+    limits_.sustainable_rates.clear();
+    for (const double rate : mebibytes_per_second) {
+      limits_.sustainable_rates.emplace_back(limits_.sustainable_rates.size(), rate * kMiB);
+    }
+    Flood(100);
+    return Flood(100) / 100.0;
+  };
+  EXPECT_NEAR(measure_rate({5}), 6, 0.05);
+  EXPECT_NEAR(measure_rate({5, 10, 10, 10}), 6, 0.05);
+  EXPECT_NEAR(measure_rate({5, 7, 7, 7}), 5.6, 0.05);
+  EXPECT_NEAR(measure_rate({5, 5, 5, 5}), 5, 0.05);
 }
 
 TEST_F(AdmissionTest, RatesThatDropInTurnAdmitTheirMean) {

@@ -42,8 +42,10 @@ void Admission::Update(const ControlState& state, uint64_t closed_round,
   committed_bytes_ = state.cluster.committed_bytes();
   insert_limit_bytes_ = limits.insert_limit_bytes;
   UpdateBacklog(state, closed_round, limits);
+  const size_t up_count = std::ranges::count(std::views::values(state.nodes), wire::NODE_STATE_UP,
+                                             &wire::NodeRecord::state);
   for (CommitPacer* pacer : {&pacer_, &large_batch_pacer_}) {
-    pacer->Update(limits.sustainable_rates, limits.result_deadline, now);
+    pacer->Update(limits.sustainable_rates, up_count, limits.result_deadline, now);
   }
   UpdateResultDelay(state);
   control_state_limit_bytes_ = limits.control_state_bytes;

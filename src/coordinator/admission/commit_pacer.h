@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -19,9 +20,10 @@ struct SustainableRate {
 // drop of one rate delays nothing, however many nodes there are. Time is an input.
 class CommitPacer {
  public:
-  // Nodes that are not in `rates` set no limit. Unused credit lasts for a part of
-  // `result_deadline`.
-  void Update(std::span<const SustainableRate> rates, Duration result_deadline, Time now);
+  // Those of the `node_count` nodes that are not in `rates` set no limit. Unused credit lasts for a
+  // part of `result_deadline`.
+  void Update(std::span<const SustainableRate> rates, size_t node_count, Duration result_deadline,
+              Time now);
 
   bool HasCredit() const { return static_cast<double>(consumed_bytes_) < credit_bytes_; }
   void ConsumeCredit(uint64_t update_bytes) { consumed_bytes_ += update_bytes; }
