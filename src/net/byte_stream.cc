@@ -1,5 +1,8 @@
 #include "net/byte_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <tuple>
 #include <utility>
 
@@ -43,6 +46,8 @@ class PlaintextStream final : public ByteStream {
   }
 
  private:
+  Socket& GetSocket() override { return socket_; }
+
   Socket socket_;
 };
 
@@ -58,6 +63,12 @@ void TransferAll(Buffer buffer, size_t offset, TransferSome transfer_some,
 }
 
 }  // namespace
+
+void ByteStream::DelayAcknowledgement() {
+  const int is_quick = 0;
+  // A failure costs only a packet.
+  setsockopt(GetSocket().native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
+}
 
 void ByteStream::Read(asio::mutable_buffer buffer, Handler handler) {
   TransferAll(

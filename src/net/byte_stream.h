@@ -41,9 +41,16 @@ class ByteStream {
   // Fails the pending operations. Idempotent.
   virtual void Close() = 0;
 
+  // Has the kernel hold its next acknowledgement for up to 40 ms, so that a write can carry it.
+  // After an idle time, it would otherwise send one at once in a packet of its own.
+  void DelayAcknowledgement();
+
   // These two transfer all of `buffer`.
   void Read(asio::mutable_buffer buffer, Handler handler);
   void Write(asio::const_buffer buffer, Handler handler);
+
+ private:
+  virtual Socket& GetSocket() = 0;
 };
 
 std::unique_ptr<ByteStream> MakePlaintextStream(Socket socket);

@@ -80,6 +80,9 @@ void TcpConnection::HandleWrite(size_t size) {
     send_offset_ -= send_queue_.front()->size();
     send_queue_.pop_front();
   }
+  // The kernel forgets this whenever an acknowledgement has waited in vain. Bulk frames are
+  // usually longer than one TCP segment, and are then acknowledged at once anyway.
+  if (channel_ == Channel::kSmall && send_queue_.empty()) stream_->DelayAcknowledgement();
   WriteQueuedBuffers();
 }
 

@@ -119,6 +119,8 @@ class TlsStream final : public ByteStream {
   }
 
  private:
+  Socket& GetSocket() override { return socket_; }
+
   // Runs one call that may read the socket, and returns its SSL_ERROR_ code.
   template <typename Call>
   int CallSession(Call call) {

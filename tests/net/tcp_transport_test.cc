@@ -1,5 +1,7 @@
 #include "net/tcp_transport.h"
 
+#include <netinet/tcp.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -155,6 +157,36 @@ TEST_F(TcpTransportTest, DeliversToItsOwnAddressWithoutASocket) {
   ExpectDelivery(endpoint, endpoint.address, endpoint, MakeBulkFrame(kMiB));
   EXPECT_EQ(endpoint.last_sender, endpoint.address);
   EXPECT_EQ(endpoint.transport->GetCounters().connection_count, 0);
+}
+
+// Returns the descriptor of this process's socket that is connected to `peer`, or -1.
+int FindConnectedSocket(const tcp::endpoint& peer) {
+  constexpr int kMaxDescriptor = 1024;
+  for (int descriptor = 0; descriptor < kMaxDescriptor; ++descriptor) {
+    tcp::endpoint endpoint;
+    socklen_t size = endpoint.capacity();
+    if (getpeername(descriptor, endpoint.data(), &size) == 0 && endpoint == peer) return descriptor;
+  }
+  return -1;
+}
+
+TEST_F(TcpTransportTest, SmallChannelDelaysAcknowledgementsAfterALateReply) {
+  Endpoint& server = AddEndpoint({.timeouts = {.connect = 1h}});
+  const tcp::socket socket = ConnectRawSocket(server, MakeClientHandshake(Channel::kSmall),
+                                              ViewBytes(EncodeFrame({"request"})[0]));
+  RunUntil([&] { return !server.frames.empty(); });
+  // After a quick reply, the kernel would delay them by itself.
+  const Time reply_time = runtime_.GetTime() + 300ms;
+  RunUntil([&] { return runtime_.GetTime() > reply_time; });
+  const int descriptor = FindConnectedSocket(socket.local_endpoint());
+  int is_quick = 1;
+  socklen_t size = sizeof is_quick;
+  ASSERT_EQ(setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, size), 0);
+
+  server.transport->Send(server.last_sender, {"reply"});
+  RunUntil([&] { return server.transport->GetCounters().sent_bytes > 0; });
+  ASSERT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, &size), 0);
+  EXPECT_EQ(is_quick, 0);
 }
 
 TEST_F(TcpTransportTest, TlsRejectsPeersWithoutValidCertificates) {
