@@ -89,7 +89,7 @@ profiler](../docs/internals/benchmarks.md#memory-profiles) recorded the live all
 | Every worker thread kept the codec's scratch memory, and the number of threads had no bound | Burst: 7 of 27 MiB live. Campaign with text, TLS and 64 MiB: 21 of 37 MiB, with up to 25 threads | A pool of workspaces; 2 to 3 MiB in that campaign. Scratch vectors no longer double. Small segments have blocks of 64 KiB, and are decoded without a second buffer |
 | A worker reported its result before it counted as idle | From the code: on a busy core the event loop preempts it and starts another thread | It is idle first. At most 15 threads in that campaign |
 | At 64 MiB the plan deducted 32 MiB, not the documented 36 | 21 MiB of code (27 with TLS) and 7 MiB of library data and stacks are resident before any heap | 36 MiB. Pages of code are released when no free page is left |
-| A thread polled the resident size every 10 to 50 ms | It cannot see pages that are allocated and untouched, and needs a core | An allocation hook compares committed pages with the target after every 1/512 of the budget |
+| A thread polled the resident size every 10 to 50 ms | It cannot see pages that are allocated and untouched, and needs a core | An allocation hook compares committed pages with the target after every 1/512 of the budget. [Later](routed-cpu.md), replaced allocation functions do |
 
 An overloaded node of 256 MiB had 194 MiB live, and peaked at 228 MiB with the threshold at 192. So the shares fit, and
 the tree keeps its memory. The 258 to 271 MiB of the standard runs are not reproduced. A likely cause is that a page

@@ -31,9 +31,8 @@ The test suite does not repeat this, because it needs root.
 
 ## Remaining gap
 
-Tiny frames reach only 58,000 to 68,000 requests per second between two threads. Each frame takes
-two reads, and replies are seldom batched into one write. A read buffer on the small channel is
-untried, and is the first thing to try if a coordinator becomes CPU-bound.
+Tiny frames reached only 58,000 to 68,000 requests per second between two threads. Each frame took
+two reads, and replies were seldom batched into one write. A read buffer has [doubled that](routed-cpu.md).
 
 ## Throughput before 0.1.0
 
