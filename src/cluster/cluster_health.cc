@@ -88,8 +88,14 @@ std::string FindOldCopyWarning(const json& process) {
   if (HasNonzeroCounter(process, "has_damaged_tree")) {
     return "damaged-* files are kept until they are replaced";
   }
+  if (HasNonzeroCounter(process, "first_missing_sequence")) {
+    return fmt::format(
+        "an outdated copy, which may lack the batches from sequence {} on, is set aside until it "
+        "is replaced",
+        process["counters"]["first_missing_sequence"].dump());
+  }
   return HasNonzeroCounter(process, "set_aside_bytes")
-             ? "an outdated or damaged copy is set aside until it is replaced"
+             ? "a damaged or former copy is set aside until it is replaced"
              : "";
 }
 

@@ -71,7 +71,8 @@ void AddNodeCommand(CLI::App& app) {
       ->required();
   command.add_flag("--salvage", arguments->salvages_set_aside_copies,
                    "Recovery: where the source of a refill is lost for good, serve the outdated or "
-                   "damaged copy that this node has set aside. Can lose updates");
+                   "damaged copy that this node has set aside. Can lose updates. Acts "
+                   "only at the first of consecutive starts");
   AddListenOptions(command, arguments->server.network);
   AddNodeTuningOptions(command, arguments->tree);
 }

@@ -149,8 +149,10 @@ Task<std::optional<std::string>> Backfiller::CopyPart(const Job& job, KeyRange r
     if (!response.ok() || response->payloads.size() != 1 ||
         !ValidateEntries(ViewBytes(response->payloads.front())).ok()) {
       co_await Sleep(rpc_.runtime(), kRetryDelay);
+      // The source may be lost for good, and the copied keys then have no other exact copy.
+      if (GetSources(job).empty()) co_return request.range().lower();
       // The parts of a shard that has split may no longer have a source in common.
-      if (state_.directory->FindShards(job.range).size() > 1 || GetSources(job).empty()) break;
+      if (state_.directory->FindShards(job.range).size() > 1) break;
       continue;
     }
     if (!co_await WaitForSpace(response->payloads.front()->size())) {

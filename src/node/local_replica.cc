@@ -36,6 +36,28 @@ Horizon LoadSetAsideStamps(const wire::NodeCheckpoint& checkpoint) {
   return Horizon(0, std::move(steps));
 }
 
+bool HasOutdatedRanges(const wire::NodeCheckpoint& checkpoint) {
+  return !checkpoint.salvageable_ranges().empty() &&
+         (!checkpoint.has_set_aside_stamps() ||
+          std::ranges::contains(checkpoint.set_aside_stamps().steps(), UINT64_MAX,
+                                &wire::RangeStamps::Step::stamp));
+}
+
+// Returns the last batch of `plan`, or the one before it, whose updates precede the round's end.
+uint64_t FindAppliedSequence(const ControlState& state, const wire::RoundPlan& plan) {
+  uint64_t sequence = 0;
+  for (const wire::RoundItem& item : plan.items()) {
+    const wire::BatchRecord* batch = state.FindBatch(item.sequence());
+    if (batch == nullptr || item.sequence() > state.cluster.last_sequence() ||
+        batch->first_stamp() > plan.end_stamp()) {
+      continue;
+    }
+    const bool is_whole = batch->first_stamp() + batch->operation_count() <= plan.end_stamp();
+    sequence = std::max(sequence, item.sequence() - (is_whole ? 0 : 1));
+  }
+  return sequence;
+}
+
 std::vector<RangeHorizon> ClipSteps(const Horizon& horizon, const RangeSet& ranges) {
   std::vector<RangeHorizon> steps;
   for (const KeyRange& range : ranges) {
@@ -279,6 +301,7 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   tree_->DiscardQueries();
   if (record.was_reset()) {
     ++reset_count_;
+    if (!HasOutdatedRanges(applied_)) applied_.set_outdated_sequence(applied_.applied_sequence());
     for (const KeyRange& range : state().directory->FindReplicaRanges(id_)) {
       tree_->QuarantineRange(range);
     }
@@ -308,6 +331,8 @@ Task<> LocalReplica::WaitForBackup() {
 void LocalReplica::FinishRound(const wire::RoundPlan& plan) {
   applied_.set_round(plan.number());
   applied_.set_end_stamp(plan.end_stamp());
+  applied_.set_applied_sequence(
+      std::max(applied_.applied_sequence(), FindAppliedSequence(state(), plan)));
   if (const auto round = state().FindRound(plan.number())) UpdateSalvageableRanges(*round);
   SaveAppliedState();
   CheckpointRegisteredRound();
@@ -388,6 +413,11 @@ void LocalReplica::QuarantineRanges(const RangeSet& ranges) {
 
 wire::RangeStamps LocalReplica::GetSetAsideStamps(const RangeSet& ranges) const {
   return EncodeSteps(ClipSteps(LoadSetAsideStamps(applied_), ranges));
+}
+
+uint64_t LocalReplica::FindFirstMissingSequence() const {
+  const bool is_outdated = tree_->HasSetAsideVersions() && HasOutdatedRanges(applied_);
+  return is_outdated ? applied_.outdated_sequence() + 1 : 0;
 }
 
 void LocalReplica::RemoveSalvageableRanges(const RangeSet& ranges) {

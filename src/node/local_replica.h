@@ -91,6 +91,10 @@ class LocalReplica {
 
   // They become durable with the next checkpoint.
   void SetSalvages(Salvages salvages) { *applied_.mutable_salvages() = std::move(salvages); }
+  void SetHasUsedSalvageOption(bool has_used) { applied_.set_has_used_salvage_option(has_used); }
+
+  // Returns the first batch whose updates an outdated copy may lack, or 0 if none is set aside.
+  uint64_t FindFirstMissingSequence() const;
 
   // Sets the stored versions of `ranges` aside, and records which readers they can serve.
   void QuarantineRanges(const RangeSet& ranges);

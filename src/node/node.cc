@@ -397,6 +397,7 @@ class NodeProcess final : public Node {
     AddCounter(report, "log_disk_bytes", holder_.log().GetDiskBytes());
     AddCounter(report, "missing_segment_count", holder_.missing_count());
     AddCounter(report, "set_aside_bytes", local_->tree().EstimateSetAsideBytes({}));
+    AddCounter(report, "first_missing_sequence", local_->FindFirstMissingSequence());
     AddCounter(report, "uncompared_bytes", comparer_.EstimateUncomparedBytes());
     AddCounter(report, "differing_bytes", comparer_.EstimateDifferingBytes());
     AddCounter(report, "has_damaged_tree", local_->has_damaged_tree() ? 1 : 0);

@@ -40,6 +40,20 @@ Task<> SetAsideCopies::ReleaseReplacedCopies() {
 }
 
 Task<> SetAsideCopies::SalvageCopies(bool is_requested) {
+  const bool has_used_option = local_.applied().has_used_salvage_option();
+  // An option that was left in a service definition accepts no loss. With it, a restart while a
+  // source is briefly down would discard that source's copy.
+  if (is_requested && has_used_option && local_.applied().salvages().empty()) {
+    spdlog::error(
+        "--salvage is ignored, because the previous start had it too; to salvage again, first "
+        "start the node once without it");
+    co_return;
+  }
+  if (!is_requested && has_used_option) {
+    co_await local_.changed().WaitUntil([this] { return local_.HasCheckpoint(); });
+    local_.SetHasUsedSalvageOption(false);
+    co_await local_.WriteCheckpoint();
+  }
   if (!is_requested && local_.applied().salvages().empty()) co_return;
   // The round at which a backfill starts drops its range.
   co_await local_.changed().WaitUntil([this] {
@@ -51,10 +65,18 @@ Task<> SetAsideCopies::SalvageCopies(bool is_requested) {
   });
   // Old versions may revive deleted records, so a backfill must never complete with them as if it
   // were exact. The decision is therefore durable first, and a restart carries it out.
-  if (local_.applied().salvages().empty()) {
+  if (is_requested && local_.applied().salvages().empty()) {
     local_.SetSalvages(FindSalvages());
+    local_.SetHasUsedSalvageOption(true);
     spdlog::warn("salvaging the copies of {} shards that were set aside",
                  local_.applied().salvages_size());
+    if (const uint64_t sequence = local_.FindFirstMissingSequence();
+        sequence != 0 && !local_.applied().salvages().empty()) {
+      spdlog::warn(
+          "the copy is outdated, and may lack updates from sequence {} on; submit that batch and "
+          "all later ones again, in their order",
+          sequence);
+    }
     if (local_.applied().salvageable_ranges().empty() && local_.tree().HasSetAsideVersions()) {
       spdlog::warn(
           "nothing records which keys the old copy has completely; a version before 0.3.2 may have "

@@ -205,5 +205,98 @@ TEST_F(SalvagedHistoryTest, OutdatedCopyFailsEveryEarlierPin) {
   history_.exports.clear();
 }
 
+// Node 1 is refilled from node 0. Its outdated copy has the records that batch 2 has deleted.
+class OutdatedSalvageTest : public ClusterFixture {
+ protected:
+  // Each shard then takes several responses to copy.
+  static constexpr uint64_t kRecordCount = 10 * kKeyCount;
+
+  void StartRefill(bool has_salvage_option = false) {
+    ClusterShape shape = MakeShape();
+    shape.node_count = shape.host_count = 2;
+    shape.coordinator.min_move_bytes = kGiB;
+    StartCluster(shape);
+    ASSERT_TRUE(Submit(MakeInserts(0, kRecordCount)));
+    WaitForRepair();
+    RunFor(seconds(10));
+    const auto outdated_directory = GetNode(1).disk.TakeSnapshot();
+    Batch deletes = MakeBatch(Operation::Type::kDelete, 0, kRecordCount);
+    for (size_t index = 0; index < deletes.size(); index += 2) {
+      deletes[index] = MakeInserts(index, index + 1).front();
+    }
+    ASSERT_TRUE(Submit(deletes));
+    // The source then purges the tombstones.
+    for (int count = 0; count < 3; ++count) {
+      RunFor(seconds(60));
+      std::erase_if(deletes, [](const Operation& operation) { return operation.value.empty(); });
+      ASSERT_TRUE(Submit(deletes));
+    }
+    RunFor(seconds(60));
+    cluster_->network().SetConditions(
+        {.min_delay = milliseconds(50), .max_delay = milliseconds(50)});
+    cluster_->KillProcess(GetNode(1));
+    GetNode(1).disk.RestoreSnapshot(outdated_directory);
+    GetNode(1).salvages_set_aside_copies = has_salvage_option;
+    cluster_->StartProcess(GetNode(1));
+    WaitForStatus(
+        [](const Json& status) { return GetNodeCounter(status, 1, "backfilled_bytes") > 100 * kKiB; });
+  }
+
+  void StopSource() {
+    cluster_->KillProcess(GetNode(0));
+    cluster_->network().SetConditions({});
+    RunFor(seconds(30));
+  }
+
+  void RestartNode(bool has_salvage_option) {
+    cluster_->KillProcess(GetNode(1));
+    GetNode(1).disk.LosePower();
+    GetNode(1).salvages_set_aside_copies = has_salvage_option;
+    cluster_->StartProcess(GetNode(1));
+    RunFor(seconds(60));
+  }
+};
+
+TEST_F(OutdatedSalvageTest, KeysThatTheRefillHasCopiedStayExact) {
+  ASSERT_NO_FATAL_FAILURE(StartRefill());
+  StopSource();
+  const uint64_t copied_bytes = GetNodeCounter(GetStatus(), 1, "backfilled_bytes");
+  RestartNode(/*has_salvage_option=*/true);
+  ASSERT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+  // Each copied record has less than 200 bytes, and a deleted neighbor.
+  const uint64_t absent_count = kRecordCount - history_.exports.begin()->second.records.size();
+  EXPECT_GE(absent_count, copied_bytes / 200);
+  history_.exports.clear();
+}
+
+TEST_F(OutdatedSalvageTest, StatusNamesTheFirstMissingBatchUntilTheCopyIsReplaced) {
+  ASSERT_NO_FATAL_FAILURE(StartRefill());
+  StopSource();
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 1, "first_missing_sequence"), 2);
+  RestartNode(/*has_salvage_option=*/false);
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 1, "first_missing_sequence"), 2);
+  cluster_->StartProcess(GetNode(0));
+  WaitForRepair();
+  RunFor(seconds(5));
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 1, "first_missing_sequence"), 0);
+}
+
+TEST_F(OutdatedSalvageTest, OptionThatWasNeverRemovedDiscardsNoCopy) {
+  ASSERT_NO_FATAL_FAILURE(StartRefill(/*has_salvage_option=*/true));
+  StopSource();
+  RestartNode(/*has_salvage_option=*/true);
+  cluster_->StartProcess(GetNode(0));
+  ReadEveryCopy();
+}
+
+TEST_F(OutdatedSalvageTest, OptionActsAgainAfterAStartWithoutIt) {
+  ASSERT_NO_FATAL_FAILURE(StartRefill(/*has_salvage_option=*/true));
+  StopSource();
+  RestartNode(/*has_salvage_option=*/false);
+  ASSERT_GT(GetStatus()["unreachable_shard_count"], 0);
+  RestartNode(/*has_salvage_option=*/true);
+  EXPECT_EQ(GetStatus()["unreachable_shard_count"], 0);
+}
+
 }  // namespace
 }  // namespace buftree
