@@ -35,5 +35,5 @@ Only another replica can reveal such a leaf, and it cannot tell which of the two
 - **Cost.** Once, each replica is read for its own digest and for the other node's, and queries wait until their keys are reached; updates do not. That is the delay
   rejected above, accepted now that it prevents a wrong answer. Speed was not measured.
 - **Limit.** Nothing can detect it if no other replica is left, if two replicas are outdated alike, or for keys that a version 0.3.x has copied from the outdated
-  replica. Keys outside the remaining old extents are not compared.
+  replica. Keys outside the remaining old extents are compared since [a later fix](outdated-block-after-a-merge.md).
 - **Tests.** `test_differing_replicas_are_not_served_until_one_is_removed` and `test_export_of_differing_replicas_fails`.

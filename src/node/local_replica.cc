@@ -1,6 +1,7 @@
 #include "node/local_replica.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -88,6 +89,18 @@ bool IsDescribedBy(const wire::NodeCheckpoint& checkpoint,
              std::pair(required.incarnation(), required.counter()) &&
          version.incarnation() <= released.last_incarnation() &&
          checkpoint.round() >= released.min_round();
+}
+
+// Returns whether 0.3 may have merged or copied outdated blocks of 0.1.0 or 0.2.0 into the tree of
+// `checkpoint`. See journal/bugs/outdated-block-after-a-merge.md.
+bool MayHaveRewrittenBlocks(const ControlState& state, const wire::NodeRecord& record,
+                            const wire::NodeCheckpoint& checkpoint) {
+  const auto has_run_before_write_numbers = [](const wire::NodeRecord& node) {
+    return node.has_released_directory() || node.process().version().empty();
+  };
+  return !checkpoint.tracks_rewritten_blocks() &&
+         checkpoint.version().incarnation() > record.released_directory().last_incarnation() &&
+         std::ranges::any_of(std::views::values(state.nodes), has_run_before_write_numbers);
 }
 
 // Returns the keys among `ranges` that no layout change can ever have had as its target.
@@ -291,6 +304,12 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   } else if (!applied_.tracks_layout_changes() && state().cluster.last_layout_id() != 0) {
     RemoveUnprovenRanges(record.was_reset());
   }
+  tree_->DiscardQueries();
+  if (!record.was_reset() && MayHaveRewrittenBlocks(state(), record, applied_)) {
+    applied_.set_compares_from_common_horizon(tree_->GetUncomparedRanges().IsEmpty());
+    tree_->MarkUncompared(state().directory->FindReplicaRanges(id_));
+  }
+  applied_.set_tracks_rewritten_blocks(true);
   applied_.set_tracks_layout_changes(true);
   applied_.set_format_version(kCheckpointFormatVersion);
   applied_.set_cluster_id(state().cluster.cluster_id());
@@ -298,7 +317,6 @@ void LocalReplica::AcceptRegistration(const wire::NodeRecord& record) {
   applied_.set_directory_id(record.directory_id());
   applied_.mutable_version()->set_incarnation(record.incarnation());
   applied_.mutable_version()->set_counter(0);
-  tree_->DiscardQueries();
   if (record.was_reset()) {
     ++reset_count_;
     if (!HasOutdatedRanges(applied_)) applied_.set_outdated_sequence(applied_.applied_sequence());

@@ -10,6 +10,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/horizon.h"
 #include "control/unfilled_ranges.h"
 #include "tree/version_resolver.h"
 
@@ -57,7 +58,7 @@ ReplicaComparer::ReplicaComparer(Rpc& rpc, LocalReplica& local)
   rpc.Serve<wire::GetRangeDigest>([this](Message<wire::GetRangeDigest> request) {
     return ServeDigest(std::move(request.body));
   });
-  if (!tree_.GetUncomparedRanges().IsEmpty()) scope_.Spawn(CompareReplicas());
+  scope_.Spawn(CompareReplicas());
 }
 
 uint64_t ReplicaComparer::EstimateUncomparedBytes() const {
@@ -103,8 +104,8 @@ std::map<NodeId, RangeSet> ReplicaComparer::PlanComparisons() {
 }
 
 Task<> ReplicaComparer::CompareReplicas() {
+  co_await local_.changed().WaitUntil([this] { return local_.incarnation() != 0; });
   while (!tree_.GetUncomparedRanges().IsEmpty()) {
-    co_await local_.changed().WaitUntil([this] { return local_.incarnation() != 0; });
     for (const auto& [node, ranges] : PlanComparisons()) {
       std::ignore = co_await CompareRanges(node, ranges.Subtract(differences_[node]));
     }
@@ -141,6 +142,10 @@ Task<Result<bool>> ReplicaComparer::HasSameRecords(NodeId node, KeyRange range) 
   *request.mutable_range() = ToWire(range);
   request.set_min_round(local_.applied().round());
   request.set_min_horizon(tree_.GetHorizon().GetMaxStamp(range));
+  if (local_.applied().compares_from_common_horizon()) {
+    request.set_starts_at_common_horizon(true);
+    request.set_min_horizon(std::max(request.min_horizon(), GetCommonHorizon(state_)));
+  }
   BUFTREE_CO_ASSIGN(const auto response,
                     co_await rpc_.Call(record->process().address(), request, kCallTimeout));
   const Stamp end_stamp = response.body.end_stamp();
@@ -151,15 +156,20 @@ Task<Result<bool>> ReplicaComparer::HasSameRecords(NodeId node, KeyRange range) 
 }
 
 Task<Reply<wire::GetRangeDigest>> ReplicaComparer::ServeDigest(wire::GetRangeDigest request) {
+  const auto get_min_horizon = [&] {
+    return std::max<Stamp>(request.min_horizon(),
+                           request.starts_at_common_horizon() ? GetCommonHorizon(state_) : 0);
+  };
   const auto has_applied_round = [&] {
-    return local_.incarnation() != 0 && local_.applied().round() >= request.min_round();
+    return local_.incarnation() != 0 && local_.applied().round() >= request.min_round() &&
+           local_.applied().end_stamp() >= get_min_horizon();
   };
   if (!co_await local_.changed().WaitUntil(has_applied_round, kCatchUpTimeout)) {
     co_return MakeRefusal("node ", local_.id(), " has not applied round ", request.min_round());
   }
   const KeyRange range = FromWire(request.range());
   const auto horizon_pin = local_.PinHorizon();
-  const Stamp horizon = std::max(request.min_horizon(), tree_.GetHorizon().GetMaxStamp(range));
+  const Stamp horizon = std::max(get_min_horizon(), tree_.GetHorizon().GetMaxStamp(range));
   const Stamp end_stamp = local_.applied().end_stamp();
   BUFTREE_CO_ASSIGN(const uint64_t digest, co_await ComputeDigest(range, horizon, end_stamp));
   Message<wire::GetRangeDigest::Response> response;

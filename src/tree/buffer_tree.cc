@@ -210,6 +210,8 @@ class BufferTreeImpl final : public BufferTree {
     if (store_.uncompared_ranges().IsEmpty()) checkpointer_.RequestCheckpoint();
   }
 
+  void MarkUncompared(const RangeSet& ranges) override { store_.MarkUncompared(ranges); }
+
   const Horizon& GetHorizon() const override { return store_.horizon(); }
 
   Horizon GetMergedHorizon() const override {

@@ -327,6 +327,8 @@ class BufferTree {
   virtual const RangeSet& GetUncomparedRanges() const = 0;
   // Becomes durable within about flush_interval, or at once for the last range.
   virtual void MarkCompared(const KeyRange& range) = 0;
+  // Becomes durable no later than the next checkpoint state. REQUIRES: the tree has no queries.
+  virtual void MarkUncompared(const RangeSet& ranges) = 0;
 
   // Inspection.
 

@@ -238,8 +238,9 @@ class OutdatedSalvageTest : public ClusterFixture {
     GetNode(1).disk.RestoreSnapshot(outdated_directory);
     GetNode(1).salvages_set_aside_copies = has_salvage_option;
     cluster_->StartProcess(GetNode(1));
-    WaitForStatus(
-        [](const Json& status) { return GetNodeCounter(status, 1, "backfilled_bytes") > 100 * kKiB; });
+    WaitForStatus([](const Json& status) {
+      return GetNodeCounter(status, 1, "backfilled_bytes") > 100 * kKiB;
+    });
   }
 
   void StopSource() {

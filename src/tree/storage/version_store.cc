@@ -216,6 +216,12 @@ void VersionStore::MarkCompared(const KeyRange& range) {
   RecordChange();
 }
 
+void VersionStore::MarkUncompared(const RangeSet& ranges) {
+  uncompared_ranges_.Add(ranges);
+  UpdateBlockedRanges();
+  RecordChange();
+}
+
 void VersionStore::UpdateBlockedRanges() {
   blocked_ranges_ = damaged_ranges_;
   blocked_ranges_.Add(uncompared_ranges_);

@@ -79,6 +79,7 @@ class VersionStore {
   void ReleaseSetAsideVersions(const KeyRange& range);
   void RestoreSetAsideVersions(const KeyRange& range);
   void MarkCompared(const KeyRange& range);
+  void MarkUncompared(const RangeSet& ranges);
 
   // Returns the highest stamp below which a leaf merge of `range` may combine versions. That is at
   // least the horizon. A merge above it must keep its inputs, with KeepGeneration.
