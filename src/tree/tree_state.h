@@ -16,8 +16,9 @@ struct NodeState {
   double weight = 0;
   // The weight that a leaf merge could absorb now.
   double mergeable_weight = 0;
-  // The leaf bytes by which that merge is expected to shrink the leaves.
+  // The bytes by which that merge is expected to shrink the leaves, or to enlarge them.
   double deleted_bytes = 0;
+  double added_bytes = 0;
   // The bytes of the slices that shrink the leaves, mergeable or not.
   double tombstone_bytes = 0;
   bool has_mergeable_tombstones = false;

@@ -233,6 +233,24 @@ TEST(SchedulerTest, BusyDiskRaisesTheSweptRatioOnlyBesideAnotherMerge) {
   EXPECT_TRUE(ShouldMergeInPass(state, 0));
 }
 
+TEST(SchedulerTest, FirstCycleAfterALoadRunsOneMergeAtATime) {
+  TreeState state = MakeState();
+  state.reclaimed_fraction = 0.5;
+  state.sweep_pass_count = 1;
+  for (NodeState& node : state.nodes) {
+    SetRatio(node, 5);
+    node.added_bytes = node.weight / 2;
+  }
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
+  EXPECT_FALSE(PlanJobs(state).merges.empty());
+  state.merge_count = 1;
+  EXPECT_FALSE(ShouldMergeInPass(state, 0));
+  EXPECT_TRUE(PlanJobs(state).merges.empty());
+  // A short merge delays no result.
+  state.merge_speed *= 100;
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
+}
+
 TEST(SchedulerTest, SweepThatIsBehindKeepsOnePassThatOnlyReads) {
   TreeState state = MakeState();
   SetCycle(state, 50);

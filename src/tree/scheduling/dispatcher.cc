@@ -58,6 +58,7 @@ NodeState DescribeNode(const TreeNode& node, Stamp end_stamp, double purged_frac
   }
   state.mergeable_weight += state.leaf_bytes * purged_fraction;
   state.weight = std::max(state.weight, state.mergeable_weight);
+  state.added_bytes = std::max(-state.deleted_bytes, 0.0);
   state.deleted_bytes = std::max(state.deleted_bytes, 0.0);
   state.fullness =
       static_cast<double>(state.slice_count) /

@@ -26,13 +26,15 @@ constexpr double kUnsweptRatioIncrease = 1.3;
 constexpr double kBusyCycleFraction = 0.6;
 constexpr double kSaturatedCycleFraction = 0.85;
 constexpr double kMaxSweptRatioFactor = 3;
-constexpr double kMaxUnsweptRatioFactor = 2;
+constexpr double kMaxUnsweptRatioFactor = 1.5;
 // Buffers that are all due must fit in the free disk space and their own, but the ratios fall no
 // further than this.
 constexpr double kShortSpaceRatio = 0.5;
 // Where merges free little space, as with new keys, smaller buffers are worth fewer writes. The
 // cheapest ratio grows with the inverse square root of the freed fraction, which is at least this.
 constexpr double kMinReclaimedFraction = 0.25;
+// A merge that takes this fraction of the deadline can make a sweep late that is not yet behind.
+constexpr double kLongMergeFraction = 0.05;
 // A load is a fraction of the weight at which a leaf-parent is due. No leaf merge is early by more.
 constexpr double kMinMergeLoad = 0.1;
 // Merges that keep up hold the mean load at 0.5. From this mean on, the tree has a debt of 1. It
@@ -81,6 +83,10 @@ double GetRewriteBytes(const TreeState& state, const NodeState& node) {
   return std::max(node.leaf_bytes - node.deleted_bytes, 0.0) + state.extent_bytes;
 }
 
+double GetReclaimedFraction(const TreeState& state) {
+  return std::clamp(state.reclaimed_fraction, kMinReclaimedFraction, 1.0);
+}
+
 double ComputeRatioFactor(const TreeState& state, bool is_swept) {
   const double cycle_fraction = Seconds(state.peak_cycle_duration) / state.result_deadline;
   const double position =
@@ -94,7 +100,7 @@ double GetDueWeight(const TreeState& state, const NodeState& node, double ratio_
   const double ratio =
       (node.is_swept ? kSweptMergeRatio
                      : kUnsweptMergeRatio + (kUnsweptRatioIncrease * swept_fraction)) *
-      ratio_factor / std::sqrt(std::clamp(state.reclaimed_fraction, kMinReclaimedFraction, 1.0));
+      ratio_factor / std::sqrt(GetReclaimedFraction(state));
   const double usable_bytes = state.available_bytes + state.stored_bytes - state.leaf_bytes;
   const double max_ratio =
       std::max(usable_bytes / std::max(state.leaf_bytes, 1.0), kShortSpaceRatio);
@@ -278,8 +284,8 @@ Pace ComputePace(const TreeState& state) {
 }
 
 // If every pass merged, all would wait for their writes and leave read bandwidth unused.
-bool MustLeavePassToReads(const TreeState& state, const Pace& pace) {
-  return pace.IsBehind() && state.merge_count + 1 >= state.max_pass_count;
+bool MustLeavePassToReads(const TreeState& state) {
+  return state.merge_count + 1 >= state.max_pass_count;
 }
 
 // One pass is reserved for the sweep. Beside sparse passes, whose reads would queue behind theirs,
@@ -300,7 +306,7 @@ Schedule PlanJobs(const TreeState& state) {
   schedule.sweep_limit =
       ComputeSweepLimit(state, schedule.cycle_load, schedule.merge_debt, pace.result_delay);
   if (state.merge_pass_count < GetMaxMergePassCount(state, schedule.merge_debt) &&
-      !MustLeavePassToReads(state, pace)) {
+      !MustLeavePassToReads(state)) {
     schedule.merges = ListMerges(state, schedule.merge_debt >= 1);
   }
   if (!state.is_idle && !pace.IsBehind() && !state.is_query_memory_full &&
@@ -319,7 +325,14 @@ bool ShouldMergeInPass(const TreeState& state, size_t node_index) {
   const double load = GetLoad(state, node);
   // A buffer that would be full before the next pass needs a merge with reads of its own.
   if (node.fullness >= 0.8) return load >= ComputeFullBufferLoad(state, node);
-  if (MustLeavePassToReads(state, ComputePace(state))) return load >= 1;
+  // A second merge stops the reads for as long as it writes. That does not pay where it mostly
+  // writes new keys, as after a bulk load.
+  const Seconds duration(node.mergeable_weight / state.merge_speed);
+  if (MustLeavePassToReads(state) &&
+      (duration > kLongMergeFraction * state.result_deadline || ComputePace(state).IsBehind())) {
+    return load * GetReclaimedFraction(state) >=
+           1 + (node.added_bytes / GetRewriteBytes(state, node));
+  }
   // This merge uses writes that would be idle, so it does not wait for the ratio of a busy disk.
   return node.mergeable_weight >= GetDueWeight(state, node, /*ratio_factor=*/1) ||
          load >= ComputeDueLoad(state, true);
