@@ -54,9 +54,10 @@ bool LoadQueue::HasRoom(const Request& request) {
   const LoadClass& load_class = GetClass(load);
   const size_t cached_bytes = GetCachedBytes(load);
   // Nothing that would free memory of this class is left to wait for. The items of later rounds may
-  // be waiting for this load's readers.
-  const bool has_items =
-      load.is_scheduled ? cache_.HasScheduledItems(load.round) : cached_bytes != 0;
+  // be waiting for this load's readers. The slices of cut items would free too little.
+  const bool has_items = load.is_scheduled
+                             ? cache_.HasScheduledItems(load.round)
+                             : cached_bytes > capacity_bytes_ / kUnscheduledDivisor / 2;
   if (!has_items && load_class.reserved_bytes == load_class.queued_bytes) return true;
   return !load.is_scheduled && cached_bytes + load_class.reserved_bytes + request.byte_count <=
                                    capacity_bytes_ / kUnscheduledDivisor;

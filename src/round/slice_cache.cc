@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdint>
 #include <utility>
 
 #include "base/data_scale.h"
@@ -16,8 +17,13 @@ constexpr Duration kMinClosedRoundTimeout = std::chrono::seconds(1);
 constexpr Duration kMinOpenRoundTimeout = std::chrono::seconds(5);
 constexpr Duration kMaxTimeout = std::chrono::seconds(15);
 constexpr size_t kItemOverheadBytes = 384;
-// An item is cut once at most this fraction of its readers is left.
-constexpr size_t kCutDivisor = 3;
+
+// Returns how many of `readers` may be left when a scheduled item is cut, so that their slices are
+// about two thirds of it. Both replicas of a key are mostly in one group, but never on one node.
+size_t ComputeCutReaderCount(const std::vector<Destination>& readers) {
+  const bool are_groups = !readers.empty() && readers.front().node_count > 1;
+  return readers.size() * (are_groups ? 2 : 1) / 3;
+}
 
 // Returns whether other nodes have a replica of every key of `readers`.
 bool HaveOtherReplicas(const ControlState& state, const std::vector<Destination>& readers) {
@@ -35,7 +41,8 @@ void SliceCache::AddEntries(const Key& key, Entries entries, std::vector<Destina
   while (!items_.empty() && items_.begin()->first.round <= state_.cluster.durable_round()) {
     EraseItem(items_.begin());
   }
-  const size_t cut_reader_count = is_scheduled ? readers.size() / kCutDivisor : 0;
+  // The readers of an unscheduled item are few, and one whose hedge was cancelled never returns.
+  const size_t cut_reader_count = is_scheduled ? ComputeCutReaderCount(readers) : SIZE_MAX;
   InsertItem(key, {std::move(entries), std::move(readers), is_scheduled, runtime_.GetTime(),
                    cut_reader_count});
 }
@@ -160,7 +167,7 @@ SliceCache::Items::iterator SliceCache::CutItem(Items::iterator position) {
   for (size_t index = 0; index < slices.size(); ++index) {
     const Destination reader = item.readers[index];
     InsertItem({key.round, key.item_index, reader},
-               {std::move(slices[index]), {reader}, true, item.use_time});
+               {std::move(slices[index]), {reader}, item.is_scheduled, item.use_time});
   }
   return EraseItem(position);
 }

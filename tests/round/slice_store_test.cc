@@ -54,12 +54,14 @@ class SliceStoreTest : public testing::Test {
     store_.FinishLoad(*load, status);
   }
 
-  // The load's waiter has the call id `round`.
-  void StartLoad(uint64_t round, bool is_scheduled = true) {
+  // Nodes [0, `end_node`) wait for the load, with the call id `round`.
+  void StartLoad(uint64_t round, bool is_scheduled = true, NodeId end_node = 1) {
     const auto load = store_.CreateLoad(round, SliceCache::kAllNodes, is_scheduled);
     store_.AddItem(load, 0);
-    load->waiters[{0}] = {requests_.AddRequest(round, "peer", 1h).value_or(Caller()),
-                          std::make_shared<Notifier>(runtime_)};
+    const Caller caller = requests_.AddRequest(round, "peer", 1h).value_or(Caller());
+    for (NodeId node = 0; node < end_node; ++node) {
+      load->waiters[{node}] = {caller, std::make_shared<Notifier>(runtime_)};
+    }
     scope_.Spawn(RunLoad(load));
   }
 
@@ -193,16 +195,27 @@ TEST_F(SliceStoreTest, StoppedReaderWithOtherReplicasDelaysAnOpenRoundBriefly) {
 
 TEST_F(SliceStoreTest, OneLoadForALaggingReaderMayExceedTheCapacity) {
   for (const uint64_t round : {5, 6}) StartLoad(round);
-  for (const uint64_t round : {1, 2}) StartLoad(round, false);
+  for (const uint64_t round : {1, 2}) StartLoad(round, false, kNodeCount);
   simulator_.RunFor(100ms);
   EXPECT_THAT(loaded_rounds_, ElementsAre(5, 6, 1));
-  ReadSlices(1, 1);
+  ReadSlices(1, kNodeCount);
   EXPECT_THAT(loaded_rounds_, ElementsAre(5, 6, 1, 2));
   EXPECT_TRUE(HasSlice(5, 1));
 }
 
+// As after a hedge that the first holder has overtaken.
+TEST_F(SliceStoreTest, WaiterThatNeverReadsKeepsOnlyItsSlice) {
+  for (const uint64_t round : {5, 6}) StartLoad(round);
+  for (const uint64_t round : {1, 2}) StartLoad(round, false);
+  simulator_.RunFor(200ms);
+  EXPECT_THAT(loaded_rounds_, ElementsAre(5, 6, 1, 2));
+  EXPECT_TRUE(HasSlice(1, 0));
+  EXPECT_FALSE(HasSlice(1, 1));
+  EXPECT_TRUE(HasSlice(5, 1));
+}
+
 TEST_F(SliceStoreTest, LoadsForALaggingReaderDelayNoScheduledLoad) {
-  for (const uint64_t round : {1, 2, 3, 4}) StartLoad(round, false);
+  for (const uint64_t round : {1, 2, 3, 4}) StartLoad(round, false, kNodeCount);
   StartLoad(9);
   simulator_.RunFor(100ms);
   EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2, 9));
@@ -212,6 +225,17 @@ TEST_F(SliceStoreTest, RoundThatMostReadersHavePassedIsNotCurrent) {
   for (NodeId node = 0; node < kNodeCount - 1; ++node) store_.cache().RecordRequest({node}, 5);
   EXPECT_FALSE(store_.IsCurrent(*state_.FindRound(4), SliceCache::kAllNodes));
   EXPECT_TRUE(store_.IsCurrent(*state_.FindRound(5), SliceCache::kAllNodes));
+}
+
+TEST_F(SliceStoreTest, ItemIsCutOnceAThirdOfTheGroupsHasReadIt) {
+  state_.cluster.set_group_size(2);
+  for (uint64_t round = 1; round <= 3; ++round) {
+    StartLoad(round);
+    simulator_.RunFor(200ms);
+    store_.cache().RecordRead(round, 0, {0, 2}, true);
+  }
+  EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2, 3));
+  EXPECT_TRUE(store_.FindSource(1, 0, {kNodeCount - 2, 2}).has_value());
 }
 
 // The second of two routing groups has only joining nodes.
