@@ -259,7 +259,7 @@ void RoundApplier::CreateFetchers(Progress& progress) {
     if (!has_slice || !IsNeeded(round, item)) continue;
     NodeId source = local_.id();
     if (const wire::SegmentRecord* segment = FindLiveSegment(state_, item)) {
-      source = relays.empty() ? GetFirstHolder(state_, *segment)
+      source = relays.empty() ? ListHolders(state_, round, *segment).front()
                               : relays[FindRelayIndex(state_, relays, segment->holders(0))];
     }
     items_by_source[source].push_back(index);

@@ -94,7 +94,7 @@ Task<Status> SliceLoader::LoadSlices(SliceStore& store, const Round& round, Load
   for (const uint32_t item_index : std::views::keys(load.entries)) {
     const wire::SegmentRecord& segment =
         *FindLiveSegment(state_, round.plan.items(static_cast<int>(item_index)));
-    holders[item_index].assign_range(segment.holders());
+    holders[item_index] = ListHolders(state_, round, segment);
     expected_bytes += EstimateSliceBytes(state_, segment, load.scope);
   }
   wire::FetchSlices request;

@@ -1,6 +1,7 @@
 #include "round/slice_ranges.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace buftree {
 
@@ -20,11 +21,14 @@ const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire
   return state.IsSegmentLive(*batch, segment) ? &segment : nullptr;
 }
 
-NodeId GetFirstHolder(const ControlState& state, const wire::SegmentRecord& segment) {
-  for (const NodeId holder : segment.holders()) {
-    if (!state.IsDown(holder)) return holder;
-  }
-  return segment.holders(0);
+std::vector<NodeId> ListHolders(const ControlState& state, const Round& round,
+                                const wire::SegmentRecord& segment) {
+  std::vector<NodeId> holders(segment.holders().begin(), segment.holders().end());
+  std::ranges::stable_sort(holders, {}, [&](NodeId holder) {
+    return std::pair(state.IsDown(holder),
+                     std::ranges::binary_search(round.plan.starved_nodes(), holder));
+  });
+  return holders;
 }
 
 size_t EstimateSliceBytes(const ControlState& state, const wire::SegmentRecord& segment,

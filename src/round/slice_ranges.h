@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "base/key_range.h"
 #include "control/control_state.h"
@@ -33,8 +34,10 @@ inline bool HoldsQueries(const wire::RoundItem& item) { return item.stream_id() 
 // Returns the segment of `item`, or null if it is no longer live.
 const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire::RoundItem& item);
 
-// Returns the holder that is asked first for `segment`: the first one that is not down, if any.
-NodeId GetFirstHolder(const ControlState& state, const wire::SegmentRecord& segment);
+// Returns the holders of `segment` in the order in which they are asked for it in `round`: those
+// that are down last, and starved ones before them.
+std::vector<NodeId> ListHolders(const ControlState& state, const Round& round,
+                                const wire::SegmentRecord& segment);
 
 // Returns the mean size of a slice of `segment` for a destination of this size.
 size_t EstimateSliceBytes(const ControlState& state, const wire::SegmentRecord& segment,

@@ -202,7 +202,7 @@ Status SliceServer::FindSources(Fetch& fetch) {
         continue;
       }
       if (!is_current) is_current = store.IsCurrent(round, shared_scope);
-      const NodeId holder = GetFirstHolder(state_, *segment);
+      const NodeId holder = ListHolders(state_, round, *segment).front();
       // From the second member on, a substitute relay loads for the whole group. A load per member
       // would multiply the calls to the holders by the group's size.
       const bool is_scheduled =

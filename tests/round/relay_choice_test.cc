@@ -8,6 +8,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "round/slice_ranges.h"
+
 namespace buftree {
 namespace {
 
@@ -71,6 +73,19 @@ TEST(RelayChoiceTest, StarvedMembersRelayIfAllOthersAreDown) {
   state.nodes[0].set_state(wire::NODE_STATE_DOWN);
   state.nodes[1].set_state(wire::NODE_STATE_UP);
   EXPECT_THAT(ListRelays(state, 1, std::vector<NodeId>{1}), ElementsAre(1));
+}
+
+TEST(HolderChoiceTest, StarvedHolderIsAskedAfterTheOthersThatAreNotDown) {
+  ControlState state;
+  wire::SegmentRecord segment;
+  for (const NodeId node : {3, 2, 1, 0}) {
+    state.nodes[node].set_state(node == 3 ? wire::NODE_STATE_DOWN : wire::NODE_STATE_UP);
+    segment.add_holders(node);
+  }
+  Round round;
+  EXPECT_THAT(ListHolders(state, round, segment), ElementsAre(2, 1, 0, 3));
+  round.plan.add_starved_nodes(2);
+  EXPECT_THAT(ListHolders(state, round, segment), ElementsAre(1, 0, 2, 3));
 }
 
 }  // namespace
