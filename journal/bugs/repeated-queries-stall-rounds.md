@@ -15,8 +15,11 @@ With six nodes of 64 MiB in two groups, and one node restarted every 6 s, the lo
 
 Test: `QuerySliceTest.QueriesOfSomeKeysWaitOnlyForTheirNodes`.
 
-## Still open
+## A second reader that never asks
 
 The same check then saw a round stand still for 50 s, and for 16 s in a repetition, on ten nodes of 48 MiB without routing groups, under kills, pauses, drains and handovers. 0.7.0 has such stops too.
-The suspected cause is a second kind of reader that never asks: a node skips the queries of the rounds before its registration. `QuerySliceTest.QueriesDoNotWaitForANodeThatHasRestarted` shows that
-the segment is kept for such a node, but no run has confirmed that this causes the stops. No fix was tried.
+The suspected cause is a second kind of reader that never asks: a node skips the queries of the rounds before its registration. `QuerySliceTest.QueriesDoNotWaitForANodeThatHasRestarted` showed that
+the segment was kept for such a node. That node is now no reader, and the test passes.
+
+**No run has confirmed that this caused the stops, or that they have ended.** A segment is still kept until its timeout for a node that registers after the load, for a group whose only reader has restarted,
+and for queries that were cancelled.

@@ -74,6 +74,11 @@ void SliceStore::FinishItem(Load& load, const Round& round, uint32_t item_index,
     if (const wire::RoundItem& item = round.plan.items(static_cast<int>(item_index));
         HoldsQueries(item)) {
       std::erase_if(readers, [&](Destination reader) {
+        // A node skips the queries of the rounds before its registration.
+        const wire::NodeRecord* node = state_.FindNode(reader.node);
+        if (reader.node_count == 1 && node != nullptr && node->registered_round() >= load.round) {
+          return true;
+        }
         const SliceRanges slice(round, reader);
         return std::ranges::none_of(
             round.range_pool.GetSet(item.range_set()), [&](const KeyRange& range) {

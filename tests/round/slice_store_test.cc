@@ -4,7 +4,6 @@
 #include <format>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim_runtime/simulator.h"
@@ -115,13 +114,12 @@ class QuerySliceTest : public SliceStoreTest {
   }
 };
 
-// Expected to fail; see docs/known-issues.md. A node skips the queries from before its
-// registration.
+// A node skips the queries from before its registration.
 TEST_F(QuerySliceTest, QueriesDoNotWaitForANodeThatHasRestarted) {
   state_.nodes[1].set_registered_round(1);
   LoadQueries();
   ReadSlices(1, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(HasSlice(1, 1)), "HasSlice");
+  EXPECT_FALSE(HasSlice(1, 1));
 }
 
 TEST_F(QuerySliceTest, QueriesOfSomeKeysWaitOnlyForTheirNodes) {
