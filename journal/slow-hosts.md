@@ -74,5 +74,5 @@ No lookup was wrong. The last run with all changes declared one slow node down. 
 - Not planning a round that is less than half full while two are open had no clear effect there. By calculation it only moves loop 1's threshold to 4.5 s. A floor of 5 rounds for the backlog
   cut the acknowledgement p99 from 6.3 to 2.3 s, but is unbounded in time on slow disks. Both were removed in favour of b.
 - **A slow host keeps its share of the relay work.** Members that each avoid it would disagree, since the slow ones find every relay slow, and both relays would then load the slice. The choice belongs in the control state.
-  The slow nodes took twice the median CPU time per applied byte, which `SlowCpuDetector` already measures, but ignores while the disks are saturated. Not built.
+  The slow nodes took twice the median CPU time per applied byte, which `SlowCpuDetector` already measures, but ignores while the disks are saturated. [Starved nodes](starved-nodes.md) has what was built later.
 - A holder releases a segment once its groups have it, so a hedge after that decodes it again.
