@@ -218,9 +218,9 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
 
   BUFTREE_CO_ASSIGN(const auto merge, AcquireMerge(pin, interval, pair_id));
   Result<ExportChunk> chunk =
-      co_await merge->merger.ReadChunk(snapshot, ScaleDataBytes(kChunkBytes));
+      co_await merge->merger->ReadChunk(snapshot, ScaleDataBytes(kChunkBytes));
   merge->idle_since = rpc_.runtime().GetTime();
-  if (merge->merger.remaining_range().IsEmpty()) merges_.erase(merge);
+  if (merge->merger->remaining_range().IsEmpty()) merges_.erase(merge);
   co_return chunk;
 }
 
@@ -251,7 +251,7 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
   const auto existing = std::ranges::find_if(merges_, [&](const Merge& merge) {
     return merge.idle_since && merge.export_id == pin.id() && merge.pair_id == pair_id &&
            merge.striping_id == interval.striping->id() &&
-           merge.merger.remaining_range() == interval.range;
+           merge.merger->remaining_range() == interval.range;
   });
   if (existing != merges_.end()) {
     existing->idle_since.reset();
@@ -259,7 +259,8 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
   }
   const auto add_merge = [&](size_t memory_bytes) {
     return merges_.insert(merges_.end(), {pin.id(), pin.owner(), interval.striping->id(), pair_id,
-                                          StripeMerger(rpc_, state_, interval, memory_bytes)});
+                                          std::make_shared<StripeMerger>(rpc_, state_, scope_,
+                                                                         interval, memory_bytes)});
   };
   if (pair_id != 0) {
     // Readers that each held one merge while they waited for the other would block each other.
@@ -267,7 +268,7 @@ Result<std::list<Exporter::Merge>::iterator> Exporter::AcquireMerge(
       return merge.idle_since && merge.export_id == pin.id() && merge.pair_id == pair_id;
     });
     const auto partner = std::ranges::find(merges_, pair_id, &Merge::pair_id);
-    if (partner != merges_.end()) return add_merge(partner->merger.memory_bytes());
+    if (partner != merges_.end()) return add_merge(partner->merger->memory_bytes());
   }
   const size_t capacity_bytes =
       ScaleDataBytes(link_.options().process.memory_bytes) / kMergeMemoryDivisor;
@@ -295,9 +296,9 @@ size_t Exporter::CountMergeBytes(std::optional<uint64_t> owner) const {
   for (const Merge& merge : merges_) {
     if (owner && merge.owner != *owner) continue;
     if (merge.pair_id == 0) {
-      byte_count += merge.merger.memory_bytes();
+      byte_count += merge.merger->memory_bytes();
     } else if (pair_ids.insert(merge.pair_id).second) {
-      byte_count += 2 * merge.merger.memory_bytes();
+      byte_count += 2 * merge.merger->memory_bytes();
     }
   }
   return byte_count;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <list>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -43,7 +44,7 @@ class Exporter {
     uint32_t striping_id = 0;
     // If it is not 0, the merge holds the memory of a second one with this id too.
     uint64_t pair_id = 0;
-    StripeMerger merger;
+    std::shared_ptr<StripeMerger> merger;
     // Unset during a read.
     std::optional<Time> idle_since;
   };

@@ -42,7 +42,7 @@ Task<std::optional<NodeId>> ScanRouter::ChooseReplica(KeyRange range) {
   const size_t idle = std::ranges::find(counts, 0) - counts.begin();
   const size_t current = std::ranges::find(nodes, route->node) - nodes.begin();
   if (current == nodes.size()) {
-    route->node = nodes[idle < nodes.size() ? idle : 0];
+    route->node = nodes[std::ranges::min_element(counts) - counts.begin()];
   } else if (idle < nodes.size() && counts[current] > 1) {
     route->node = nodes[idle];
   }

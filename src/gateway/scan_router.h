@@ -19,7 +19,8 @@ class ScanRouter {
   ScanRouter(Rpc& rpc, const ControlState& state) : rpc_(rpc), state_(state) {}
 
   // Returns the replica to ask first for the start of `range`. A scan is identified by its upper
-  // bound, and stays on its replica until that has several scans and another has none.
+  // bound. It starts on the replica with the fewest scans, and stays until that has several and
+  // another has none.
   Task<std::optional<NodeId>> ChooseReplica(KeyRange range);
 
  private:

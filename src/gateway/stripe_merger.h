@@ -1,7 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <list>
+#include <memory>
+#include <queue>
+#include <set>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
@@ -12,12 +19,15 @@
 
 namespace buftree {
 
-// Reads a striped interval in key order, by merging all its stripes.
-class StripeMerger {
+// Reads a striped interval in key order, by merging all its stripes. The stripes whose buffers end
+// at the lowest keys are needed next, so those are read ahead, also between calls. See
+// journal/export-tail.md.
+class StripeMerger : public std::enable_shared_from_this<StripeMerger> {
  public:
-  // Buffers about `memory_bytes`, or one record per stripe if that is more.
-  StripeMerger(Rpc& rpc, const ControlState& state, const Layout::Interval& interval,
-               size_t memory_bytes);
+  // Buffers about `memory_bytes`, or one record per stripe if that is more. The reads run in
+  // `scope`, and may outlast the merger.
+  StripeMerger(Rpc& rpc, const ControlState& state, TaskScope& scope,
+               const Layout::Interval& interval, size_t memory_bytes);
 
   // Returns about `byte_limit` bytes with table keys; fewer, or none, if a replica is slow. Fails
   // as ReadStoredRange does, and may be called again afterwards. One call at a time.
@@ -29,26 +39,51 @@ class StripeMerger {
 
  private:
   struct Stripe {
+    bool IsStarved() const { return buffers.empty() && !remaining_range.IsEmpty(); }
+    Entry GetNextEntry() const { return ReadEntry(buffers.front().data() + offset); }
+
     // The stored keys that have not been fetched.
     KeyRange remaining_range;
-    // With table keys. The entries from `offset` on have not been returned.
-    std::string packed;
+    // With table keys; none is empty. The first one's entries before `offset` have been returned.
+    std::list<std::string> buffers;
     size_t offset = 0;
-
-    size_t GetBufferedBytes() const { return packed.size() - offset; }
-    bool IsStarved() const { return GetBufferedBytes() == 0 && !remaining_range.IsEmpty(); }
+    bool is_fetching = false;
+    // It is not read ahead until the next call of ReadChunk.
+    bool has_failed = false;
   };
 
-  Task<Status> FillStripes(Snapshot snapshot);
-  Task<> FillStripe(Stripe& stripe, Snapshot snapshot, size_t byte_limit, Status& status);
+  // A table key of a stripe.
+  using Position = std::pair<std::string_view, Stripe*>;
+
+  static Position GetFetchPosition(Stripe& stripe);
+  void PrefetchStripes();
+  size_t EstimateFetchBytes(const Stripe& stripe) const;
+  void StartFetch(Stripe& stripe);
+  static Task<> FetchStripe(std::weak_ptr<StripeMerger> merger, Stripe& stripe);
+  void FinishFetch(Stripe& stripe, Result<ExportChunk> chunk);
   // Appends entries until `output` has `byte_limit` bytes or a stripe is starved.
   void MergeEntries(size_t byte_limit, std::string& output);
 
   Rpc& rpc_;
   const ControlState& state_;
+  TaskScope& scope_;
   const size_t memory_bytes_;
+  // Half of the memory is for one buffer of each stripe, and the rest for reading ahead.
+  const size_t fetch_bytes_;
   KeyRange remaining_range_;
+  Snapshot snapshot_;
   std::vector<Stripe> stripes_;
+  // The next entry of each stripe that has buffers.
+  std::priority_queue<Position, std::vector<Position>, std::greater<>> heads_;
+  // The start of each `Stripe::remaining_range` that is not empty.
+  std::set<Position> fetch_positions_;
+  size_t starved_count_ = 0;
+  // Of the buffers and the running fetches.
+  size_t reserved_bytes_ = 0;
+  // During this call of ReadChunk, a fetch has left its stripe starved, possibly with this error.
+  bool is_delayed_ = false;
+  Status error_;
+  Notifier fetched_;
 };
 
 }  // namespace buftree

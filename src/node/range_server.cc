@@ -7,7 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include "block/stored_key.h"
 #include "control/horizon.h"
+#include "control/layout.h"
 #include "control/unfilled_ranges.h"
 
 namespace buftree {
@@ -37,6 +39,10 @@ constexpr size_t kMaxChunkDivisor = 4;
 std::string GetPosition(wire::ReadRange request) {
   request.clear_credit_bytes();
   return request.SerializeAsString();
+}
+
+std::string GetEndKey(const wire::ReadRange& request) {
+  return GetTableKeys(FromWire(request.range())).upper;
 }
 
 wire::ReadRange MakeNextRequest(wire::ReadRange request, const Entry& last) {
@@ -111,7 +117,7 @@ Task<Reply<wire::ReadRange>> RangeServer::ServeRead(wire::ReadRange request) {
   std::shared_ptr<Cursor> cursor;
   if (const auto existing = cursors_.find(key); existing != cursors_.end()) {
     cursor = existing->second;
-  } else if (!ReserveCursorMemory(ChooseChunkBytes(request), IsRepair(request))) {
+  } else if (!ReserveCursorMemory(request)) {
     co_return MakeRefusal("node ", local_.id(), " has too many open scans");
   } else {
     ScanRequest scan{range, request.end_stamp(), request.includes_history()};
@@ -157,6 +163,13 @@ Message<wire::ReadRange::Response> RangeServer::TakeEntries(const wire::ReadRang
   response.payloads.push_back(MakeBytes(size == packed.size() ? std::exchange(packed, {})
                                                               : packed.substr(first_offset, size)));
   if (has_more && !cursors_.contains(GetPosition(response.body.next_request()))) {
+    // A merge stops while any of its stripes waits for a disk, and buffers little of each.
+    const size_t chunk_bytes = ChooseChunkBytes(request);
+    if (IsStripedKey(request.range().lower()) && !request.includes_history() &&
+        !reader->chunk.is_last && packed.size() <= reader->offset + (chunk_bytes / 2)) {
+      packed = packed.substr(std::min(std::exchange(reader->offset, 0), packed.size()));
+      StartRead(*reader, chunk_bytes);
+    }
     StartCursor(response.body.next_request(), std::move(reader));
   }
   return response;
@@ -180,20 +193,24 @@ size_t RangeServer::ChooseChunkBytes(const wire::ReadRange& request) const {
   return std::clamp<size_t>(request.credit_bytes(), max_bytes / kMaxChunkDivisor, max_bytes);
 }
 
-bool RangeServer::ReserveCursorMemory(size_t chunk_bytes, bool is_repair) {
+bool RangeServer::ReserveCursorMemory(const wire::ReadRange& request) {
+  const bool is_repair = IsRepair(request);
+  const std::string end_key = GetEndKey(request);
   const MemoryPlan& memory = local_.memory();
   const size_t max_bytes =
       is_repair ? kRepairCursorCount * memory.credit_bytes
                 : std::max(kMinCursorCount * memory.credit_bytes, memory.read_ahead_bytes);
-  size_t byte_count = chunk_bytes;
+  size_t byte_count = ChooseChunkBytes(request);
   for (const auto& [position, cursor] : cursors_) {
     if (cursor->is_repair == is_repair) byte_count += cursor->chunk_bytes;
   }
   std::erase_if(cursors_, [&](const auto& entry) {
     const Cursor& cursor = *entry.second;
+    // A merge needs cursors on many nodes at once, and all of them prefer the same merges.
+    const Duration lifetime =
+        cursor.end_key < end_key ? kMaxContendedCursorLifetime : cursor.contended_lifetime;
     const bool is_evicted = byte_count > max_bytes && cursor.is_repair == is_repair &&
-                            cursor.status &&
-                            runtime_.GetTime() - cursor.use_time > cursor.contended_lifetime;
+                            cursor.status && runtime_.GetTime() - cursor.use_time > lifetime;
     if (is_evicted) byte_count -= cursor.chunk_bytes;
     return is_evicted;
   });
@@ -205,9 +222,19 @@ std::shared_ptr<RangeServer::Cursor> RangeServer::StartCursor(const wire::ReadRa
   const bool is_repair = reader->is_repair;
   auto cursor = std::make_shared<Cursor>(std::move(reader), std::nullopt, runtime_.GetTime(),
                                          ChooseChunkBytes(request), is_repair);
+  cursor->end_key = GetEndKey(request);
   cursors_[GetPosition(request)] = cursor;
   scope_.Spawn(ReadChunk(cursor));
   return cursor;
+}
+
+void RangeServer::StartRead(Reader& reader, size_t chunk_bytes) {
+  if (reader.next_chunk != nullptr) return;
+  reader.next_chunk = std::make_shared<std::optional<Result<ScanChunk>>>();
+  reader.scan->ReadChunk(chunk_bytes, [this, result = reader.next_chunk](Result<ScanChunk> chunk) {
+    *result = std::move(chunk);
+    chunk_read_.NotifyAll();
+  });
 }
 
 Task<> RangeServer::ReadChunk(std::shared_ptr<Cursor> cursor) {
@@ -215,9 +242,9 @@ Task<> RangeServer::ReadChunk(std::shared_ptr<Cursor> cursor) {
   Status status;
   while (status.ok() && reader.offset >= reader.chunk.packed.size() && !reader.chunk.is_last) {
     cursor->progress_time = runtime_.GetTime();
-    auto chunk = co_await AwaitCallback<Result<ScanChunk>>(
-        [&](auto resume) { reader.scan->ReadChunk(cursor->chunk_bytes, resume); });
-    status = std::move(chunk).Value(&reader.chunk);
+    StartRead(reader, cursor->chunk_bytes);
+    co_await chunk_read_.WaitUntil([&] { return reader.next_chunk->has_value(); });
+    status = std::move(**std::exchange(reader.next_chunk, nullptr)).Value(&reader.chunk);
     reader.offset = 0;
   }
   cursor->status = status;

@@ -30,6 +30,8 @@ class RangeServer {
     bool is_repair = false;
     ScanChunk chunk;
     size_t offset = 0;
+    // Not null from the start of the read that follows `chunk`, and empty until its end.
+    std::shared_ptr<std::optional<Result<ScanChunk>>> next_chunk;
   };
 
   struct Cursor {
@@ -42,6 +44,8 @@ class RangeServer {
     bool is_repair = false;
     // After this long without a request, the cursor gives way to a new one.
     Duration contended_lifetime{};
+    // The table key at which the range ends.
+    std::string end_key;
     // When the pending call of the scan started. Over deleted keys, one read takes many calls.
     Time progress_time{};
   };
@@ -51,9 +55,10 @@ class RangeServer {
   bool IsRepair(const wire::ReadRange& request) const;
   size_t ChooseChunkBytes(const wire::ReadRange& request) const;
   // The cursors of repairs have memory of their own.
-  bool ReserveCursorMemory(size_t chunk_bytes, bool is_repair);
+  bool ReserveCursorMemory(const wire::ReadRange& request);
   std::shared_ptr<Cursor> StartCursor(const wire::ReadRange& request,
                                       std::unique_ptr<Reader> reader);
+  void StartRead(Reader& reader, size_t chunk_bytes);
   Task<> ReadChunk(std::shared_ptr<Cursor> cursor);
   Message<wire::ReadRange::Response> TakeEntries(const wire::ReadRange& request,
                                                  std::unique_ptr<Reader> reader);

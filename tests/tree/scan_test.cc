@@ -1,6 +1,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -83,6 +84,48 @@ TEST_F(TreeScanTest, IdleScansDoNotDelayOthers) {
     harness.simulator.RunFor(std::chrono::milliseconds(500));
     ASSERT_TRUE(*has_chunk);
   }
+}
+
+TEST(TreeStripeScanTest, SlowScansOfStripesReadEachBlockOnce) {
+  constexpr uint64_t kScanCount = 12;
+  constexpr uint64_t kScanRecordCount = 1000;
+  TreeOptions options = MakeOptions(128 * kMiB);
+  options.disk_bytes_per_second = 8 * kMiB;
+  options.disk_requests_per_second = 200;
+  TreeHarness harness(1, options);
+  const auto make_key = [](uint64_t number) { return '\x80' + MakeKey(number); };
+  constexpr uint64_t kRunCount = 16;
+  for (uint64_t run = 0; run < kRunCount; ++run) {
+    for (uint64_t number = run; number < kScanCount * kScanRecordCount; number += kRunCount) {
+      harness.Write(make_key(number), harness.MakeValue(2000));
+    }
+    harness.SendUpdates();
+    harness.Checkpoint(std::to_string(run));
+  }
+  const auto count_read_bytes = [&] {
+    const IoCounters counters = harness.file_system.GetCounters();
+    return counters.reads_by_purpose[std::to_underlying(IoPurpose::kExport)].byte_count;
+  };
+  ASSERT_EQ(harness.ScanEntries({.end_stamp = harness.next_stamp}).status(), Status::OK());
+  const uint64_t stored_bytes = count_read_bytes();
+
+  std::vector<std::unique_ptr<TreeScan>> scans;
+  for (uint64_t index = 0; index < kScanCount; ++index) {
+    const KeyRange range{make_key(index * kScanRecordCount),
+                         make_key((index + 1) * kScanRecordCount)};
+    scans.push_back(harness.tree().OpenScan({range, harness.next_stamp}));
+  }
+  uint64_t row_count = 0;
+  while (!scans.empty()) {
+    for (auto& scan : scans) {
+      const ScanChunk chunk = harness.ReadChunk(*scan, 256 * kKiB).ValueOrDie();
+      row_count += TreeHarness::ToRows(chunk.packed).size();
+      if (chunk.is_last) scan.reset();
+    }
+    std::erase(scans, nullptr);
+  }
+  EXPECT_EQ(row_count, kScanCount * kScanRecordCount);
+  EXPECT_LT(count_read_bytes() - stored_bytes, stored_bytes * 3 / 2);
 }
 
 TEST(TreeRepairScanTest, ReadsInLargeRequestsBesideOtherScans) {

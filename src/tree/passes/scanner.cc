@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/data_scale.h"
+#include "block/stored_key.h"
 #include "tree/passes/history_cursor.h"
 #include "tree/passes/merging_cursor.h"
 #include "tree/passes/version_writer.h"
@@ -22,6 +24,12 @@ constexpr Duration kMaxContendedIdleTime = std::chrono::seconds(2);
 constexpr Duration kReclaimInterval = std::chrono::milliseconds(10);
 // It also loses the reader once it has returned this many times `reader_bytes_`.
 constexpr size_t kTurnLengthFactor = 32;
+// A small reader has this part of the scans' memory for its reads, within these bounds.
+constexpr size_t kSmallReadDivisor = 64;
+constexpr size_t kMinSmallReadBytes = 64 * kKiB;
+constexpr size_t kMaxSmallReadBytes = 256 * kKiB;
+// With a block of each run, it has at most this multiple of that.
+constexpr size_t kSmallReaderFactor = 10;
 
 // Appends versions to `packed` and advances `request` past them. Returns false at the cursor's end.
 bool ReadVersions(auto& cursor, ScanRequest& request, size_t byte_limit, std::string& packed) {
@@ -102,6 +110,9 @@ struct Scanner::Reader {
   std::vector<Stamp> last_stamps;
   std::deque<MergingCursor> cursors;
   std::optional<HistoryCursor> history;
+  bool is_small = false;
+  // Otherwise it serves one read, and its memory is not counted.
+  bool is_kept = true;
   size_t returned_bytes = 0;
   std::optional<Duration> first_read_duration;
 };
@@ -166,25 +177,54 @@ void Scanner::ReleaseIdleReaders(Duration idle_time) {
   }
 }
 
-size_t Scanner::ChooseReaderBytes(const Scan& scan) const {
-  const TreeLimits& limits = context_.limits;
-  const size_t equal_bytes = reader_count_ * reader_bytes_ / scans_.size();
-  if (scan.request.range.IsEmpty()) return 0;
-  if (scans_.size() == 1) return equal_bytes;
+size_t Scanner::CountRuns(const Scan& scan) const {
   const KeyRange range =
       scan.request.range.Intersect(store_.nodes().FindLeafParent(scan.request.range.lower).range);
-  const size_t run_count = store_.nodes().CollectRunIds(range).size() + 1;
-  const size_t efficient_bytes = run_count * 2 * (limits.seek_bytes + limits.run_block_bytes);
-  return std::min(std::max(equal_bytes, efficient_bytes), reader_bytes_);
+  return store_.nodes().CollectRunIds(range).size() + 1;
+}
+
+std::optional<size_t> Scanner::ChooseSmallReaderBytes(const Scan& scan) const {
+  const ScanRequest& request = scan.request;
+  const size_t read_bytes =
+      std::min(total_bytes_ / kSmallReadDivisor, ScaleDataBytes(kMaxSmallReadBytes));
+  if (serves_repairs_ || scans_.size() == 1 || request.includes_history ||
+      request.range.IsEmpty() || !IsStripedKey(request.range.lower) ||
+      read_bytes < ScaleDataBytes(kMinSmallReadBytes)) {
+    return std::nullopt;
+  }
+  const size_t byte_count =
+      read_bytes + (CountRuns(scan) * context_.limits.run_block_bytes * 3 / 2);
+  return byte_count <= kSmallReaderFactor * read_bytes ? std::optional(byte_count) : std::nullopt;
+}
+
+size_t Scanner::CountSmallReaderBytes() const {
+  size_t byte_count = 0;
+  for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
+    const std::shared_ptr<Scan> scan = item.lock();
+    if (scan && scan->reader && scan->reader->is_small && scan->reader->is_kept) {
+      byte_count += scan->reader->memory_bytes;
+    }
+  }
+  return byte_count;
+}
+
+size_t Scanner::ChooseReaderBytes(const Scan& scan) const {
+  const TreeLimits& limits = context_.limits;
+  const size_t equal_bytes = total_bytes_ / scans_.size();
+  if (scan.request.range.IsEmpty()) return 0;
+  if (scans_.size() == 1) return equal_bytes;
+  const size_t efficient_bytes = CountRuns(scan) * 2 * (limits.seek_bytes + limits.run_block_bytes);
+  return std::min({std::max(equal_bytes, efficient_bytes), reader_bytes_,
+                   total_bytes_ - CountSmallReaderBytes()});
 }
 
 bool Scanner::ReclaimMemory(size_t byte_count) {
-  size_t remaining_bytes = reader_count_ * reader_bytes_;
+  size_t used_bytes = CountSmallReaderBytes();
   std::vector<std::shared_ptr<Scan>> idle_scans;
   for (const std::weak_ptr<Scan>& item : scans_ | std::views::values) {
     const std::shared_ptr<Scan> scan = item.lock();
-    if (!scan || !scan->reader) continue;
-    remaining_bytes -= scan->reader->memory_bytes;
+    if (!scan || !scan->reader || scan->reader->is_small) continue;
+    used_bytes += scan->reader->memory_bytes;
     if (scan->idle_since &&
         context_.runtime.GetTime() - *scan->idle_since >=
             std::min(*scan->reader->first_read_duration, kMaxContendedIdleTime)) {
@@ -192,10 +232,10 @@ bool Scanner::ReclaimMemory(size_t byte_count) {
     }
   }
   for (const std::shared_ptr<Scan>& scan : idle_scans) {
-    if (remaining_bytes >= byte_count) break;
-    remaining_bytes += std::exchange(scan->reader, nullptr)->memory_bytes;
+    if (used_bytes + byte_count <= total_bytes_) break;
+    used_bytes -= std::exchange(scan->reader, nullptr)->memory_bytes;
   }
-  return remaining_bytes >= byte_count;
+  return used_bytes + byte_count <= total_bytes_;
 }
 
 Task<> Scanner::ServeRead(std::shared_ptr<Scan> scan, size_t byte_limit,
@@ -274,14 +314,26 @@ std::unique_ptr<Scanner::Reader> Scanner::OpenReader(const ScanRequest& request,
 
 Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
   ScanRequest& request = scan.request;
-  const size_t memory_bytes = scan.reader ? scan.reader->memory_bytes : co_await AwaitTurn(scan);
+  std::erase_if(scans_, [](const auto& item) { return item.second.expired(); });
+  const std::optional<size_t> small_bytes =
+      scan.reader ? std::nullopt : ChooseSmallReaderBytes(scan);
+  size_t memory_bytes = scan.reader ? scan.reader->memory_bytes : small_bytes.value_or(0);
+  if (!scan.reader && !small_bytes) memory_bytes = co_await AwaitTurn(scan);
   BUFTREE_CO_RETURN_NOT_OK(CheckReadable(scan));
   if (request.range.IsEmpty()) co_return ScanChunk{.is_last = true};
-  if (!scan.reader) scan.reader = OpenReader(request, memory_bytes);
+  if (!scan.reader) {
+    // Other readers return the memory that this takes from them when their turns end.
+    const bool is_kept =
+        !small_bytes || CountSmallReaderBytes() + *small_bytes <= total_bytes_ * 3 / 4;
+    scan.reader = OpenReader(request, memory_bytes);
+    scan.reader->is_small = small_bytes.has_value();
+    scan.reader->is_kept = is_kept;
+  }
   Reader& reader = *scan.reader;
-  // Each read blocks a worker.
-  while (running_read_count_ >= reader_count_) co_await read_ended_.Wait();
-  ++running_read_count_;
+  // Each read blocks a worker. The short reads of small readers do not wait for the long ones.
+  size_t& running_count = reader.is_small ? running_small_read_count_ : running_read_count_;
+  while (running_count >= reader_count_) co_await read_ended_.Wait();
+  ++running_count;
   const Time start_time = context_.runtime.GetTime();
   ScanChunk chunk;
   const IoPriority priority = ChoosePriority();
@@ -290,7 +342,7 @@ Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
     return reader.Read(remainder, std::max<size_t>(byte_limit, 1), priority, context_.limits,
                        chunk.packed);
   });
-  --running_read_count_;
+  --running_count;
   read_ended_.NotifyAll();
   if (!reader.first_read_duration) {
     reader.first_read_duration = context_.runtime.GetTime() - start_time;
@@ -307,9 +359,9 @@ Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
   }
   reader.returned_bytes += chunk.packed.size();
   const bool is_turn_over =
-      next_ticket_ != served_ticket_ &&
+      !reader.is_small && next_ticket_ != served_ticket_ &&
       (memory_bytes > reader_bytes_ || reader.returned_bytes >= kTurnLengthFactor * reader_bytes_);
-  if (!has_more || is_turn_over) scan.reader.reset();
+  if (!has_more || is_turn_over || !reader.is_kept) scan.reader.reset();
   chunk.is_last = request.range.IsEmpty();
   co_return chunk;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/task.h"
 #include "tree/buffer_tree.h"
@@ -14,6 +15,10 @@ namespace buftree::tree {
 // one leaf-parent. The readers divide the scans' memory as long as their reads stay large. Further
 // scans take turns, in order of arrival. Repairs have a Scanner of their own, with the memory of
 // one reader.
+//
+// A gateway merges many stripes, and consumes each slowly and only while all of them advance. So a
+// stripe with few runs gets a *small* reader at once, and does not lose it to other scans. If the
+// memory for those is full, it opens one for each chunk. See journal/export-tail.md.
 class Scanner {
  public:
   Scanner(TreeContext& context, VersionStore& store, bool serves_repairs);
@@ -36,6 +41,10 @@ class Scanner {
   Task<Result<ScanChunk>> ReadChunk(Scan& scan, size_t byte_limit);
   // Returns the memory that the reader of `scan` may use.
   Task<size_t> AwaitTurn(const Scan& scan);
+  // Returns nothing if `scan` must take a turn.
+  std::optional<size_t> ChooseSmallReaderBytes(const Scan& scan) const;
+  size_t CountSmallReaderBytes() const;
+  size_t CountRuns(const Scan& scan) const;
   size_t ChooseReaderBytes(const Scan& scan) const;
   // Returns whether `byte_count` bytes are free, after releasing idle readers if necessary.
   bool ReclaimMemory(size_t byte_count);
@@ -50,6 +59,7 @@ class Scanner {
   // The memory is that of this many readers of this size.
   const size_t reader_count_;
   const size_t reader_bytes_;
+  const size_t total_bytes_ = reader_count_ * reader_bytes_;
   // In `context_`.
   bool& has_open_scans_;
   std::map<uint64_t, std::weak_ptr<Scan>> scans_;
@@ -57,6 +67,7 @@ class Scanner {
   uint64_t next_ticket_ = 0;
   uint64_t served_ticket_ = 0;
   size_t running_read_count_ = 0;
+  size_t running_small_read_count_ = 0;
   Notifier reader_released_;
   Notifier read_ended_;
   TaskScope scope_;
