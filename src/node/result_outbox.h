@@ -108,7 +108,7 @@ class ResultOutbox {
   // Seals the latest chunks in memory of those streams, for one write.
   std::vector<SpoolGroup> SelectChunksToSpool();
   // Returns whether rows should be sent without waiting for more.
-  bool IsFilling() const { return memory_bytes_ >= local_.memory().outbox_bytes / 4; }
+  bool IsFilling() const { return memory_bytes_ >= local_.memory().outbox_bytes / 2; }
   Task<> DeliverStream(QueueId id);
   bool CanLoadChunk(const Chunk& chunk) const;
   // Returns the payloads of the first chunks, for one delivery. Those chunks become busy, unless
