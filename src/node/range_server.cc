@@ -41,6 +41,11 @@ std::string GetPosition(wire::ReadRange request) {
   return request.SerializeAsString();
 }
 
+// Returns false for a backfill.
+bool ReadsStripe(const wire::ReadRange& request) {
+  return IsStripedKey(request.range().lower()) && !request.includes_history();
+}
+
 std::string GetEndKey(const wire::ReadRange& request) {
   return GetTableKeys(FromWire(request.range())).upper;
 }
@@ -165,8 +170,8 @@ Message<wire::ReadRange::Response> RangeServer::TakeEntries(const wire::ReadRang
   if (has_more && !cursors_.contains(GetPosition(response.body.next_request()))) {
     // A merge stops while any of its stripes waits for a disk, and buffers little of each.
     const size_t chunk_bytes = ChooseChunkBytes(request);
-    if (IsStripedKey(request.range().lower()) && !request.includes_history() &&
-        !reader->chunk.is_last && packed.size() <= reader->offset + (chunk_bytes / 2)) {
+    if (ReadsStripe(request) && !reader->chunk.is_last &&
+        packed.size() <= reader->offset + (chunk_bytes / 2)) {
       packed = packed.substr(std::min(std::exchange(reader->offset, 0), packed.size()));
       StartRead(*reader, chunk_bytes);
     }
@@ -190,7 +195,9 @@ bool RangeServer::IsRepair(const wire::ReadRange& request) const {
 
 size_t RangeServer::ChooseChunkBytes(const wire::ReadRange& request) const {
   const size_t max_bytes = local_.memory().credit_bytes;
-  return std::clamp<size_t>(request.credit_bytes(), max_bytes / kMaxChunkDivisor, max_bytes);
+  // Each chunk of a stripe may open a reader, which costs a request per run.
+  const size_t byte_count = size_t{request.credit_bytes()} * (ReadsStripe(request) ? 2 : 1);
+  return std::clamp(byte_count, max_bytes / kMaxChunkDivisor, max_bytes);
 }
 
 bool RangeServer::ReserveCursorMemory(const wire::ReadRange& request) {
