@@ -231,6 +231,9 @@ TEST(SchedulerTest, BusyDiskRaisesTheSweptRatioOnlyBesideAnotherMerge) {
   EXPECT_FALSE(ShouldMergeInPass(state, 0));
   SetRatio(state.nodes[0], 2.5);
   EXPECT_TRUE(ShouldMergeInPass(state, 0));
+  // The buffer of a leaf-parent with only appends would otherwise grow without a limit.
+  state.nodes[0].added_bytes = state.nodes[0].weight / 2;
+  EXPECT_TRUE(ShouldMergeInPass(state, 0));
 }
 
 TEST(SchedulerTest, FirstCycleAfterALoadRunsOneMergeAtATime) {

@@ -325,13 +325,15 @@ bool ShouldMergeInPass(const TreeState& state, size_t node_index) {
   const double load = GetLoad(state, node);
   // A buffer that would be full before the next pass needs a merge with reads of its own.
   if (node.fullness >= 0.8) return load >= ComputeFullBufferLoad(state, node);
-  // A second merge stops the reads for as long as it writes. That does not pay where it mostly
-  // writes new keys, as after a bulk load.
+  // A second merge stops the reads for as long as it writes. That does not pay while merges mostly
+  // write new keys, as after a bulk load. Otherwise a leaf-parent with appends must get its turn
+  // too.
   const Seconds duration(node.mergeable_weight / state.merge_speed);
   if (MustLeavePassToReads(state) &&
       (duration > kLongMergeFraction * state.result_deadline || ComputePace(state).IsBehind())) {
-    return load * GetReclaimedFraction(state) >=
-           1 + (node.added_bytes / GetRewriteBytes(state, node));
+    const double fraction = GetReclaimedFraction(state);
+    return load * fraction >=
+           1 + ((1 - fraction) * node.added_bytes / GetRewriteBytes(state, node));
   }
   // This merge uses writes that would be idle, so it does not wait for the ratio of a busy disk.
   return node.mergeable_weight >= GetDueWeight(state, node, /*ratio_factor=*/1) ||
