@@ -140,11 +140,8 @@ Result<BackupFiles> BackupFiles::Open(FileSystem& file_system) {
 }
 
 bool BackupFiles::HasPart(const Part& part) const {
-  const auto has_part = [&](const std::optional<Backup>& backup) {
-    return backup && backup->id == part.backup_id &&
-           part.offset + part.data.size() <= backup->data_bytes;
-  };
-  return has_part(extended_) || has_part(incoming_);
+  return incoming_ && incoming_->id == part.backup_id &&
+         part.offset + part.data.size() <= incoming_->data_bytes;
 }
 
 Status BackupFiles::CreateFiles() const {
@@ -174,12 +171,10 @@ Status BackupFiles::WritePart(const Part& part) {
     incoming_ = {
         .id = part.backup_id, .cluster_id = part.cluster_id, .generation = stored_.generation + 1};
   }
-  std::optional<Backup>& target =
-      incoming_ && incoming_->id == part.backup_id ? incoming_ : extended_;
-  if (!target || target->id != part.backup_id || target->data_bytes != part.offset) {
+  if (!incoming_ || incoming_->id != part.backup_id || incoming_->data_bytes != part.offset) {
     return Status::Invalid("the control backup has no part that ends at offset ", part.offset);
   }
-  Backup& backup = *target;
+  Backup& backup = *incoming_;
   ARROW_ASSIGN_OR_RAISE(const auto file, file_system_->OpenFile(GetFileName(backup.generation)));
   const AlignedBuffer record = EncodeRecord(backup, part);
   ARROW_RETURN_NOT_OK(file->Write(backup.file_bytes, record.span(), IoPriority::kLog));
@@ -192,12 +187,8 @@ Status BackupFiles::WritePart(const Part& part) {
   backup.data_bytes += part.data.size();
   backup.file_bytes += record.size();
   if (part.position.index() == 0) return Status::OK();
-  const bool is_replacement = stored_.generation != backup.generation;
+  if (stored_.generation != backup.generation) AllocateFiles(backup.file_bytes);
   stored_ = backup;
-  if (is_replacement) {
-    AllocateFiles(stored_.file_bytes);
-    extended_ = std::exchange(incoming_, std::nullopt);
-  }
   return Status::OK();
 }
 

@@ -54,8 +54,8 @@ class BackupFiles {
 
   bool HasPart(const Part& part) const;
 
-  // Starts a backup at offset 0, or continues it or the stored one. A part with a position is
-  // synced, and its backup becomes the stored one. Returns a corruption error if a sync fails.
+  // Starts a backup at offset 0, or continues one. A part with a position is synced, and its backup
+  // becomes the stored one. Returns a corruption error if a sync fails.
   Status WritePart(const Part& part);
 
   // Returns the verified record of the stored backup that starts at `file_offset`.
@@ -69,9 +69,7 @@ class BackupFiles {
 
   FileSystem* file_system_;
   Backup stored_;
-  // The stored backup with the parts after its last position, if this process has written it.
-  std::optional<Backup> extended_;
-  // Its replacement, until that has a position.
+  // Includes the parts after its last position.
   std::optional<Backup> incoming_;
 };
 

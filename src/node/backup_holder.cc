@@ -18,7 +18,7 @@ constexpr Duration kLockTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-BackupHolder::BackupHolder(Rpc& rpc, ControlClient& client, LocalReplica& local,
+BackupHolder::BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local,
                            const FenceWriter& fence, FileSystem& file_system, BackupFiles files,
                            wire::ProcessInfo process)
     : rpc_(rpc),
@@ -72,12 +72,6 @@ Task<Reply<wire::StoreBackup>> BackupHolder::ServeStore(Message<wire::StoreBacku
   UnlockFiles(std::move(files));
   if (IsCorruption(status)) rpc_.runtime().Crash(status);
   if (!status.ok()) co_return status;
-  // Only the view's position makes an older copy of the log halt before this node has fenced it.
-  const auto has_entry = [&] { return local_.state().ContainsPosition(part.position); };
-  if (!response.body.has_stored_position() &&
-      !co_await local_.changed().WaitUntil(has_entry, kControlStallTimeout)) {
-    co_return MakeRefusal("node ", local_.id(), " lacks control log entry ", part.position.index());
-  }
   co_return response;
 }
 
