@@ -57,7 +57,7 @@ in simulated seconds, from one short run each. The simulated disks serve request
 | 64, 5,000, 64 MiB/s | 0.13 | | 0.18 |
 | 8, 20,000, 4 MiB/s, which is saturated | 1.31, and 19 batches completed | | 1.91, and 14 completed |
 
-It was not kept, and **is left to try**. Every commit of the cluster would wait for the disks of the same R + 1 nodes, and for their snapshots, which these runs were too small to show. The prototype was also
+It was not kept. [A complete version](acknowledged-backup.md) is built, but **not yet fit to ship**. Every commit of the cluster would wait for the disks of the same R + 1 nodes, and for their snapshots, which these runs were too small to show. The prototype was also
 incomplete: a gateway must not report a batch as saved from its own view, nor deliver its results or export it, before the mark.
 
 The halt itself is needed: an empty etcd looks like that of a new cluster, and the backups of a missing host cannot be known.
