@@ -68,12 +68,12 @@ first cycle is sparse and cheap, so the second one pauses before it meets the la
 ## Result in the model
 
 `tree_model --nodes 1`, with the limit on updates. Each cell has seeds 1, 2 and 3. A rate holds if all of it is acknowledged within 1 s, and results keep the bound.
-The rows after the first two precede the rule's restriction to long merges.
+The rows after the first two precede the rule's restriction to long merges, and [its last correction](#real-processes). With both, seed 1 has 83 s on `ssd` and 183 s on `growth`.
 
 | Options | Build | Acknowledged, thousands | Result delay p99, s |
 |---|---|---|---|
 | `--rate 200000` | 0.8.0 | 181, 175, 181 | 169, 204, 164 |
-| | after | 200, 200, 200 | 189, 173, 193 |
+| | after | 200, 200, 200 | 183, 193, 188 |
 | `--log-data-fragments 3 --rate 220000` | 0.8.0 | 192, 214, 215 | 164, 197, 220 |
 | | after | 220, 220, 220 | 183, 205, 178 |
 | `--profile ssd --rate 380000` (bound 100 s) | 0.8.0 | 357, 369, 380 | 84, 83, 104 |
@@ -93,14 +93,27 @@ Each column is one run with 32 million records per node, `hdd`, `steady`, a drai
 | Nodes | 8 | 4 | 3 |
 | Offered and acknowledged per node | 170,000 | 190,000 | 195,000 |
 | Longest acknowledgement in the warm-up, in the measurement, s | 0.7, 0.3 | 10.7, 0.3 | 0.3, 0.5 |
-| Longest result delay in the measurement, s | 187 | 174 | 198 |
-| Read, written per operation, B | 176, 176 | 170, 166 | 164, 164 |
+| Longest result delay in the measurement, s (bound 200) | 187 | 174 | **211; p99 206** |
+| Read, written per acknowledged operation, B | 176, 176 | 170, 166 | 164, 164 |
 | Written by the log, flushes, merges | 73, 52, 43 | 73, 53, 32 | 73, 54, 29 |
 | Share of the read cap, of the write cap | 89%, 89% | 96%, 94% | 95%, 95% |
 | Trees over their compacted size | 2.4 | 2.8 | 2.9 |
 | Peak memory of a node, MiB | 228 | 243 | 225 |
 
 Both later builds had an unswept factor of 2. The run at 190,000 was stopped after its last measured results, to free memory, so its figures are from progress lines and counters.
+
+**The run at 195,000 missed the bound,** and its delay was rising. Its trace showed a flaw of the rule for new keys: a leaf-parent that receives only appends
+never reached the ratio for a second merge. One grew to 169 slices and 645 MB over 120 MB of leaves, and its passes took 44 to 51 s. New keys now count only with the weight 1 − *f*,
+so they matter after a load and not in a steady flood. No real run has that correction.
+
+Shorter runs alternated on 8 cores of their own, with 4 nodes of 128 MiB and 4 million records each, a bound of 25 s, 175,000 operations/s offered, and 50 s each of warm-up and measurement.
+There was no time for three pairs. The later build has all but that correction, and also the new limit on updates and upload window, so the gain is not the merges' alone.
+
+| Build | Completed per node | Acknowledgement p99, s | Result delay p99, s | Read, written per operation, B | Operations per server CPU-second |
+|---|---|---|---|---|---|
+| 0.8.0 | 147,000 | 18.3 | 41 | 212, 182 | 241,000 |
+| Later | 175,000 | 0.1 | 25 | 180, 178 | 273,000 |
+| 0.8.0 | 143,500 | 7.8 | 34 | 215, 208 | 205,000 |
 
 ## What remains
 
@@ -110,12 +123,12 @@ At 200,000, the log, flushes and spilled queries write 26.5 of the 33.5 MB/s, an
 
 | Bytes per entry | Log update | Run update | Leaf record |
 |---|---|---|---|
-| Random: transaction, card, address and device | 26.8 | 26.5 | 36.0 |
-| The merchant's id and descriptor | 7.6 | 2.3 | 0.1 |
+| Random: transaction, card, address and device | 26.7 | 26.5 | 36.0 |
+| The merchant's id and descriptor | 7.5 | 2.3 | 0.1 |
 | Timestamp | 4.0 | 3.6 | 3.4 |
 | Stamp | 2.0 | 2.7 | 0 |
 | Masks, descriptors and block headers | 1.3 | 1.6 | 0.6 |
-| Other columns | 6.9 | 6.0 | 8.3 |
+| Other columns | 7.1 | 6.0 | 8.3 |
 | **In all** | **48.6** | **42.7** | **48.4** |
 
 The log's counters match these sizes, at 73 B per operation, so its padding is negligible. The other gains are estimates.
