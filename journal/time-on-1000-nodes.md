@@ -146,3 +146,7 @@ While it was slow, holders stored twice the bytes that were committed, because c
 
 A try without the wider round window showed nothing: restarting the three coordinators within 20 s ended the result streams, whose repeated queries then filled the rounds.
 The fence of the last of those terms took 48 s.
+
+## 0.9.0
+
+The same questions, and whether a step above the sustained rate lowers it.
