@@ -46,3 +46,18 @@ A variant resumed with 8 MiB divided by the number of nodes, and doubled that wi
 
 The empty probes already admit few nodes at a time, so the variant was dropped. A refused delivery is still read from the spool again, which added 60 to 80% to the
 bytes read for slow readers in the first table.
+
+## Calls
+
+In a flood, a node's memory for rows passes the mark at which it stops collecting them, so that mark decides the number of calls, not the collection time.
+`simulate_scale` ran 250 nodes in groups of 25 with 250 gateways and the collection time of 1,000 nodes, at 24,000 operations/s each for 6 s. Each figure is one run.
+
+| Mark | A relay collects for | Calls for results per node and second | Result delay p99, s |
+|---|---|---|---|
+| A quarter, as in 0.8.0 | 250 ms | 57 | 4.5 |
+| A quarter | 500 ms | 52 to 54 | 4.6 to 5.3 |
+| Half. Chosen | 250 ms | 42 | 5.2 |
+| Half | 500 ms | 44 | 6.1 |
+
+Calls for slices were about 100 per second. The higher mark leaves a third less memory for a stall of the path; on 1,000 real nodes, the mean sweep had waited for results under 1% of the time.
+A relay's reply still waits for the slowest of its 10 gateways. Nodes that are [starved](slow-hosts.md) are no relays.
