@@ -73,8 +73,15 @@ and the rate was 9,000 against 8,900 without the changes.
 **On the same 1,000 real nodes**, with all but s and the first threshold, 18,000 held for 180 s, with 1.1 to 1.3 rounds per second and no node down. 0.8.0 had collapsed there within 20 s. That is one run of each.
 All groups then stalled for 20 s, within 2 rounds of each other, while a few holders decoded the same segments 15 to 50 times.
 
-`python -m benchmarks.starved_host` stops two of 16 real nodes for 95% of the time. Its one pair of runs shared 4 cores with compilers at a load average above 60, and shows only that the detector finds exactly those two:
-hedges fell from 433 to 39, but the new build completed 98,000 operations/s against 149,000. That build moved data after seconds of trailing. The runs were not repeated on quiet cores.
+`python -m benchmarks.starved_host --stopped-fraction 0.95` stops two of 16 real nodes for that share of the time, and offers 160,000 operations/s. The runs shared 4 cores with compilers, at load averages of 60 to 190,
+so the rates say little. The detector found two nodes in both runs, and no row was wrong.
+
+| Seed | Build | Completed | Acknowledgement p99, s | Hedges |
+|---|---|---|---|---|
+| 1 | A first version, which moved data after seconds of trailing | 98,000 | 14 | 39 |
+| 1 | 0.8.0 | 149,000 | 18 | 433 |
+| 2 | Final | 161,000 | 4.9 | 28 |
+| 2 | 0.8.0 | 79,000 | 43 | 465 |
 
 ## Who takes over
 
