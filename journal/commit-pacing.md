@@ -66,7 +66,7 @@ Neither version holds 190,000, of which the new one admits up to 3% less. The ru
 
 ## Near the peak
 
-Timelines of [quick runs on 4 nodes](bugs/quick-run-search.md), which hold 164,700 operations/s each, show two costs. Neither is fixed.
+Timelines of [quick runs on 4 nodes](bugs/quick-run-search.md), which hold 164,700 operations/s each, show two costs. [A later entry](overload.md) addresses both, and replaces the sustained rate.
 
 - A flood near the peak has a steady merge debt of 0.65 to 0.8, which adds 0.2 to 0.45 to the load although no merge is being deferred. A node that has not yet sustained
   the rate then reports less. At 160,800, commits waited in 21 of 90 s, for up to 0.5 s. After an overload, with parity, 139,000 to 181,000 were admitted in periods of 20 s, at cycles of 15 to 21 s.
