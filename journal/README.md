@@ -18,7 +18,9 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Transport: small frames beside bulk data](transport.md)
 - [Results that wait only for what they need](urgent-results.md)
 - [Pacing commits, and dividing queries](commit-pacing.md)
+- [Holding the peak under overload](overload.md)
 - [Result delivery](result-delivery.md)
+- [Reading spooled results back](spool-reads.md)
 - [Building the segments of one upload in parallel](parallel-segments.md)
 - [An index at the end of each full log file](log-index.md)
 - [The log with parity](log-parity.md)
@@ -37,10 +39,14 @@ One file per design decision, with its options, measurements and failures. Each 
 - [No scans in followers](follower-scans.md)
 - [Every term is fenced on the nodes](term-fence.md)
 - [Which rollbacks can be detected](undetectable-rollbacks.md)
+- [Acknowledging a batch only once the control backup has it](acknowledged-backup.md)
 
 ## Placement and scale
 
 - [Slow hosts in a routed cluster](slow-hosts.md)
+- [Starved nodes](starved-nodes.md)
+- [Holders that wait for memory in a large cluster](holder-memory.md)
+- [The tail of an export](export-tail.md)
 - [Placing a table when it stops being small](final-placement.md)
 - [Placing a table from its first batches](first-batches.md)
 - [Hot ranges: exports, one hot key, and the limit on updates](hot-range-followups.md)
@@ -55,6 +61,7 @@ One file per design decision, with its options, measurements and failures. Each 
 
 ## The tree and its storage
 
+- [Merges at the write cap](merges-at-the-write-cap.md)
 - [Block encoding](block-encoding.md)
 - [Columnar blocks](columnar-blocks.md)
 - [Disk I/O: the scheduler and the segment log](disk-io.md)
@@ -129,6 +136,9 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Why real clusters stayed below the model](standard-runs.md)
 - [CPU time: the event loop, the codec and the merge loops](cpu-codec.md)
 - [Recording where the time goes](time-table.md)
+- [Where the time goes in the standard run](time-in-the-standard-run.md)
+- [Where the time goes on 1,000 nodes](time-on-1000-nodes.md)
+- [CPU time and packets of a routed cluster](routed-cpu.md)
 
 ## Tests and tools
 

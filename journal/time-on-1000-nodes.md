@@ -126,8 +126,8 @@ The median machine was half idle at every rate, and nodes waited for rounds. So 
 | Every round waits for the group of a starved machine | 2 to 5 machines lose 50% to 80% of their CPU time, for 10 to 60 s, and then others do. Half of the nodes had a round after 3.2 s, and the last after 40 s | [Starved nodes](starved-nodes.md) |
 | A starved node is declared down after 3 s, which repeats the queries of every open batch | At 12,000, one such event reread 30,000 batches and raised the result delay from 170 to 267 s. At 18,000, 52,000 batches went to one group, whose other nodes were then declared down too. Views reached their limit, and nothing was committed for 90 s | The same |
 | Two machines spooled up to 355 MB per node, and read it back at under 1 MB/s | The last results came 7 minutes after all queries were answered | [Spool reads](spool-reads.md) |
-| An endpoint of a widely striped range takes 100 to 490 s, on idle disks | 14 clients had only such endpoints | See the second run |
-| A machine needs 0.77 cores at 12,000 | Nodes 0.34, the tunnel 0.31, the gateway 0.07 and the client 0.05. That is 117,000 operations per server CPU-second, against 307,000 on 8 nodes | See the second run |
+| An endpoint of a widely striped range takes 100 to 490 s, on idle disks | 14 clients had only such endpoints | [The export's tail](export-tail.md) |
+| A machine needs 0.77 cores at 12,000 | Nodes 0.34, the tunnel 0.31, the gateway 0.07 and the client 0.05. That is 117,000 operations per server CPU-second, against 307,000 on 8 nodes | [CPU time](routed-cpu.md), without a measurable gain |
 
 Wrong guess: that the longer node timeout would restore the rate. It removed the stops, but 7,700 of 24,000 were acknowledged.
 

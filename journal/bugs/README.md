@@ -36,6 +36,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A damaged region was repaired one granule per second](damaged-region.md)
 - [The last copy of a block stayed blocked after its read error had passed](last-copy-stays-blocked.md)
 - [An outdated block passed its checksum](outdated-block.md)
+- [An outdated block of 0.2.0 was served once 0.3 had merged it](outdated-block-after-a-merge.md)
 - [An outdated block of 0.1.0 or 0.2.0 passed its checksum](outdated-released-block.md)
 - [A leaving replica without a target blocked its shard's other repairs](repair-blocked-by-other-replica.md)
 - [A restart forgot that a released data file is outdated](restart-forgets-outdated-file.md)
@@ -267,6 +268,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Results and pins
 
+- [A node that had spooled results never caught up](spool-never-catches-up.md)
 - [A jump of the coordinator's monotonic clock expired results, pins and sessions](clock-jump-expires-results.md)
 - [A scan over deleted keys was refused as stalled](empty-chunks-count-as-stall.md)
 - [A repeated `submit` accepted another cluster's result file](foreign-result-file.md)
@@ -307,6 +309,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [`--salvage` served nothing from an outdated directory that a release wrote](salvage-of-released-directory.md)
 - [`--salvage` left the shards unreachable in which the old copy had no record](salvage-omits-empty-shards.md)
 - [A salvaged copy counted as intact without a verification](salvaged-copy-not-verified.md)
+- [A salvage lost more than it had to, and more than the operator had accepted](salvage-loses-more-than-it-must.md)
 - [An increment since a lost snapshot neither ended nor failed](increment-of-lost-snapshot-hangs.md)
 - [After a salvage, snapshots, increments and waiting results had later rows](salvage-serves-later-rows.md)
 
