@@ -92,7 +92,7 @@ so the rates say little. The detector found two nodes in both runs, and no row w
 | Rendezvous hashing | Stable, and ran on the 1,000 nodes for rounds. Uneven with few holders |
 | **A second position that depends only on the peer, and the modulo if that one is starved too** | Taken, for both |
 
-A node can now be a substitute first and take over a share afterwards, so `SlowHostTest` allows it twice the least number of peers across that change, and the earlier 1.5 times after it.
+A node can now be a substitute first and take over a share afterwards, so `SlowHostTest` allows it twice the least number of peers across that change, and the earlier 1.5 times before and after it.
 
 ## What remains
 

@@ -204,8 +204,8 @@ TEST_F(SliceStoreTest, OneLoadForALaggingReaderMayExceedTheCapacity) {
 // As after a hedge that the first holder has overtaken.
 TEST_F(SliceStoreTest, WaiterThatNeverReadsKeepsOnlyItsSlice) {
   for (const uint64_t round : {5, 6}) StartLoad(round);
-  for (const uint64_t round : {1, 2}) StartLoad(round, false);
-  simulator_.RunFor(200ms);
+  for (const uint64_t round : {1, 2, 3, 4}) StartLoad(round, false);
+  simulator_.RunFor(900ms);
   EXPECT_THAT(loaded_rounds_, ElementsAre(5, 6, 1, 2));
   EXPECT_TRUE(HasSlice(1, 0));
   EXPECT_FALSE(HasSlice(1, 1));

@@ -14,17 +14,33 @@ namespace {
 
 using namespace std::chrono_literals;
 
+ScaleRunOptions MakeLateHostOptions() {
+  return {.node_count = 64,
+          .has_consecutive_ids = true,
+          .nodes_per_gateway = 16,
+          .node_memory_bytes = 64 * kMiB,
+          .cost_model = {.slow_host_count = 1, .slow_host_speed = 0.3, .max_steal_duration = 2s},
+          .load_batch_size = 12'800,
+          .flood_batch_size = 1000,
+          .flood_operations_per_node_second = 1500};
+}
+
+TEST(SlowHostTest, HedgesAddFewPeersUntilTheHostIsStarved) {
+  spdlog::set_level(spdlog::level::critical);
+  ScaleRun run(MakeLateHostOptions());
+  run.StartFlood();
+  run.RunFor(1s);
+  const ScaleReport report = run.RunFor(3s);
+  SCOPED_TRACE(FormatScaleReport(report));
+  EXPECT_EQ(report.starved_node_count, 0);
+  // A node that substitutes for a relay adds one holder per group.
+  EXPECT_GT(report.max_peer_count, report.peer_floor);
+  EXPECT_LE(report.max_peer_count, report.peer_floor * 3 / 2);
+}
+
 TEST(SlowHostTest, LatenessAddsFewPeersAndRelayedBytes) {
   spdlog::set_level(spdlog::level::critical);
-  ScaleRun run(
-      {.node_count = 64,
-       .has_consecutive_ids = true,
-       .nodes_per_gateway = 16,
-       .node_memory_bytes = 64 * kMiB,
-       .cost_model = {.slow_host_count = 1, .slow_host_speed = 0.3, .max_steal_duration = 2s},
-       .load_batch_size = 12'800,
-       .flood_batch_size = 1000,
-       .flood_operations_per_node_second = 1500});
+  ScaleRun run(MakeLateHostOptions());
   run.StartFlood();
   run.RunFor(1s);
   const ScaleReport report = run.RunFor(6s);

@@ -348,6 +348,20 @@ TEST_F(SustainedRateTest, ShortOverloadHardlyRaisesTheRate) {
   EXPECT_LT(sustained_.rate(), 1100);
 }
 
+TEST_F(SustainedRateTest, EarlyOverloadRaisesTheRateOnlyToItsMean) {
+  AddSamples(1000, 0.9, 90);
+  AddSamples(1500, 0.9, 90);
+  EXPECT_LT(sustained_.rate(), 1300);
+}
+
+TEST_F(SustainedRateTest, OverloadNeitherLowersTheRateNorLeavesItInflated) {
+  AddSamples(1000, 0.9, 150);
+  AddSamples(1500, 2, 500);
+  EXPECT_GE(sustained_.rate(), 1000);
+  AddSamples(1000, 2, 30);
+  EXPECT_NEAR(sustained_.rate(), 1000, 10);
+}
+
 TEST_F(SustainedRateTest, OneLateCycleHardlyLowersTheRate) {
   AddSamples(1000, 0.9, 1000);
   AddSamples(800, 1.05, 100);
