@@ -59,6 +59,22 @@ Exponents are those of the load above and below 1. The rows from "The merge sche
 The full test suite started on the same machine during the last run, and the load average rose to 190. All sweeps then waited for their results to be taken, for 29% to 47% of the measurement
 against 2% to 14% in four other runs, so the client probably lacked CPU time. The run was not repeated. It does show that such waits lower the limit, here to 44,000, as a slow disk would.
 
+### On a quiet machine
+
+`e6bcc50` and `f02f457` alternated on 32 cores that ran nothing else. The three rates ran at once, on 10 cores each. No run had a mismatch. In the second run of `f02f457`, the host made the cores wait for 31 s in all, against 2 to 12 s in the others.
+
+| Offered | Build | Completed | Delay: mean, s | Delay: maximum, s | Log read, B/operation | Thousands of operations per CPU-second |
+|---|---|---|---|---|---|---|
+| 160 | `e6bcc50` | 142, 160, 131 | 24, 21, 23 | 30, 25, 33 | 38, 0, 35 | 214, 228, 211 |
+| | `f02f457` | 160, 160, 160 | 20, 21, 21 | 25, 24, 25 | 0, 0, 0 | 227, 198, 219 |
+| 175 | `e6bcc50` | 132, 139, 145 | 25, 23, 25 | 38, 28, 31 | 32, 38, 35 | 207, 211, 223 |
+| | `f02f457` | 175, 159, 174 | 24, 28, 23 | 33, 35, 30 | 0, 6, 1 | 216, 183, 216 |
+| 220 | `e6bcc50` | 140, 143, 148 | 23, 25, 24 | 30, 37, 29 | 34, 36, 36 | 211, 210, 228 |
+| | `f02f457` | 170, 153, 154 | 28, 29, 30 | 39, 38, 44 | 8, 7, 7 | 203, 177, 191 |
+
+Every overloaded run of the new build completed more than every one of the old. **The target of 160 with no later results is missed:** three of the six runs are below it, and at 220 results are 5 s later and an operation takes 11% more CPU time.
+An overload still lowers the rate by up to 13% of the 175 that the build can hold. [Not solved](#not-solved) has the causes that are known.
+
 ## The limit
 
 With the window alone, the admitted rate swung between 70,000 and 208,000 with a period of about 70 s. The writes allow about 178,000.

@@ -150,3 +150,119 @@ The fence of the last of those terms took 48 s.
 ## 0.9.0
 
 The same questions, and whether a step above the sustained rate lowers it.
+
+`f02f457` ran once on **other machines** of the same kind, with `15000,18000,21000 --step-seconds 250 --warmup-seconds 80 --seconds 160`. Their stolen time was much the same.
+No node was declared down, and no client found a mismatch in 18 billion operations. Half a step is shorter than a bound, so the completed rates are omitted; every acknowledged batch had its results.
+
+| Offered per node and second | Limit | Acknowledged | Acknowledgement p50, s | p99 | Result p50, s | p99 | Commits waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | 74,250 | 15,004 | 0.472 | 1.28 | 162 | 182 | - |
+| 18,000 | 74,250 | 17,968 | 0.543 | 1.55 | 181 | 227 | - |
+| 21,000 | 74,250 | 20,864 | 0.976 | 3.05 | 250 | 269 | backlog 8% |
+
+21,000 was offered for 490 s in all. The backlog reached its limit after 240 s, and 20,400 and 19,900 were acknowledged in the two halves of the rest. So the collapse is gone at that rate; no higher one was offered.
+
+| Seconds | Limit | Half | 90% | Last | Request p50 | Request p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load: acknowledged | 98.4 | 413 | 425 | 437 | 5.67 | 15.4 |
+| Load: applied | 98.4 | 427 | 428 | 436 | - | - |
+| Load: written | 98.4 | 470 | 470 | 471 | - | - |
+| 18,000. Commit | - | 0.526 | 0.663 | 3.16 | 0.532 | 1.49 |
+| 18,000. Superstep 1: a relay's fetch | - | 0.0769 | 0.118 | 0.3 | - | - |
+| 18,000. Superstep 2: a node's fetch | - | 0.124 | 0.136 | 0.189 | - | - |
+| 18,000. Superstep 3: a round's wait for the tree | - | 0 | 0.000417 | 0.018 | - | - |
+| 18,000. Round: applied | 0.0112 | 1.25 | 1.25 | 2 | 2 | 4 |
+| 18,000. Sweep: answered | 68.2 | 129 | 140 | 161 | 67 | 86.7 |
+| 18,000. Results: delivered | 68.2 | 165 | 165 | 256 | 166 | 227 |
+| 21,000. Commit | - | 0.92 | 1.21 | 21.3 | 0.944 | 2.98 |
+| 21,000. Superstep 1: a relay's fetch | - | 0.17 | 0.292 | 0.752 | - | - |
+| 21,000. Superstep 2: a node's fetch | - | 0.189 | 0.223 | 0.292 | - | - |
+| 21,000. Superstep 3: a round's wait for the tree | - | 0 | 0.00105 | 0.0249 | - | - |
+| 21,000. Round: applied | 0.0221 | 4 | 6.3 | 10 | 10 | 16 |
+| 21,000. Sweep: answered | 68.4 | 141 | 171 | 236 | 83.6 | 122 |
+| 21,000. Results: delivered | 68.4 | 237 | 237 | 245 | 246 | 269 |
+| Export: received | 50 | 95 | 112 | over 138 | 6.71 | 41.3 |
+
+The export was cancelled after 138 s, when the machines had to be returned and 3 of the 250 clients were still reading. So its rows were again not checked as a whole, and it has no shares below.
+Reads were 48% to 57% busy for most of it. Its limit is counted from half of the stored bytes.
+
+| Percent: median / 90th percentile / largest | Load, 428 s | 18,000, 250 s | 21,000, 160 s |
+| --- | --- | --- | --- |
+| Machine: computing | 20 / 24 / 29 | 27 / 34 / 47 | 35 / 42 / 51 |
+| Machine: kernel (sending, disk calls) | 21 / 24 / 26 | 24 / 27 / 30 | 29 / 31 / 33 |
+| Machine: stolen | 9 / 22 / 47 | 8 / 24 / 63 | 9 / 20 / 59 |
+| Machine: idle | 49 / 57 / 89 | 38 / 49 / 88 | 26 / 37 / 90 |
+| Machine: other programs, within the first two | 17 / 20 / 22 | 20 / 23 / 26 | 22 / 24 / 26 |
+| `gateway` processes: running | 6 / 8 / 12 | 10 / 14 / 24 | 11 / 15 / 26 |
+| `gateway` processes: waiting for a core | 21 / 37 / 53 | 29 / 61 / 258 | 47 / 93 / 220 |
+| `bench` processes: running | 4 / 5 / 7 | 9 / 12 / 19 | 11 / 13 / 21 |
+| `bench` processes: waiting for a core | 14 / 25 / 40 | 29 / 65 / 330 | 48 / 100 / 357 |
+| `coordinator` processes: running | 5 / 73 / 73 | 9 / 82 / 82 | 9 / 91 / 91 |
+| `coordinator` processes: waiting for a core | 1 / 16 / 16 | 1 / 17 / 17 | 1 / 33 / 33 |
+| `etcd` processes: running | 8 / 8 / 8 | 9 / 9 / 9 | 8 / 8 / 8 |
+| `etcd` processes: waiting for a core | 2 / 7 / 7 | 3 / 7 / 7 | 3 / 19 / 19 |
+| Node: computing | 7 / 9 / 10 | 9 / 11 / 14 | 12 / 14 / 16 |
+| Node: kernel (sending, disk calls) | 2 / 3 / 4 | 2 / 3 / 3 | 4 / 5 / 6 |
+| Node: waiting for a core | 23 / 32 / 41 | 27 / 43 / 115 | 52 / 85 / 541 |
+| Disk: reading | 13 / 17 / 23 | 54 / 63 / 77 | 90 / 96 / 100 |
+| Disk: writing | 66 / 72 / 82 | 21 / 26 / 34 | 31 / 37 / 48 |
+| Disk: log, of the bytes read | 17 / 27 / 42 | 2 / 5 / 11 | 4 / 8 / 16 |
+| Disk: spooled results, of the bytes read | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Rounds: waiting for the next round | 7 / 7 / 7 | 19 / 21 / 23 | 2 / 2 / 4 |
+| Rounds: fetching and inserting | 86 / 90 / 93 | 81 / 83 / 87 | 98 / 99 / 100 |
+| Rounds: waiting for the tree | 7 / 14 / 33 | 0 / 0 / 2 | 0 / 0 / 2 |
+| Tree: without credit for updates | 0 / 0 / 2 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Sweep: waiting for delivery | 0 / 0 / 0 | 0 / 0 / 2 | 0 / 1 / 4 |
+| Commits: waiting for `backlog` | 93 | - | 6 |
+
+The last machines at 18,000:
+
+| Phase | Last machine | Likely cause | Stolen | Waiting for a core | Waiting for the tree | Work over the median | CPU per byte over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load: acknowledged | 174 | a slower machine | 24% | 34% | 3% | 1.02 | 1.10 |
+| Load: acknowledged | 178 | a slower machine | 41% | 37% | 3% | 1.03 | 0.94 |
+| Load: applied | 118 | none of its own | 4% | 14% | 14% | 1.02 | 0.92 |
+| Load: applied | 189 | a slower machine | 22% | 26% | 8% | 1.02 | 0.99 |
+| Load: written | 152 | a slower machine | 14% | 27% | 3% | 0.85 | 1.37 |
+| Load: written | 24 | a slower machine | 6% | 27% | 3% | 0.76 | 1.28 |
+| Commit | 197 | a slower machine | 22% | 107% | 0% | 1.01 | 1.38 |
+| Commit | 171 | a slower machine | 60% | 69% | 0% | 0.98 | 0.94 |
+| Superstep 1: a relay's fetch | 171 | a slower machine | 60% | 69% | 0% | 0.00 | 0.94 |
+| Superstep 1: a relay's fetch | 169 | a slower machine | 11% | 48% | 0% | 0.23 | 1.51 |
+| Superstep 2: a node's fetch | 197 | a slower machine | 22% | 107% | 0% | 1.01 | 1.38 |
+| Superstep 2: a node's fetch | 171 | a slower machine | 60% | 69% | 0% | 0.98 | 0.94 |
+| Superstep 3: a round's wait for the tree | 237 | none of its own | 2% | 16% | 1% | 1.10 | 0.92 |
+| Superstep 3: a round's wait for the tree | 4 | none of its own | 3% | 18% | 0% | 1.17 | 0.93 |
+| Round: applied | 197 | a slower machine | 22% | 107% | 0% | 1.01 | 1.38 |
+| Round: applied | 171 | a slower machine | 60% | 69% | 0% | 0.98 | 0.94 |
+| Sweep: answered | 202 | none of its own | 2% | 18% | 0% | 0.97 | 0.99 |
+| Sweep: answered | 197 | a slower machine | 22% | 107% | 0% | 1.05 | 1.38 |
+| Results: delivered | 197 | a slower machine | 22% | 107% | 0% | 0.33 | 1.38 |
+| Results: delivered | 24 | a slower machine | 8% | 41% | 0% | 0.48 | 1.40 |
+
+Two of the four machines of the 16 nodes had no idle time, one of them with 42% stolen. Clusters of that size have no routing level, and so no relief for starved nodes. This is therefore no comparison with 0.8.0's row:
+
+| Offered per node and second | Limit | Acknowledged | Acknowledgement p50, s | p99 | Result p50, s | p99 | Commits waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30,000 | 74,250 | 30,100 | 0.593 | 4.24 | 160 | 186 | - |
+| 33,000 | 74,250 | 31,825 | 0.608 | 24.7 | 187 | 327 | - |
+| 36,000 | 74,250 | 36,250 | 0.64 | 4.69 | 213 | 325 | - |
+
+### What stands in the way
+
+**No step kept both bounds,** on either size. 15,000 kept that of the results, with acknowledgements 0.3 s late. That is half of the 30,000 at which 16 nodes do the same, against a target of 80%.
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| 24,000 per node | CPU time. The changes for it gained nothing measurable | At 21,000 the median machine is 26% idle and loses 9%, while a tenth lose over 20%. The tunnel takes a third of the busy time. The starved set was at 80 to 125 nodes, of a limit of 125, even at 15,000 |
+| | The coordinator's one thread | Its process takes 0.82 cores at 18,000, and 0.91 at 21,000 |
+| | Rounds are applied one at a time | At 21,000, nodes are within a round for 98% of the time, with 0.16 cores. A call for slices takes 0.19 s |
+| Acknowledgements in 1 s | Entries are 200 ms apart, and a starved machine's gateway and client stay slow | The median is 0.47 s at 15,000. At 18,000, one client waited for up to 153 s, and no other for over 4 s |
+| Results in 200 s | Every batch waits for the last node's sweep, which pauses until the deadline is near | At 18,000 reads are 54% busy and a cycle takes 67 s, yet the p99 is 227 s. Its batches also met the next step |
+| An export in 100 s | The clients' and gateways' speed, and a fixed division of the endpoints | The median client needs 95 s with the disks half idle. The last three had 7 to 13 endpoints, against about 45 |
+
+Seen and left:
+
+- A repetition after a lost host still puts every open batch into every view, where 52,000 stopped all commits on 0.8.0. No host was lost in this run.
+- Connections per node rose to a median of 570 and a 90th percentile of 1,500 at 21,000, from 320 and 360.
+- The idle cluster of 0.8.0 went on splitting shards, about 2 per second.
