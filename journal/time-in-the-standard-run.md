@@ -88,3 +88,81 @@ disk: each of its operations takes 365 ns, on all cores of the nodes.
   Read: the sweep 122, merges 44, spilled queries 8.
 - **The load** takes 2.6 times its limit with the writes at their cap, because the limit counts one write per stored byte. The log, a flush and part of a merge each write it.
 - **The export** takes 1.7 times its limit with the reads at their cap. It begins right after the flood, so it reads the buffers' obsolete versions and shares the disks with merges.
+
+## 0.9.0
+
+One run of `f02f457`, with `--rate 1480000`. **It did not hold 185,000, and its cores were too few to tell whether the disks would.** A full run of the tests used the other 24 cores, in the first 12 minutes and
+again from the start of the measurement. No result and no exported row had a mismatch.
+
+| Offered per node and second | Limit | Acknowledged | Completed | Acknowledgement p50, s | p99 | Result p50, s | p99 | Commits waited for | Window |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 185,000 | 297,000 | 173,018 | 169,661 | 0.391 | 56.7 | 225 | 279 | sweep 31% | 1799587338 1799588038 |
+
+| Seconds | Limit | Half | 90% | Last | Request p50 | Request p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load: acknowledged | 101 | 266 | 266 | 266 | 0.948 | 1.35 |
+| Load: applied | 101 | 265 | 266 | 266 | - | - |
+| Load: written | 101 | 273 | 273 | 273 | - | - |
+| Commit | - | 0.429 | 0.429 | 0.429 | 0.429 | 57 |
+| Superstep 1: a relay's fetch | - | - | - | - | - | - |
+| Superstep 2: a node's fetch | - | 0.0181 | 0.0183 | 0.0183 | - | - |
+| Superstep 3: a round's wait for the tree | - | 0.000804 | 0.00186 | 0.00186 | - | - |
+| Round: applied | 0.00269 | 0.063 | 0.1 | 0.1 | 0.1 | 0.32 |
+| Sweep: answered | 84.1 | 190 | 216 | 216 | 161 | 242 |
+| Results: delivered | 84.1 | 217 | 217 | 217 | 230 | 280 |
+| Export: read | 62.3 | 95.1 | 105 | 105 | - | - |
+| Export: received | 62.3 | 107 | 107 | 107 | 107 | 107 |
+
+| Percent: median / 90th percentile / largest | Load, 266 s | Flood, 600 s | Export, 107 s |
+| --- | --- | --- | --- |
+| Machine: computing | 22 | 64 | 30 |
+| Machine: kernel (sending, disk calls) | 11 | 28 | 15 |
+| Machine: stolen | 0 | 1 | 0 |
+| Machine: idle | 67 | 7 | 55 |
+| Machine: other programs, within the first two | 4 | 3 | 3 |
+| `gateway` processes: running | 31 | 94 | 59 |
+| `gateway` processes: waiting for a core | 30 | 290 | 50 |
+| `bench` processes: running | 24 | 146 | 104 |
+| `bench` processes: waiting for a core | 28 | 708 | 68 |
+| `coordinator` processes: running | 17 | 29 | 13 |
+| `coordinator` processes: waiting for a core | 28 | 105 | 19 |
+| `etcd` processes: running | 16 | 25 | 12 |
+| `etcd` processes: waiting for a core | 27 | 92 | 21 |
+| Node: computing | 12 / 12 / 12 | 34 / 35 / 35 | 12 / 13 / 13 |
+| Node: kernel (sending, disk calls) | 6 / 6 / 6 | 17 / 19 / 19 | 5 / 6 / 6 |
+| Node: waiting for a core | 10 / 11 / 11 | 95 / 99 / 99 | 12 / 13 / 13 |
+| Disk: reading | 4 / 4 / 4 | 58 / 65 / 65 | 99 / 100 / 100 |
+| Disk: writing | 100 / 100 / 100 | 46 / 51 / 51 | 0 / 0 / 0 |
+| Disk: log, of the bytes read | 26 / 27 / 27 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Disk: spooled results, of the bytes read | 0 / 0 / 0 | 1 / 2 / 2 | 0 / 0 / 0 |
+| Rounds: waiting for the next round | 4 / 10 / 10 | 26 / 28 / 28 | 100 / 100 / 100 |
+| Rounds: fetching and inserting | 4 / 7 / 7 | 72 / 74 / 74 | 0 / 0 / 0 |
+| Rounds: waiting for the tree | 92 / 93 / 93 | 2 / 4 / 4 | 0 / 0 / 0 |
+| Tree: without credit for updates | 3 / 4 / 4 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Sweep: waiting for delivery | 0 / 0 / 0 | 27 / 34 / 34 | 0 / 0 / 0 |
+| Commits: waiting for `backlog` | 87 | - | - |
+| Commits: waiting for `sweep` | - | 37 | - |
+
+| Phase | Last machine | Likely cause | Stolen | Waiting for a core | Waiting for the tree | Work over the median | CPU per byte over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load: applied | host3 | none of its own | 0% | 10% | 88% | 1.00 | 1.02 |
+| Load: applied | host0 | none of its own | 0% | 10% | 88% | 1.00 | 1.00 |
+| Load: written | host1 | none of its own | 0% | 10% | 84% | 1.00 | 0.97 |
+| Load: written | host0 | none of its own | 0% | 10% | 88% | 1.00 | 1.00 |
+| Superstep 2: a node's fetch | host3 | none of its own | 1% | 96% | 3% | 0.99 | 1.03 |
+| Superstep 2: a node's fetch | host2 | none of its own | 1% | 97% | 2% | 1.00 | 1.03 |
+| Superstep 3: a round's wait for the tree | host3 | none of its own | 1% | 96% | 3% | 1.02 | 1.03 |
+| Superstep 3: a round's wait for the tree | host1 | none of its own | 1% | 94% | 2% | 1.01 | 1.00 |
+| Round: applied | host3 | none of its own | 1% | 96% | 3% | 0.99 | 1.03 |
+| Round: applied | host2 | none of its own | 1% | 97% | 2% | 1.00 | 1.03 |
+| Sweep: answered | host1 | none of its own | 1% | 94% | 2% | 1.00 | 1.00 |
+| Sweep: answered | host0 | none of its own | 1% | 94% | 1% | 1.04 | 0.99 |
+| Export: read | host3 | more work | 0% | 12% | 0% | 1.21 | 0.86 |
+| Export: read | host2 | none of its own | 0% | 12% | 0% | 1.05 | 1.00 |
+
+- The warm-up of 800 s ended on time, with acknowledgements in 0.13 s and results in 167 s. The 8 cores were then 14% idle.
+- When the tests started, the nodes' CPU time rose by 12% for the same rate, and 6% of the cores stayed idle. The one client waited for a core, and the sweeps for it, for 27% of the measurement.
+- The limit on updates takes such a sweep for a late one, so commits waited from two thirds of the measurement on, with the disks at 85% of their caps.
+- The trees took 2.8 times their compacted size, and an operation read 170 B and wrote 168 B.
+
+So **no standard run confirms any rate for 0.9.0.** It needs three, on 12 cores each, first at 170,000 and then at 185,000. [The model and shorter runs](merges-at-the-write-cap.md) suggest that both hold.

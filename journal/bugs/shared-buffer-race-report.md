@@ -10,3 +10,5 @@
   memory runs below that deleter. It also missed the `Buffer`.
 - **Test.** Sorting 300 Arrow files under the sanitizer: 2 of 30 runs had a report without a suppression. With it, none of 180 had one, and
   it matched in 26. The flood's report appeared once in 4 runs, and its stack has the suppressed frame.
+- **A second form.** A later full run, short of CPU time, had the same report for a bitmap of `Buffer::FromVector`, with the block's constructor as the earlier write. `shared_ptr` calls that one directly, so no allocator frame matched.
+  The constructors of both types are now listed too. The pattern matches that report's frame; the report has not been reproduced.
