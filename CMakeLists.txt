@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(buftree VERSION 0.9.0 LANGUAGES C CXX)
+project(buftree VERSION 0.10.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -28,7 +28,7 @@ namespace buftree {
 
 // The version of control log entries and snapshots, and of the rules that apply them.
 // An entry is always applied by the rules of its own version.
-constexpr uint32_t kControlFormatVersion = 8;
+constexpr uint32_t kControlFormatVersion = 9;
 
 // Returns an error unless this build can read an entry or snapshot of `version`.
 Status CheckControlFormatVersion(uint32_t version);

@@ -24,7 +24,7 @@ constexpr size_t kMaxSmallBodyBytes = 32 * kKiB;
 struct Handshake {
   static constexpr uint32_t kMagic = 0x544e5442;  // "BTNT"
   // Also raised when the calls between servers change incompatibly.
-  static constexpr uint16_t kVersion = 8;
+  static constexpr uint16_t kVersion = 9;
   enum class Role : uint8_t { kClient, kServer };
 
   uint32_t magic = kMagic;
