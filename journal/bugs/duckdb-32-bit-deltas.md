@@ -1,9 +1,10 @@
-# Some Parquet files of DuckDB's version 2 are refused
+# Some Parquet files of DuckDB's version 2 were refused
 
 - **Found by** an independent test of the clients.
-- **Symptom.** A file that DuckDB 1.5.1 wrote with `PARQUET_VERSION V2` and a column of 32-bit hashes ends with exit code 2 and "InitBlock EOF".
+- **Symptom.** A file that DuckDB 1.5.1 wrote with `PARQUET_VERSION V2` and a column of 32-bit hashes ended with exit code 2 and "InitBlock EOF".
   pyarrow fails alike, and Polars reads it.
-- **Cause.** Arrow's decoder of `DELTA_BINARY_PACKED`, which both of our readers use, rejects the pages. The likely reason, not verified, is that DuckDB
-  computes the deltas in 64 bits.
-- **Resolution.** The error names the option. Reading these files needs a decoder of our own, also for nested columns. Nothing is stored, and DuckDB's default version is read.
-- **Test.** `test_error_for_32_bit_deltas_of_duckdb_names_the_option`.
+- **Cause.** DuckDB computes the deltas of `DELTA_BINARY_PACKED` in 64 bits, and Arrow's 32-bit decoder rejects those that need more than 32.
+- **Fix.** Arrow's 64-bit decoder reads the same encoding. In a file of DuckDB, such pages are decoded with it and passed on as plain pages, below both of our readers, so nested columns work too.
+  The first assessment, that this needs a decoder of our own, was wrong. The hint in the error is removed.
+- **Cost.** One more copy of those pages; not measured.
+- **Test.** `test_32_bit_deltas_of_duckdb_are_read`.

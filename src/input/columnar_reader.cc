@@ -22,6 +22,7 @@
 #include "columnar/parquet_reader.h"
 #include "columnar/plain_layout.h"
 #include "input/decompression.h"
+#include "input/duckdb_deltas.h"
 #include "input/parquet_quirks.h"
 #include "input/pooled_input.h"
 #include "input/range_index.h"
@@ -396,15 +397,19 @@ std::vector<FileSplit> SplitRowGroups(const ParquetFile& file, uint64_t byte_cou
 Result<std::unique_ptr<BlockReader>> OpenRowGroups(
     const ParquetFile& file, int begin, int end,
     const std::shared_ptr<arrow::io::RandomAccessFile>& contents) {
-  parquet::arrow::FileReaderBuilder builder;
-  ARROW_RETURN_NOT_OK(builder.Open(contents, file.file_properties, file.metadata));
-  ARROW_ASSIGN_OR_RAISE(auto file_reader, builder.properties(file.arrow_properties)->Build());
+  std::unique_ptr<parquet::ParquetFileReader> pages;
+  PARQUET_CATCH_NOT_OK(
+      pages = parquet::ParquetFileReader::Open(contents, file.file_properties, file.metadata));
+  ARROW_ASSIGN_OR_RAISE(auto file_reader,
+                        parquet::arrow::FileReader::Make(arrow::default_memory_pool(),
+                                                         TranscodeDuckDbDeltas(std::move(pages)),
+                                                         file.arrow_properties));
   ARROW_ASSIGN_OR_RAISE(const auto reader,
                         ReadRowGroups(std::move(file_reader),
                                       std::ranges::to<std::vector>(std::views::iota(begin, end))));
   return ColumnarReader::Make(
       reader->schema(),
-      [reader, quirks = ParquetWriterQuirks(file.metadata, file.ignored_columns)] {
+      [reader, quirks = ParquetWriterQuirks(*file.metadata, file.ignored_columns)] {
         return quirks.CheckRows(reader->Next());
       },
       [&] { return file.metadata->num_rows(); }, std::bind_front(SplitRowGroups, file),

@@ -36,50 +36,30 @@ bool HasInt96Column(const parquet::SchemaDescriptor& schema) {
   return false;
 }
 
-bool Has32BitDeltas(const parquet::FileMetaData& metadata) {
-  for (int group_index = 0; group_index < metadata.num_row_groups(); ++group_index) {
-    const auto group = metadata.RowGroup(group_index);
-    for (int index = 0; index < group->num_columns(); ++index) {
-      const auto chunk = group->ColumnChunk(index);
-      if (chunk->type() == parquet::Type::INT32 &&
-          std::ranges::contains(chunk->encodings(), parquet::Encoding::DELTA_BINARY_PACKED)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
-ParquetWriterQuirks::ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata,
+ParquetWriterQuirks::ParquetWriterQuirks(const parquet::FileMetaData& metadata,
                                          std::vector<std::string> ignored_columns)
-    : metadata_(std::move(metadata)), ignored_columns_(std::move(ignored_columns)) {
-  const auto& footer = metadata_->key_value_metadata();
+    : ignored_columns_(std::move(ignored_columns)) {
+  const auto& footer = metadata.key_value_metadata();
   if (footer == nullptr) return;
   const std::string spark_version = footer->Get("org.apache.spark.version").ValueOr("");
   // Early versions of Spark state only their schema. Other writers may copy that from their input.
   const bool is_before_spark_3 =
       spark_version.starts_with("2.") ||
       (spark_version.empty() && footer->Contains("org.apache.spark.sql.parquet.row.metadata") &&
-       metadata_->created_by().starts_with("parquet-mr"));
+       metadata.created_by().starts_with("parquet-mr"));
   const bool is_hybrid_hive = footer->Get("writer.date.proleptic").ValueOr("") == "false";
   has_hybrid_dates_ =
       is_before_spark_3 || is_hybrid_hive || footer->Contains("org.apache.spark.legacyDateTime");
   has_hybrid_timestamps_ =
       has_hybrid_dates_ ||
       ((spark_version.starts_with("3.0.") || footer->Contains("org.apache.spark.legacyINT96")) &&
-       HasInt96Column(*metadata_->schema()));
+       HasInt96Column(*metadata.schema()));
 }
 
 Result<std::shared_ptr<arrow::RecordBatch>> ParquetWriterQuirks::CheckRows(
     Result<std::shared_ptr<arrow::RecordBatch>> rows) const {
-  if (!rows.ok() && metadata_->created_by().starts_with("DuckDB") && Has32BitDeltas(*metadata_)) {
-    return rows.status().WithMessage(
-        rows.status().message(),
-        "; with PARQUET_VERSION V2, DuckDB encodes widely spread 32-bit integers in a way that "
-        "Arrow cannot decode, so write the file without that option");
-  }
   if (!has_hybrid_timestamps_ || !rows.ok() || *rows == nullptr) return rows;
   const auto has_column = [&](const std::string& name) {
     return (*rows)->schema()->GetFieldIndex(name) >= 0;

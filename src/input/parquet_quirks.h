@@ -15,18 +15,17 @@ namespace buftree {
 class ParquetWriterQuirks {
  public:
   // The values of `ignored_columns` are not checked.
-  ParquetWriterQuirks(std::shared_ptr<parquet::FileMetaData> metadata,
+  ParquetWriterQuirks(const parquet::FileMetaData& metadata,
                       std::vector<std::string> ignored_columns);
 
   // Returns `rows` of the file, or Invalid if one of their dates or timestamps means another one in
-  // the writer's calendar. Adds the likely cause to an error in `rows`.
+  // the writer's calendar.
   Result<std::shared_ptr<arrow::RecordBatch>> CheckRows(
       Result<std::shared_ptr<arrow::RecordBatch>> rows) const;
 
  private:
   bool HasAmbiguousTime(const arrow::ArrayData& values) const;
 
-  std::shared_ptr<parquet::FileMetaData> metadata_;
   std::vector<std::string> ignored_columns_;
   // Whether these are in the hybrid Julian and Gregorian calendar.
   bool has_hybrid_dates_ = false;

@@ -468,10 +468,20 @@ def test_legacy_calendar_of_an_ignored_column_is_accepted(tmp_path):
     assert pq.read_table(tmp_path / "sorted").to_pydict() == {"k": [1]}
 
 
-def test_error_for_32_bit_deltas_of_duckdb_names_the_option(tmp_path):
-    query = "SELECT k, (hash(k) >> 32)::UINTEGER AS address FROM range(5000) keys(k)"
-    duckdb.connect().execute(f"COPY ({query}) TO '{tmp_path}/in.parquet' (PARQUET_VERSION V2)")
-    assert "PARQUET_VERSION V2" in _get_error(tmp_path, [(tmp_path / "in.parquet").read_bytes()])
+def test_32_bit_deltas_of_duckdb_are_read(tmp_path):
+    query = """
+        SELECT k, (hash(k) >> 32)::UINTEGER AS address,
+            CASE WHEN k % 3 > 0 THEN (address::BIGINT - 2147483648)::INTEGER END AS signed_value,
+            [signed_value, NULL, k::INTEGER] AS list, {'value': address} AS struct,
+            DATE '2024-01-01' + k::INTEGER AS day, (k / 100)::DECIMAL(9, 2) AS amount
+        FROM range(150000) keys(k)
+    """
+    paths = {version: tmp_path / f"{version}.parquet" for version in ("V1", "V2")}
+    for version, path in paths.items():
+        duckdb.connect().execute(f"COPY ({query}) TO '{path}' (PARQUET_VERSION {version})")
+    assert "DELTA_BINARY_PACKED" in pq.read_metadata(paths["V2"]).row_group(0).column(1).encodings
+    rows = _sort_inputs(tmp_path, [paths["V2"].read_bytes()])
+    assert rows.to_pylist() == pq.read_table(paths["V1"]).to_pylist()
 
 
 def test_rounded_float_key_deletes_no_other_record(client, table):

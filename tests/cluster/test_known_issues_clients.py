@@ -7,7 +7,7 @@ import threading
 import duckdb
 import pyarrow as pa
 import pytest
-from local_cluster import REPOSITORY, TIMEOUT_SECONDS, run_buftree
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS
 
 import buftree
 
@@ -61,13 +61,3 @@ reader.read_next_batch()
     assert (
         subprocess.run(command, cwd=REPOSITORY / "python", timeout=TIMEOUT_SECONDS).returncode == 0
     )
-
-
-@pytest.mark.xfail(
-    reason="Arrow cannot decode the 32-bit deltas of DuckDB", raises=AssertionError, strict=True
-)
-def test_parquet_version_2_of_duckdb_is_read(tmp_path):
-    path = tmp_path / "hashes.parquet"
-    query = "SELECT id, (hash(id) >> 32)::UINTEGER AS checksum FROM range(5000) ids(id)"
-    duckdb.connect().execute(f"COPY ({query}) TO '{path}' (PARQUET_VERSION V2)")
-    run_buftree("sort", path, "--key=id", "--output", tmp_path / "sorted")
