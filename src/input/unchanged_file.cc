@@ -15,79 +15,109 @@ auto GetVersion(const struct stat& file) {
                     file.st_mtim.tv_nsec);
 }
 
+std::pair<time_t, int64_t> GetStatusChangeTime(const struct stat& file) {
+  return {file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+}
+
 // A writer can restore the modification time, but not the status change time. A rename and a change
 // of links also update that, and leave the contents alone.
 bool HasUnexplainedStatusChange(const struct stat& current, const struct stat& original,
                                 const std::string& path) {
-  if (std::tie(current.st_ctim.tv_sec, current.st_ctim.tv_nsec) ==
-          std::tie(original.st_ctim.tv_sec, original.st_ctim.tv_nsec) ||
-      current.st_nlink != original.st_nlink) {
-    return false;
-  }
+  if (GetStatusChangeTime(current) == GetStatusChangeTime(original)) return false;
   struct stat named{};
-  return path == "-" || (stat(path.c_str(), &named) == 0 && named.st_ino == original.st_ino);
+  return path == "-" || (current.st_nlink == original.st_nlink && stat(path.c_str(), &named) == 0 &&
+                         named.st_ino == original.st_ino);
 }
 
-// Checks the version after each read. A write updates the modification time before the contents.
-class VersionCheckingFile final : public arrow::io::RandomAccessFile {
+Status MakeModificationError() {
+  return Status::Invalid(
+      "the file was modified or replaced while it was being read, or its attributes or links "
+      "changed; repeat the command when its writer has finished");
+}
+
+}  // namespace
+
+// Checks the version after each read. A write updates the file's times before the contents.
+class UnchangedFile::Handle final : public arrow::io::RandomAccessFile {
  public:
-  VersionCheckingFile(std::shared_ptr<arrow::io::ReadableFile> file, const struct stat& original,
-                      std::string path)
-      : file_(std::move(file)), path_(std::move(path)), original_(original) {}
+  Handle(std::shared_ptr<arrow::io::ReadableFile> file, std::shared_ptr<UnchangedFile> version)
+      : file_(std::move(file)), version_(std::move(version)) {}
 
   Result<int64_t> ReadAt(int64_t position, int64_t size, void* output) override {
-    return CheckRead(file_->ReadAt(position, size, output));
+    const uint64_t verification_count = version_->verification_count_;
+    ARROW_ASSIGN_OR_RAISE(size, file_->ReadAt(position, size, output));
+    const std::string_view bytes(static_cast<const char*>(output), size);
+    ARROW_RETURN_NOT_OK(version_->CheckRead(*file_, position, bytes, verification_count));
+    return size;
   }
   Result<Bytes> ReadAt(int64_t position, int64_t size) override {
-    return CheckRead(file_->ReadAt(position, size));
+    const uint64_t verification_count = version_->verification_count_;
+    ARROW_ASSIGN_OR_RAISE(Bytes bytes, file_->ReadAt(position, size));
+    ARROW_RETURN_NOT_OK(
+        version_->CheckRead(*file_, position, ViewBytes(bytes), verification_count));
+    return bytes;
   }
-  Result<int64_t> Read(int64_t size, void* output) override {
-    return CheckRead(file_->Read(size, output));
-  }
-  Result<Bytes> Read(int64_t size) override { return CheckRead(file_->Read(size)); }
 
-  Result<int64_t> GetSize() override { return original_.st_size; }
-  Status Seek(int64_t position) override { return file_->Seek(position); }
-  Result<int64_t> Tell() const override { return file_->Tell(); }
-  // The handle is shared, so only its destruction closes it.
+  // The handle is shared, so it has no position.
+  Result<int64_t> Read(int64_t, void*) override { return MakePositionError(); }
+  Result<Bytes> Read(int64_t) override { return MakePositionError(); }
+  Status Seek(int64_t) override { return MakePositionError(); }
+  Result<int64_t> Tell() const override { return MakePositionError(); }
+
+  Result<int64_t> GetSize() override { return version_->original_.st_size; }
+  // Only its destruction closes it.
   Status Close() override { return Status::OK(); }
   bool closed() const override { return false; }
 
  private:
-  template <typename Value>
-  Result<Value> CheckRead(Result<Value> result) const {
-    ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(file_->file_descriptor(), original_, path_));
-    return result;
+  static Status MakePositionError() {
+    return Status::NotImplemented("an input file supports only ReadAt");
   }
 
   const std::shared_ptr<arrow::io::ReadableFile> file_;
-  const std::string path_;
-  const struct stat original_;
+  const std::shared_ptr<UnchangedFile> version_;
 };
 
-}  // namespace
-
-Status CheckFileIsUnchanged(int descriptor, const struct stat& original, const std::string& path) {
+Result<struct stat> CheckFileIsUnchanged(int descriptor, const struct stat& original,
+                                         const std::string& path) {
   struct stat current{};
   if (fstat(descriptor, &current) != 0) return MakeSystemError("examine", "the input file");
   if (GetVersion(current) == GetVersion(original) &&
       !HasUnexplainedStatusChange(current, original, path)) {
-    return Status::OK();
+    return current;
   }
-  return Status::Invalid(
-      "the file was modified or replaced while it was being read, or its attributes or links "
-      "changed; repeat the command when its "
-      "writer has finished");
+  return MakeModificationError();
 }
+
+UnchangedFile::UnchangedFile(std::string path, const struct stat& original)
+    : path_(std::move(path)),
+      original_(original),
+      verified_change_time_(GetStatusChangeTime(original)) {}
 
 Result<std::shared_ptr<arrow::io::RandomAccessFile>> UnchangedFile::OpenContents() {
   const std::scoped_lock lock(mutex_);
   if (auto handle = open_handle_.lock()) return handle;
   ARROW_ASSIGN_OR_RAISE(auto file, arrow::io::ReadableFile::Open(path_));
   ARROW_RETURN_NOT_OK(CheckFileIsUnchanged(file->file_descriptor(), original_, path_));
-  const auto handle = std::make_shared<VersionCheckingFile>(std::move(file), original_, path_);
+  const auto handle = std::make_shared<Handle>(std::move(file), shared_from_this());
   open_handle_ = handle;
   return handle;
+}
+
+Status UnchangedFile::CheckRead(arrow::io::ReadableFile& file, int64_t position,
+                                std::string_view bytes, uint64_t verification_count) {
+  const std::scoped_lock lock(mutex_);
+  checksums_.AddRead(position, bytes);
+  // A verification that ended during this read has not covered it.
+  for (bool is_verified = verification_count == verification_count_;; is_verified = true) {
+    ARROW_ASSIGN_OR_RAISE(const struct stat current,
+                          CheckFileIsUnchanged(file.file_descriptor(), original_, path_));
+    if (is_verified && GetStatusChangeTime(current) == verified_change_time_) return Status::OK();
+    ARROW_ASSIGN_OR_RAISE(const bool is_equal, checksums_.MatchesFile(file));
+    if (!is_equal) return MakeModificationError();
+    if (verified_change_time_ != GetStatusChangeTime(current)) ++verification_count_;
+    verified_change_time_ = GetStatusChangeTime(current);
+  }
 }
 
 }  // namespace buftree

@@ -274,15 +274,23 @@ TEST_F(WholeInputTest, FailsIfARewriteKeepsTheSizeAndTheModificationTime) {
   EXPECT_THAT(reader->ToTable(), IsInvalidWith("modified or replaced"));
 }
 
-// Known issue: the new link explains the new status change time.
-TEST_F(WholeInputTest, FailsIfAFileIsRewrittenAndLinked) {
-  const InputFile file = OpenFile(MakeLargeCsv());
-  const auto modification_time = std::filesystem::last_write_time(file.path());
-  std::filesystem::create_hard_link(file.path(), file.path() + ".link");
-  WaitForNextFileTime(directory_, file.path());
-  std::fstream(file.path()).seekp(-2, std::ios::end) << "b";
-  std::filesystem::last_write_time(file.path(), modification_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ReadTable(file).ok()), "ReadTable");
+TEST_F(WholeInputTest, FailsIfAFileIsRewrittenAndMovedOrLinked) {
+  for (const bool is_moved : {true, false}) {
+    const InputFile file = OpenFile(MakeLargeCsv());
+    const auto reader = OpenOperationReader(file, table_).ValueOrDie();
+    const auto modification_time = std::filesystem::last_write_time(file.path());
+    WaitForNextFileTime(directory_, file.path());
+    // The reader has the first row of the old version, and would get the last one of the new.
+    std::fstream(file.path()).seekp(MakeLargeCsv().find('\n') + 1) << "2";
+    std::fstream(file.path()).seekp(-2, std::ios::end) << "b";
+    std::filesystem::last_write_time(file.path(), modification_time);
+    if (is_moved) {
+      std::filesystem::rename(file.path(), file.path() + ".moved");
+    } else {
+      std::filesystem::create_hard_link(file.path(), file.path() + ".link");
+    }
+    EXPECT_THAT(reader->ToTable(), IsInvalidWith("modified or replaced"));
+  }
 }
 
 TEST_F(WholeInputTest, ReadsAFileThatIsMovedOrLinkedDuringTheRead) {
