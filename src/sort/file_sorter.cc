@@ -74,6 +74,15 @@ class FileSorter {
     }
   }
 
+  // Returns the shortest prefix of the key of `row` that is above the previous row's key, or else
+  // the whole key. The previous block of the run then ends at the fence, however long the keys are.
+  static std::string MakeFenceKey(const SortKeyEncoder& encoder, uint32_t row) {
+    std::string key = encoder.EncodeKey(row);
+    if (row == 0) return key;
+    const std::string previous_key = encoder.EncodeKey(row - 1);
+    return key.substr(0, std::ranges::mismatch(key, previous_key).in1 - key.begin() + 1);
+  }
+
   std::vector<RunBlock> CutBlocks(const UnsortedRun& run,
                                   const std::shared_ptr<arrow::RecordBatch>& rows,
                                   uint64_t block_bytes) const {
@@ -81,10 +90,10 @@ class FileSorter {
     std::vector<RunBlock> blocks;
     for (uint32_t begin = 0, end = 0; end < rows->num_rows(); begin = end) {
       end = std::max(begin + 1, FindRowsEnd(*rows, begin, block_bytes));
-      blocks.push_back({{encoder.EncodeKey(begin).substr(0, kMaxFenceKeyBytes), run.id,
-                         static_cast<uint32_t>(blocks.size())},
-                        {rows, begin, end},
-                        ComputeRowBytes(*rows, begin, end)});
+      blocks.push_back(
+          {{MakeFenceKey(encoder, begin), run.id, static_cast<uint32_t>(blocks.size())},
+           {rows, begin, end},
+           ComputeRowBytes(*rows, begin, end)});
     }
     return blocks;
   }

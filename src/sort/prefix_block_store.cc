@@ -30,9 +30,8 @@ class PrefixBlockStore final : public BlockStore {
       if (block.fence.key != prefix) ARROW_RETURN_NOT_OK(FinishGroup(handle_block));
       if (block.fence.key.size() < options_.prefix_bytes) return handle_block(std::move(block));
       prefix = std::move(block.fence.key);
-      block.fence.key = SortKeyEncoder(*block.slice.rows, options_.key_indices)
-                            .EncodeKey(block.slice.begin)
-                            .substr(0, kMaxFenceKeyBytes);
+      block.fence.key =
+          SortKeyEncoder(*block.slice.rows, options_.key_indices).EncodeKey(block.slice.begin);
       if (group_bytes_ > options_.max_group_bytes) ARROW_RETURN_NOT_OK(StoreGroup());
       group_bytes_ += block.byte_count;
       group_.push_back(std::move(block));

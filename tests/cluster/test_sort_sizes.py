@@ -38,6 +38,14 @@ def test_keys_with_a_long_common_prefix_fit_the_memory(tmp_path):
     assert np.array_equal(ranks, np.repeat(range(2000), 80))
 
 
+def test_keys_with_a_common_prefix_of_64_kib_fit_the_memory(tmp_path):
+    rows = pa.table({"key": [f"{index:70000}" for index in range(50)], "rank": range(50)})
+    write_parquet(tmp_path / "input", rows, 40)
+    assert measure_peak_mib(tmp_path, "key", memory_mib=96) < 1.5 * 96
+    ranks = pq.read_table(tmp_path / "sorted", columns=["rank"])["rank"]
+    assert np.array_equal(ranks, np.repeat(range(50), 40))
+
+
 def test_keys_with_a_long_common_prefix_fit_the_memory_with_a_cluster(cluster, tmp_path):
     # Short keys, a large group of keys that share 960 bytes, and small groups.
     keys = [f"{index:04}" for index in range(200)]
