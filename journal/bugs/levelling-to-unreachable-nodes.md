@@ -28,3 +28,9 @@
 - **Fix.** Every registration is probed, each by a task of its own, so that a closed port delays no other node. The coordinator also probes one node in turn every 250 ms.
   A node that reports after its probe has failed has `is_port_closed`, and the cluster is degraded. A node that is up stays up, because it still answers queries.
 - **Cost.** One call per registration, and four per second at any size. With 1,000 nodes, a port that closes later is therefore noticed only within 250 s.
+
+## A large cluster noticed a closed port late
+
+- **Fix.** Each interval probes as many nodes as give every one its turn within 7 s.
+- **Cost.** 144 calls per second at 1,000 nodes, by calculation. The coordinator's connections to them no longer reach their idle timeout; it already opened all of them at the registrations.
+- **Test.** `ClosedPortTest.StatusShowsClosedPortsOfALargeClusterWithinTenSeconds`.

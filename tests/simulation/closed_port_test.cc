@@ -1,5 +1,6 @@
 // Nodes that reach the cluster, but that no other process can call.
 
+#include <algorithm>
 #include <chrono>
 
 #include "simulation/cluster_fixture.h"
@@ -100,6 +101,20 @@ TEST_F(ClosedPortTest, StatusShowsAPortThatClosesInAnIdleCluster) {
   cluster_->network().Heal();
   RunFor(seconds(10));
   EXPECT_EQ(GetStatus()["processes"][3]["is_port_closed"], false);
+}
+
+TEST_F(ClosedPortTest, StatusShowsClosedPortsOfALargeClusterWithinTenSeconds) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = 48;
+  StartCluster(shape);
+  for (uint32_t id = 0; id < shape.node_count; id += 8) {
+    cluster_->network().CloseInboundPort(GetNode(id).address);
+  }
+  RunFor(seconds(10));
+  EXPECT_EQ(
+      std::ranges::count_if(GetStatus()["processes"],
+                            [](const Json& entry) { return entry.value("is_port_closed", false); }),
+      6);
 }
 
 }  // namespace

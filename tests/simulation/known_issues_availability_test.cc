@@ -158,21 +158,6 @@ TEST_F(AvailabilityIssueTest, FirstRefusalBehindAFirewallTakesLessThanFiveSecond
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, seconds(5)), "delay");
 }
 
-// Like ClosedPortTest.StatusShowsAPortThatClosesInAnIdleCluster, with more nodes.
-TEST_F(AvailabilityIssueTest, StatusShowsClosedPortsOfALargeClusterWithinTenSeconds) {
-  ClusterShape shape = MakeShape();
-  shape.node_count = 48;
-  StartCluster(shape);
-  for (uint32_t id = 0; id < shape.node_count; id += 8) {
-    cluster_->network().CloseInboundPort(GetNode(id).address);
-  }
-  RunFor(seconds(10));
-  const auto reported_count =
-      std::ranges::count_if(GetStatus()["processes"],
-                            [](const Json& entry) { return entry.value("is_port_closed", false); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_count, 6), "reported_count");
-}
-
 // Like ControlStateLimitTest.NodeWithAFullDiskDoesNotStopCommits, with a quota.
 TEST_F(AvailabilityIssueTest, NodeAtItsQuotaDoesNotStopCommits) {
   ClusterShape shape = MakeShape();

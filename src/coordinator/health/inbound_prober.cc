@@ -14,6 +14,8 @@ namespace buftree {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
+// Every node has its turn within this many intervals.
+constexpr size_t kMaxIntervalsPerCycle = 28;
 constexpr CallTimeouts kProbeTimeouts = {.hedge = std::chrono::seconds(2),
                                          .call = std::chrono::seconds(2),
                                          .stall = kControlStallTimeout};
@@ -36,11 +38,13 @@ Task<> InboundProber::ProbeNodesInTurn() {
   for (NodeId last_node = 0;;) {
     co_await Sleep(rpc_.runtime(), kProbeInterval);
     const auto& nodes = replica_.state().nodes;
-    if (!sequencer_.is_active() || nodes.empty()) continue;
-    auto next = nodes.upper_bound(last_node);
-    if (next == nodes.end()) next = nodes.begin();
-    last_node = next->first;
-    StartProbing(next->second);
+    if (!sequencer_.is_active()) continue;
+    for (size_t count = 0; count * kMaxIntervalsPerCycle < nodes.size(); ++count) {
+      auto next = nodes.upper_bound(last_node);
+      if (next == nodes.end()) next = nodes.begin();
+      last_node = next->first;
+      StartProbing(next->second);
+    }
   }
 }
 
