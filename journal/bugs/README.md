@@ -130,7 +130,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A stray quote in CSV absorbed rows](csv-stray-quotes.md)
 - [`submit` refused title lines that 0.2.0 skipped](csv-titles-refused.md)
 - [Two conversions changed a decimal](decimal-conversion.md)
-- [Some Parquet files of DuckDB's version 2 are refused](duckdb-32-bit-deltas.md)
+- [Some Parquet files of DuckDB's version 2 were refused](duckdb-32-bit-deltas.md)
 - [Extension type metadata crashed the gateway](extension-metadata-crash.md)
 - [A fraction of a minute was read as one of a second](fraction-of-a-minute.md)
 - [Input that changed or ended early was taken as complete](incomplete-input.md)
@@ -343,6 +343,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Sorting
 
+- [`sort` held all rows whose keys share 64 KiB](sort-keys-that-share-64-kib.md)
 - [An interrupted sort left an inconsistent directory](sort-cleanup.md)
 - [`sort` changed codes beside integers and JSON strings](sort-code-after-json-strings.md)
 - [The common type of sort's files did not hold their values](sort-common-type.md)
