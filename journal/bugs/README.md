@@ -301,6 +301,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Salvage
 
+- [An export resumed across a salvage, with old rows](export-resumes-across-salvage.md)
 - [A node's real directory was refused after a start on a small file system](former-directory-after-suspended-refill.md)
 - [`--salvage` served ranges that the old copy had only in part](salvage-during-layout-change.md)
 - [After a salvage, a replica kept what it had copied from the lost source](salvage-keeps-partial-copies.md)

@@ -73,7 +73,11 @@ wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command,
   return outcome;
 }
 
-void InvalidatePins(ControlState& state, const KeyRange& range, uint64_t min_read_stamp) {
+namespace {
+
+// Adds the tables that lose their latest sequence number to `outdated_table_ids`.
+void InvalidatePinsOfRange(ControlState& state, const KeyRange& range, uint64_t min_read_stamp,
+                           std::set<uint32_t>& outdated_table_ids) {
   const uint64_t latest_stamp = FindEndStamp(state, state.cluster.last_sequence());
   std::set<uint32_t> table_ids;
   ForEachTable(range, [&](uint32_t table_id, const KeyRange&) { table_ids.insert(table_id); });
@@ -81,6 +85,7 @@ void InvalidatePins(ControlState& state, const KeyRange& range, uint64_t min_rea
     if (!table_ids.contains(table.id())) continue;
     table.set_min_read_stamp(
         std::max(table.min_read_stamp(), std::min(min_read_stamp, latest_stamp)));
+    if (min_read_stamp > latest_stamp) outdated_table_ids.insert(table.id());
   }
   for (wire::ExportRecord& pin : state.exports | std::views::values) {
     if (table_ids.contains(pin.table_id()) && pin.end_stamp() < min_read_stamp) {
@@ -100,6 +105,25 @@ void InvalidatePins(ControlState& state, const KeyRange& range, uint64_t min_rea
     }
   }
   for (const uint64_t sequence : sequences) CloseResults(state, sequence);
+}
+
+}  // namespace
+
+void InvalidatePins(ControlState& state, const wire::RangeStamps& min_read_stamps) {
+  std::set<uint32_t> outdated_table_ids;
+  for (const wire::RangeStamps::Step& step : min_read_stamps.steps()) {
+    InvalidatePinsOfRange(state, FromWire(step.range()), step.stamp(), outdated_table_ids);
+  }
+  if (outdated_table_ids.empty() || state.entry_version < 9) return;
+  // The contents have changed, and one sequence number must not describe both versions.
+  wire::CommitBatch empty_batch;
+  empty_batch.set_table_id(*outdated_table_ids.begin());
+  // No gateway has the incarnation 0, so this is the id of no other upload.
+  const uint64_t upload_id = state.cluster.last_sequence() + 1;
+  const uint64_t sequence = AppendBatch(state, upload_id, empty_batch);
+  for (wire::TableRecord& table : state.tables | std::views::values) {
+    if (outdated_table_ids.contains(table.id())) table.set_first_sequence(sequence);
+  }
 }
 
 }  // namespace buftree

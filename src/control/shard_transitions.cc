@@ -202,11 +202,7 @@ void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command
       for (const NodeId node : discarded_nodes) DiscardReplica(state, shard, node);
     }
   });
-  if (is_salvaged && state.entry_version >= 7) {
-    for (const wire::RangeStamps::Step& step : command.min_read_stamps().steps()) {
-      InvalidatePins(state, FromWire(step.range()), step.stamp());
-    }
-  }
+  if (is_salvaged && state.entry_version >= 7) InvalidatePins(state, command.min_read_stamps());
   if (command.is_salvaged()) RepeatQueries(state, RangeSet(FromWire(command.range())));
   if (!record->second.former_directories().empty() &&
       !state.directory->HasIncompleteReplicas(command.node())) {

@@ -167,7 +167,13 @@ Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableR
   });
   // A snapshot shows that the sequence number describes this table, and not an earlier one.
   const bool has_snapshot = state.entry_version >= 7 && snapshot != pins.end();
+  const auto make_salvage_error = [&] {
+    return Status::Invalid("sequence ", sequence, " of table '", table.name(),
+                           "' is lost: a salvaged copy lacks some of its versions. Take a full "
+                           "export of the latest sequence");
+  };
   if (requested_sequence && !has_snapshot && sequence < table.first_sequence()) {
+    if (state.entry_version >= 9 && table.min_read_stamp() > 0) return make_salvage_error();
     return Status::Invalid(
         "table '", table.name(), "' can be exported from sequence ", table.first_sequence(),
         " on; it may have been created, or dropped and created again, after sequence ", sequence);
@@ -187,11 +193,7 @@ Result<wire::ExportRecord> MakePin(const ControlState& state, const wire::TableR
         "sequence ", sequence, sequence > last_sequence ? " does not exist yet" : " is too old",
         "; sequences ", oldest_sequence, " to ", last_sequence, " can be exported");
   }
-  if (pin.end_stamp() < table.min_read_stamp()) {
-    return Status::Invalid("sequence ", sequence, " of table '", table.name(),
-                           "' is lost: a salvaged copy lacks some of its versions. Take a full "
-                           "export of the latest sequence");
-  }
+  if (pin.end_stamp() < table.min_read_stamp()) return make_salvage_error();
   if (state.entry_version >= 3) pin.set_begin_index(state.cluster.index());
   pin.set_sequence(sequence);
   pin.set_table_id(table.id());

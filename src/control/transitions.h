@@ -136,9 +136,9 @@ void CancelQueries(ControlState& state, const wire::BatchRecord& batch);
 void ForgetCancelledQueries(ControlState& state, const wire::RecordProgress& progress);
 // Releases only what the entries up to `revision` have pinned.
 wire::Outcome ReleasePins(ControlState& state, const wire::ReleasePins& command, uint64_t revision);
-// Fails the results, exports and snapshots that read `range` below `min_read_stamp`, and refuses
-// new pins of the sequence numbers that do. The latest sequence number stays available.
-void InvalidatePins(ControlState& state, const KeyRange& range, uint64_t min_read_stamp);
+// Fails the results, exports and snapshots that read a range below its stamp, and refuses new pins
+// of the sequence numbers that do. If that includes the latest one, an empty batch follows it.
+void InvalidatePins(ControlState& state, const wire::RangeStamps& min_read_stamps);
 // Has the incomplete subscriptions' queries for `ranges` routed again, because their answers may
 // have been lost.
 void RepeatQueries(ControlState& state, const RangeSet& ranges,

@@ -53,6 +53,13 @@ class ClusterFixture : public testing::Test {
     cluster_.reset();
     history_ = {};
     cluster_.emplace(seed, shape);
+    cluster_->store().SetObserver([this](const std::string& serialized) {
+      wire::ControlEntry entry;
+      ASSERT_TRUE(entry.ParseFromString(serialized));
+      for (const wire::Command& command : entry.commands()) {
+        if (command.complete_backfill().is_salvaged()) ++history_.salvage_count;
+      }
+    });
     client_.emplace(*cluster_, history_, "session");
     generator_.emplace(cluster_->random(), kKeyCount);
     WaitForStatus([&](const Json& status) {

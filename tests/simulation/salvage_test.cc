@@ -205,6 +205,25 @@ TEST_F(SalvagedHistoryTest, OutdatedCopyFailsEveryEarlierPin) {
   history_.exports.clear();
 }
 
+TEST_F(SalvagedHistoryTest, OutdatedCopyEndsTheLatestSequenceNumber) {
+  RunFor(seconds(10));
+  const auto outdated_directory = GetNode(1).disk.TakeSnapshot();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  const uint64_t sequence = client_->last_sequence();
+  RunFor(seconds(30));
+  SlowDownCopies();
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.RestoreSnapshot(outdated_directory);
+  cluster_->StartProcess(GetNode(1));
+  ASSERT_NO_FATAL_FAILURE(SalvageCopy());
+
+  EXPECT_THAT(ExportTable(sequence).message(), HasSubstr("a salvaged copy lacks"));
+  ASSERT_EQ(ExportTable(), Status::OK());
+  EXPECT_GT(history_.exports.begin()->first, sequence);
+  // The salvaged copy lacks the second batch, which the history check would report.
+  history_.exports.clear();
+}
+
 // Node 1 is refilled from node 0. Its outdated copy has the records that batch 2 has deleted.
 class OutdatedSalvageTest : public ClusterFixture {
  protected:
