@@ -285,47 +285,82 @@ void PartialCombiner::AddPartialEntry(const Entry& entry, AggregateTag tag, Part
   if (tag == AggregateTag::kBounds && std::exchange(query.has_bounds, true)) return;
   AppendEntry(entry, query.entries);
   AddUsedBytes(static_cast<ptrdiff_t>(GetPackedSize(entry)));
-  query.has_records |= tag == AggregateTag::kRecord;
   // Each part has up to `limit` records.
   if (tag == AggregateTag::kRecordInterval && query.entries.size() > 2 * query.trimmed_bytes) {
-    TrimRecords(query);
+    TrimQuery(query);
   }
 }
 
-void PartialCombiner::TrimRecords(PartialQuery& query) {
-  if (!query.has_records) return;
+void PartialCombiner::TrimQuery(PartialQuery& query) {
   std::string entries;
-  entries.reserve(query.entries.size());
+  // By aggregate.
+  std::map<uint32_t, Entry> extremes;
   for (const Entry entry : EntryRange(query.entries)) {
-    if (AggregateTag(entry.value.front()) != AggregateTag::kRecord) AppendEntry(entry, entries);
+    std::string_view value = entry.value;
+    const auto tag = TakeRaw<AggregateTag>(value);
+    if (tag == AggregateTag::kExtremeCell) {
+      const auto index = TakeRaw<uint32_t>(value);
+      Entry& extreme = extremes.try_emplace(index, entry).first->second;
+      const std::string_view cell = extreme.value.substr(sizeof tag + sizeof index);
+      if (IsMoreExtreme(pushdown_->aggregates.at(index).function, value, cell)) extreme = entry;
+    } else if (tag != AggregateTag::kRecord) {
+      AppendEntry(entry, entries);
+    }
   }
-  for (const char* record : SelectRecords(query.entries, pushdown_->is_descending)) {
-    AppendEntry(ReadEntry(record), entries);
-  }
+  for (const Entry& entry : extremes | std::views::values) AppendEntry(entry, entries);
+  const std::vector<const char*> records = SelectRecords(query.entries, pushdown_->is_descending);
+  if (!records.empty()) entries.reserve(query.entries.size());
+  for (const char* record : records) AppendEntry(ReadEntry(record), entries);
   AddUsedBytes(std::ssize(entries) - std::ssize(query.entries));
-  query.trimmed_bytes = entries.size();
   query.entries = std::move(entries);
   query.entries.shrink_to_fit();
+  MergeUnsharedCells(query);
+  query.trimmed_bytes = query.GetPartBytes();
+}
+
+void PartialCombiner::MergeUnsharedCells(PartialQuery& query) {
+  const size_t previous_count = query.cell_windows.size();
+  std::map<uint32_t, std::vector<CellWindow>> windows_by_aggregate;
+  for (CellWindow& window : std::exchange(query.cell_windows, {})) {
+    const bool is_shared = window.cells.use_count() > 1;
+    (is_shared ? query.cell_windows : windows_by_aggregate[window.cells->aggregate_index])
+        .push_back(std::move(window));
+  }
+  for (auto& [aggregate_index, windows] : windows_by_aggregate) {
+    std::vector<RowWindow> merged_windows;
+    std::vector<SharedCells> sets = MergeDistinctCells(
+        windows, aggregate_index, std::max(used_bytes_ / 2, kMinCounterBytes), merged_windows);
+    windows.clear();
+    for (auto [cells, window] : std::views::zip(sets, merged_windows)) {
+      query.cell_windows.push_back({KeepCells(std::move(cells)), window});
+    }
+  }
+  query.cell_bytes = 0;
+  for (const CellWindow& window : query.cell_windows) {
+    query.cell_bytes += window.cells->encoded_rows.size();
+  }
+  AddUsedBytes(
+      static_cast<ptrdiff_t>((query.cell_windows.size() - previous_count) * sizeof(CellWindow)));
+}
+
+std::shared_ptr<const SharedCells> PartialCombiner::KeepCells(SharedCells cells) {
+  const auto byte_count = static_cast<ptrdiff_t>(kOverheadBytes + cells.encoded_rows.size());
+  AddUsedBytes(byte_count);
+  return {new SharedCells(std::move(cells)), [this, byte_count](const SharedCells* kept_cells) {
+            AddUsedBytes(-byte_count);
+            delete kept_cells;
+          }};
 }
 
 void PartialCombiner::AddSharedCells(std::string_view value) {
   std::vector<RowWindow> windows;
-  const SharedCells parsed = SharedCells::Parse(value, windows);
-  const auto byte_count = static_cast<ptrdiff_t>(kOverheadBytes + parsed.encoded_rows.size());
-  const auto copy_cells = [&] {
-    AddUsedBytes(byte_count);
-    return std::shared_ptr<const SharedCells>(new SharedCells(parsed),
-                                              [this, byte_count](const SharedCells* cells) {
-                                                AddUsedBytes(-byte_count);
-                                                delete cells;
-                                              });
-  };
-  const std::shared_ptr<const SharedCells> cells = copy_cells();
+  const std::shared_ptr<const SharedCells> cells = KeepCells(SharedCells::Parse(value, windows));
   for (const RowWindow& window : windows) {
     PartialQuery* query = GetPartialQuery(window.stamp);
     if (query == nullptr) continue;
     const bool is_used = std::ranges::contains(query->cell_windows, cells, &CellWindow::cells);
-    query->cell_windows.push_back({is_used ? copy_cells() : cells, window});
+    query->cell_windows.push_back({is_used ? KeepCells(*cells) : cells, window});
+    query->cell_bytes += cells->encoded_rows.size();
     AddUsedBytes(sizeof(CellWindow));
   }
 }
@@ -340,8 +375,8 @@ Status PartialCombiner::EvictQueries() {
     while (is_over_limit() && !batch.partial_queries.empty()) {
       const uint64_t op_index = batch.partial_queries.rbegin()->first;
       PartialQuery& query = batch.partial_queries.rbegin()->second;
-      if (query.has_records && query.entries.size() > query.trimmed_bytes * 9 / 8) {
-        TrimRecords(query);
+      if (query.GetPartBytes() > query.trimmed_bytes * 9 / 8) {
+        TrimQuery(query);
       } else if (partial_query_count_ > 1) {
         batch.evicted_index = op_index;
         DiscardQuery(batch, op_index);

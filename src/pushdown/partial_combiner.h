@@ -76,12 +76,14 @@ class PartialCombiner {
   // What has arrived for a query that has several parts.
   struct PartialQuery {
     size_t CountBytes() const;
+    size_t GetPartBytes() const { return entries.size() + cell_bytes; }
 
     std::string entries;
     std::vector<CellWindow> cell_windows;
-    // The size of `entries` after the last call of TrimRecords.
+    // Of the cells that `cell_windows` refer to, which other queries may share.
+    size_t cell_bytes = 0;
+    // GetPartBytes() after the last call of TrimQuery.
     size_t trimmed_bytes = 0;
-    bool has_records = false;
     bool has_bounds = false;
   };
 
@@ -122,8 +124,11 @@ class PartialCombiner {
   Status AddEntry(const Entry& entry, std::string& output);
   void AddSharedCells(std::string_view value);
   void AddPartialEntry(const Entry& entry, AggregateTag tag, PartialQuery& query);
-  // Removes the records that are beyond the query's limit or repeated.
-  void TrimRecords(PartialQuery& query);
+  std::shared_ptr<const SharedCells> KeepCells(SharedCells cells);
+  // Removes what cannot affect the result: records that are beyond the query's limit or repeated,
+  // superseded cells of a min or max, and repeated cells of a count_distinct.
+  void TrimQuery(PartialQuery& query);
+  void MergeUnsharedCells(PartialQuery& query);
   // Appends the result of the last query in `ended`, if its parts are complete.
   Status TakeLastResult(EndedBatch& ended, std::string& output);
   void DiscardQuery(Batch& batch, uint64_t op_index);

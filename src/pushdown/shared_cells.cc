@@ -119,6 +119,9 @@ class DistinctCounter {
   // The counts are unspecified once there were more than `max_cell_count` cells.
   bool HasOverflowed() const { return has_overflowed_; }
 
+  // Of the current query.
+  auto ListCells() const { return cells_ | std::views::transform(&CountedCell::GetCell); }
+
   uint32_t MoveToQuery(std::span<const CellWindow> windows) {
     const auto add_cell = [this](std::string_view cell, int sign) { AddCell(cell, sign); };
     ++query_number_;
@@ -222,6 +225,37 @@ std::vector<uint32_t> CountDistinctCells(std::span<const std::span<const CellWin
     partition = 0;
   }
   return counts;
+}
+
+std::vector<SharedCells> MergeDistinctCells(std::span<const CellWindow> windows,
+                                            uint32_t aggregate_index, size_t memory_bytes,
+                                            std::vector<RowWindow>& merged_windows) {
+  const size_t max_cell_count = std::max<size_t>(memory_bytes / kCountedCellBytes, 1);
+  const Stamp stamp = windows.front().window.stamp;
+  std::vector<SharedCells> sets;
+  merged_windows.clear();
+  for (uint32_t partition_count = 1, partition = 0; partition < partition_count;) {
+    DistinctCounter counter(aggregate_index, partition++, partition_count, max_cell_count);
+    counter.MoveToQuery(windows);
+    if (counter.HasOverflowed()) {
+      sets.clear();
+      merged_windows.clear();
+      partition_count *= 2;
+      partition = 0;
+      continue;
+    }
+    for (const std::string_view cell : counter.ListCells()) {
+      if (sets.empty() || sets.back().encoded_rows.size() >= kEntryRowBytes) {
+        if (!sets.empty()) sets.back().encoded_rows.shrink_to_fit();
+        sets.push_back({aggregate_index, stamp, stamp});
+        merged_windows.push_back({.stamp = stamp});
+      }
+      AppendRaw(/*has_readers=*/false, sets.back().encoded_rows);
+      AppendString(cell, sets.back().encoded_rows);
+      ++merged_windows.back().end;
+    }
+  }
+  return sets;
 }
 
 }  // namespace buftree

@@ -43,4 +43,10 @@ struct CellWindow {
 std::vector<uint32_t> CountDistinctCells(std::span<const std::span<const CellWindow>> queries,
                                          uint32_t aggregate_index, size_t memory_bytes);
 
+// Returns the distinct cells of one aggregate in `windows`, which belong to one query and are not
+// empty, and sets `merged_windows` to a window for each element. Otherwise as CountDistinctCells.
+std::vector<SharedCells> MergeDistinctCells(std::span<const CellWindow> windows,
+                                            uint32_t aggregate_index, size_t memory_bytes,
+                                            std::vector<RowWindow>& merged_windows);
+
 }  // namespace buftree

@@ -296,6 +296,13 @@ TEST_F(PartialCombinerTest, BatchBeyondTheMemoryTakesSeveralPasses) {
   ExpectRows(1000);
 }
 
+TEST_F(PartialCombinerTest, RepeatedCellsOfOneQueryTakeNoMemory) {
+  memory_.limit_bytes = 4 * kKiB;
+  for (int count = 0; count < 20; ++count) AddParts({"ak"});
+  EXPECT_TRUE(FinishBatch());
+  ExpectRows(1);
+}
+
 TEST_F(PartialCombinerTest, QueryBeyondTheMemoryFails) {
   memory_.limit_bytes = 100;
   EXPECT_TRUE(AddPart('a', 'k').IsInvalid());
