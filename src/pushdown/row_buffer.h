@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "block/entry.h"
@@ -35,10 +36,10 @@ class RowBuffer {
     }
   }
 
-  void Clear() {
-    readers_.clear();
-    bytes_.clear();
-    offsets_.resize(1);
+  // Removes all rows, and frees their memory.
+  void Release() {
+    RowBuffer empty(field_count_ - 1);
+    std::swap(*this, empty);
   }
 
   uint32_t GetRowCount() const { return readers_.size(); }

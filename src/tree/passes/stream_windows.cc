@@ -4,7 +4,6 @@
 
 #include "pushdown/raw_bytes.h"
 #include "tree/storage/extent.h"
-#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 namespace {
@@ -30,11 +29,12 @@ StoredQuery StreamWindows::Window::GetQuery() const {
   return result;
 }
 
-StreamWindows::StreamWindows(uint64_t stream_id, const Pushdown& pushdown)
+StreamWindows::StreamWindows(uint64_t stream_id, const Pushdown& pushdown, Stamp last_stamp)
     : stream_id_(stream_id),
       pushdown_(pushdown),
       value_prefix_bytes_(pushdown.GetValuePrefixBytes()),
-      rows_(pushdown.HasAggregates() ? pushdown.aggregated_columns.size() : 1) {}
+      rows_(pushdown.HasAggregates() ? pushdown.aggregated_columns.size() : 1),
+      last_stamp_(last_stamp) {}
 
 uint64_t StreamWindows::GetLimit(const Window& window) const {
   const auto [limit, remaining_count] = window.query.limits;
@@ -67,8 +67,9 @@ void StreamWindows::OpenWindow(const StoredQuery& query) {
   if (has_limit && !pushdown_.is_descending) limited_windows_[last_window_number_] = entry;
 }
 
-void StreamWindows::AddRecord(const Entry& record, const RowBuffer::Readers& readers) {
-  if (!MayBeRead(readers) || !pushdown_.Accepts(record.key, record.value, scratch_)) return;
+void StreamWindows::AddRecord(const Entry& record, std::string& scratch) {
+  const RowBuffer::Readers readers{record.stamp, last_stamp_};
+  if (!MayBeRead(readers) || !pushdown_.Accepts(record.key, record.value, scratch)) return;
   if (pushdown_.HasAggregates()) {
     rows_.AddRow(readers, keyed_window_count_ > 0 ? record.key : "",
                  [&](size_t index, std::string& cells) {
@@ -118,12 +119,12 @@ void StreamWindows::AddClosedWindow(Window window) {
   closed_windows_.push_back(std::move(window));
 }
 
-void StreamWindows::CutWindows(std::string_view key, Stamp last_stamp) {
+void StreamWindows::CutWindows(std::string_view key) {
   const std::string next_key = GetSuccessor(key);
   for (auto entry = open_windows_.begin(); entry != open_windows_.end();) {
     Window& window = entry->second;
     const std::string_view resume_key =
-        VersionResolver::PrecedesReader(last_stamp, window.query.stamp) ? next_key : key;
+        VersionResolver::PrecedesReader(last_stamp_, window.query.stamp) ? next_key : key;
     if (window.upper <= resume_key) {
       entry = CloseWindow(entry);
       continue;
@@ -229,7 +230,8 @@ void StreamWindows::EndResults() {
   is_writing_ = false;
   aggregator_.reset();
   closed_bytes_ = 0;
-  if (std::exchange(is_cut_, false)) rows_.Clear();
+  // Thousands of streams must not each keep the capacity of the whole join.
+  if (std::exchange(is_cut_, false)) rows_.Release();
 }
 
 }  // namespace buftree::tree

@@ -15,6 +15,7 @@
 #include "pushdown/row_buffer.h"
 #include "pushdown/window_aggregator.h"
 #include "tree/queries/stored_query.h"
+#include "tree/version_resolver.h"
 
 namespace buftree::tree {
 
@@ -23,8 +24,8 @@ namespace buftree::tree {
 // and then *closed* until its results are written.
 class StreamWindows {
  public:
-  // Keeps the reference.
-  StreamWindows(uint64_t stream_id, const Pushdown& pushdown);
+  // Keeps the reference. `last_stamp` is that of the latest version of the current key.
+  StreamWindows(uint64_t stream_id, const Pushdown& pushdown, Stamp last_stamp);
   StreamWindows(const StreamWindows&) = delete;
   StreamWindows& operator=(const StreamWindows&) = delete;
 
@@ -38,19 +39,23 @@ class StreamWindows {
   // The query sees the records that are added from now on.
   void OpenWindow(const StoredQuery& query);
   // Returns how many leading bytes of the value AddRecord reads.
-  size_t GetNeededBytes(const RowBuffer::Readers& readers) const {
-    return MayBeRead(readers) ? value_prefix_bytes_ : 0;
+  size_t GetNeededBytes(Stamp stamp) const {
+    return MayBeRead({stamp, last_stamp_}) ? value_prefix_bytes_ : 0;
   }
-  void AddRecord(const Entry& record, const RowBuffer::Readers& readers);
+  // Has no effect after PassVersion(record.stamp).
+  void AddRecord(const Entry& record, std::string& scratch);
+  // Follows each version of the current key, also one that is no record.
+  void PassVersion(Stamp stamp) { last_stamp_ = stamp; }
   // Closes the windows that end at or before `key`.
-  void CloseWindows(std::string_view key) {
+  void StartKey(std::string_view key) {
+    last_stamp_ = Visibility::kUnbounded;
     while (HasOpenWindows() && open_windows_.begin()->first.first <= key) {
       CloseWindow(open_windows_.begin());
     }
   }
-  // Closes the part of each window that precedes the versions of `key` below `last_stamp`. The next
-  // results then empty the buffer.
-  void CutWindows(std::string_view key, Stamp last_stamp);
+  // Closes the part of each window that precedes the remaining versions of `key`, which is the
+  // current one. The next results then empty the buffer.
+  void CutWindows(std::string_view key);
   // Appends the open windows to `packed` as stored queries. REQUIRES: they have just been cut.
   void TakeOpenWindows(std::string& packed);
   void RemoveWindows(const std::function<bool(const StoredQuery&)>& is_removed);
@@ -102,7 +107,7 @@ class StreamWindows {
   // With aggregates, the columns are theirs, and only windows with a limit need keys. Without, the
   // one column is the encoded value.
   RowBuffer rows_;
-  std::string scratch_;
+  Stamp last_stamp_;
   // Of all windows so far.
   Stamp min_stamp_ = UINT64_MAX;
   Stamp max_stamp_ = 0;

@@ -26,14 +26,14 @@ bool WindowJoin::AdvanceToKey(std::string_view key) {
   size_t row_bytes = 0;
   size_t closed_bytes = 0;
   for (const auto& stream : streams_) {
-    if (is_new_key) stream->CloseWindows(key);
+    if (is_new_key) stream->StartKey(key);
     row_bytes += stream->GetRowBytes();
     closed_bytes += stream->closed_bytes();
   }
   for (const auto& stream : streams_) {
     const bool is_cut =
         row_bytes > memory_bytes_ && stream->GetRowBytes() >= row_bytes / streams_.size();
-    if (is_cut) stream->CutWindows(key, last_stamp_);
+    if (is_cut) stream->CutWindows(key);
     if (is_cut || !stream->HasOpenWindows() || closed_bytes > memory_bytes_ / 2) {
       stream->BeginResults();
       has_results_ = true;
@@ -85,8 +85,8 @@ bool WindowJoin::AddQuery(const StoredQuery& query, const Pushdown& pushdown,
   }
   auto stream = std::ranges::find(streams_, query.origin.stream_id, &StreamWindows::stream_id);
   if (stream == streams_.end()) {
-    stream =
-        streams_.insert(stream, std::make_unique<StreamWindows>(query.origin.stream_id, pushdown));
+    stream = streams_.insert(
+        stream, std::make_unique<StreamWindows>(query.origin.stream_id, pushdown, last_stamp_));
   }
   (*stream)->OpenWindow(query);
   return true;
@@ -100,9 +100,9 @@ void WindowJoin::SkipKeys(const StoredQuery& query, const Pushdown& pushdown,
     part.upper = key;
     part.is_whole = false;
   }
-  StreamWindows stream(query.origin.stream_id, pushdown);
+  StreamWindows stream(query.origin.stream_id, pushdown, last_stamp_);
   stream.OpenWindow(part);
-  stream.CloseWindows(kEndKey);
+  stream.StartKey(kEndKey);
   stream.BeginResults();
   std::string& rows = output_.rows_by_stream[query.origin.stream_id];
   const size_t previous_size = rows.size();
@@ -111,15 +111,26 @@ void WindowJoin::SkipKeys(const StoredQuery& query, const Pushdown& pushdown,
 }
 
 bool WindowJoin::AddVersion(MergingCursor& versions) {
-  const RowBuffer::Readers readers{versions.entry().stamp, last_stamp_};
-  if (VersionResolver::IsRecord(versions.entry())) {
-    // A failed read must leave every stream without the version.
-    for (const auto& stream : streams_) {
-      if (!versions.LoadValuePrefix(stream->GetNeededBytes(readers))) return false;
+  const Stamp stamp = versions.entry().stamp;
+  const bool is_record = VersionResolver::IsRecord(versions.entry());
+  size_t copied_bytes = 0;
+  for (size_t index = 0; index < streams_.size();) {
+    // Each stream copies the record, so a large one is sent before further streams take it.
+    if (copied_bytes > memory_bytes_) {
+      if (!AdvanceToKey(key_.GetView())) return false;
+      copied_bytes = index = 0;
+      continue;
     }
-    for (const auto& stream : streams_) stream->AddRecord(versions.entry(), readers);
+    StreamWindows& stream = *streams_[index++];
+    if (is_record) {
+      const size_t needed_bytes = stream.GetNeededBytes(stamp);
+      if (!versions.LoadValuePrefix(needed_bytes)) return false;
+      copied_bytes += std::min(needed_bytes, versions.entry().value.size());
+      stream.AddRecord(versions.entry(), scratch_);
+    }
+    stream.PassVersion(stamp);
   }
-  last_stamp_ = readers.stamp;
+  last_stamp_ = stamp;
   return true;
 }
 
@@ -131,7 +142,7 @@ bool WindowJoin::DeferQueries() {
   if (!WriteResults()) return false;
   const size_t previous_size = output_.deferred_queries.size();
   for (const auto& stream : streams_) {
-    stream->CutWindows(key_.GetView(), last_stamp_);
+    stream->CutWindows(key_.GetView());
     stream->TakeOpenWindows(output_.deferred_queries);
     stream->BeginResults();
   }

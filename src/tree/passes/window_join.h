@@ -62,9 +62,10 @@ class WindowJoin {
   JoinOutput& output_;
   size_t& output_bytes_;
   std::vector<std::unique_ptr<StreamWindows>> streams_;
-  // The current key, and the stamp of its latest added version.
+  // The current key, and the stamp of its latest version that all streams have.
   KeyBuffer key_;
   Stamp last_stamp_ = Visibility::kUnbounded;
+  std::string scratch_;
   // Whether a stream may have results to write.
   bool has_results_ = false;
   // The results of one query.
