@@ -290,6 +290,8 @@ struct Action {
   std::vector<std::string_view> fields;
   // The least that a token needs.
   Access access = Access::kReadWrite;
+  // Null if the reply is small.
+  size_t ReplySizes::* reply_size = nullptr;
 };
 
 const std::map<std::string, Action>& GetActions() {
@@ -297,13 +299,15 @@ const std::map<std::string, Action>& GetActions() {
       {"get_revision", {GetRevision, {}, Access::kReadOnly}},
       {"create_table", {CreateTable, {"table", "schema", "revision"}}},
       {"add_column", {AddColumn, {"table", "column", "type", "revision"}}},
-      {"describe_table", {DescribeTable, {"table"}, Access::kReadOnly}},
-      {"describe_result", {DescribeResult, {"sequence"}, Access::kReadOnly}},
+      {"describe_table", {DescribeTable, {"table"}, Access::kReadOnly, &ReplySizes::table_bytes}},
+      {"describe_result",
+       {DescribeResult, {"sequence"}, Access::kReadOnly, &ReplySizes::table_bytes}},
       {"describe_selection",
        {DescribeSelection,
         {"table", "columns", "filters", "descending", "aggregates"},
-        Access::kReadOnly}},
-      {"list_tables", {ListTables, {}, Access::kReadOnly}},
+        Access::kReadOnly,
+        &ReplySizes::table_bytes}},
+      {"list_tables", {ListTables, {}, Access::kReadOnly, &ReplySizes::cluster_bytes}},
       {"drop_table", {DropTable, {"table", "revision"}}},
       {"open_session", {OpenSession, {"session"}, Access::kReadOnly}},
       {"close_session", {CloseSession, {"session", "revision"}, Access::kReadOnly}},
@@ -313,14 +317,14 @@ const std::map<std::string, Action>& GetActions() {
       {"cancel", {CancelQueries, {"sequences", "session"}, Access::kReadOnly}},
       {"create_snapshot", {CreateSnapshot, {"table", "snapshot", "sequence", "revision"}}},
       {"drop_snapshot", {DropSnapshot, {"table", "snapshot", "revision"}}},
-      {"list_pins", {ListPins, {}}},
+      {"list_pins", {ListPins, {}, Access::kReadWrite, &ReplySizes::cluster_bytes}},
       {"release_pins", {ReleasePins, {"table", "session", "revision"}}},
       {"purge_table", {PurgeTable, {"table", "purge"}}},
       {"end_export", {EndExport, {"export"}, Access::kReadOnly}},
       {"check_lineage", {CheckLineage, {"table", "sequence", "lineage"}, Access::kReadOnly}},
       {"set_node_mode", {SetNodeMode, {"node", "mode", "revision"}}},
       {"hand_over_queries", {HandOverQueries, {"nodes"}}},
-      {"status", {GetStatus, {}, Access::kReadOnly}}};
+      {"status", {GetStatus, {}, Access::kReadOnly, &ReplySizes::cluster_bytes}}};
   return actions;
 }
 
@@ -331,7 +335,8 @@ std::vector<std::string> ListActionNames() {
 }
 
 Task<Result<std::string>> RunAction(ServerContext& context, Caller caller, std::string name,
-                                    std::string body, bool is_retry) {
+                                    std::string body, const GrpcCall& call,
+                                    Budget::Reservation& reply_memory) {
   const auto action = GetActions().find(name);
   if (action == GetActions().end()) co_return Status::Invalid("unknown action '", name, "'");
   if (caller.is_read_only && action->second.access != Access::kReadOnly) {
@@ -339,11 +344,15 @@ Task<Result<std::string>> RunAction(ServerContext& context, Caller caller, std::
   }
   BUFTREE_CO_ASSIGN(const JsonRequest request, JsonRequest::Parse(body));
   BUFTREE_CO_RETURN_NOT_OK(request.CheckFields(action->second.fields));
-  if (is_retry && std::ranges::contains(action->second.fields, "revision") &&
+  if (call.IsRetry() && std::ranges::contains(action->second.fields, "revision") &&
       !request.Has("revision")) {
     co_return MakeUnknownOutcome(
         "gRPC has repeated this call, and its earlier attempt may have taken effect; ", name,
         " can be retried only with a \"revision\"");
+  }
+  if (action->second.reply_size != nullptr) {
+    reply_memory = co_await context.ReserveReply(GetOwnerId(caller), action->second.reply_size);
+    if (call.IsClosed()) co_return Status::Cancelled("the call ended while it waited for memory");
   }
   BUFTREE_CO_ASSIGN(const Json reply, co_await action->second.run(context, caller, request));
   co_return FormatJson(reply);

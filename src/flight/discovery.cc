@@ -28,14 +28,14 @@ Result<std::string> SerializeFlightInfo(const TableInfo& table) {
 
 }  // namespace
 
-Task<Status> ListFlights(ServerContext& context, GrpcCall& call) {
+Task<Status> ListFlights(ServerContext& context, GrpcCall& call,
+                         const Budget::Reservation& memory) {
   BUFTREE_CO_ASSIGN(const auto tables, co_await context.CallGateway(&Gateway::ListTables));
   for (const TableInfo& table : tables) {
     BUFTREE_CO_ASSIGN(std::string info, SerializeFlightInfo(table));
-    BUFTREE_CO_RETURN_NOT_OK(
-        co_await call.WriteMessage(std::vector(1, MakeBytes(std::move(info)))));
+    call.QueueMessage({MakeBytes(std::move(info))});
   }
-  co_return Status::OK();
+  co_return co_await call.WaitForOutput(memory);
 }
 
 Task<Result<std::string>> GetExportSchema(ServerContext& context, uint64_t owner,

@@ -13,7 +13,7 @@
 namespace buftree {
 
 // Writes one FlightInfo per table. It pins nothing: the only endpoint has a ticket of type "table".
-Task<Status> ListFlights(ServerContext& context, GrpcCall& call);
+Task<Status> ListFlights(ServerContext& context, GrpcCall& call, const Budget::Reservation& memory);
 
 // Returns the serialized SchemaResult of the export that `descriptor` would begin.
 Task<Result<std::string>> GetExportSchema(ServerContext& context, uint64_t owner,

@@ -56,11 +56,14 @@ Task<Status> ServeDoAction(ServerContext& context, GrpcCall& call, const Caller&
   BUFTREE_CO_ASSIGN(auto action,
                     co_await ReadRequest<arrow::flight::Action>(context, call, caller, memory));
   std::string body = action.body != nullptr ? std::exchange(action.body, {})->ToString() : "";
-  BUFTREE_CO_ASSIGN(const std::string reply, co_await RunAction(context, caller, action.type,
-                                                                std::move(body), call.IsRetry()));
+  Budget::Reservation reply_memory;
+  BUFTREE_CO_ASSIGN(
+      const std::string reply,
+      co_await RunAction(context, caller, action.type, std::move(body), call, reply_memory));
   // The client may be slow to read the reply.
   memory = {};
-  co_return co_await call.WriteMessage(SerializeReply(reply));
+  call.QueueMessage(SerializeReply(reply));
+  co_return co_await call.FlushOutput(std::move(reply_memory));
 }
 
 Status ServeListActions(GrpcCall& call) {
@@ -78,7 +81,8 @@ Task<Status> ServeListFlights(ServerContext& context, GrpcCall& call, const Call
                     co_await ReadRequest<arrow::flight::Criteria>(context, call, caller, memory));
   if (!criteria.expression.empty()) co_return Status::Invalid("ListFlights takes no criteria");
   memory = {};
-  co_return co_await ListFlights(context, call);
+  memory = co_await context.ReserveReply(GetOwnerId(caller), &ReplySizes::cluster_bytes);
+  co_return co_await ListFlights(context, call, memory);
 }
 
 // Serves a method that takes a descriptor, and returns the one message that `describe` serializes.
@@ -87,9 +91,11 @@ Task<Status> ServeDescription(ServerContext& context, GrpcCall& call, const Call
   Budget::Reservation memory;
   BUFTREE_CO_ASSIGN(const auto descriptor, co_await ReadRequest<arrow::flight::FlightDescriptor>(
                                                context, call, caller, memory));
+  Budget::Reservation reply_memory =
+      co_await context.ReserveReply(GetOwnerId(caller), &ReplySizes::table_bytes);
   BUFTREE_CO_ASSIGN(std::string info, co_await describe(context, GetOwnerId(caller), descriptor));
   call.QueueMessage({MakeBytes(std::move(info))});
-  co_return co_await call.FlushOutput(std::move(memory));
+  co_return co_await call.FlushOutput(std::move(memory.IsHeld() ? memory : reply_memory));
 }
 
 Task<Result<JsonRequest>> ReadTicket(ServerContext& context, GrpcCall& call, const Caller& caller,

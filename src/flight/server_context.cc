@@ -28,6 +28,7 @@ ServerContext::ServerContext(Runtime& server_runtime, Runtime& gateway_runtime, 
       stores(runtime, token_counts, memory_bytes / 16),
       comparisons(runtime, token_counts, memory_bytes / 16, /*guaranteed_total=*/memory_bytes / 32),
       outgoing(runtime, token_counts, memory_bytes / 8, /*guaranteed_total=*/memory_bytes / 16),
+      replies(runtime, token_counts, memory_bytes / 16, /*guaranteed_total=*/memory_bytes / 32),
       schemas(runtime, token_counts, memory_bytes / 16),
       partial_aggregates{.limit_bytes = memory_bytes / 8},
       gateway_runtime_(gateway_runtime),
@@ -36,5 +37,14 @@ ServerContext::ServerContext(Runtime& server_runtime, Runtime& gateway_runtime, 
                std::min<size_t>(GetEncoderCount(memory_bytes), GetCoreCount() + 1)),
       gateway_scope_(gateway_runtime),
       scope_(std::make_unique<TaskScope>(runtime)) {}
+
+Task<Budget::Reservation> ServerContext::ReserveReply(uint64_t owner, size_t ReplySizes::* size) {
+  constexpr size_t kCopyCount = 2;
+  // A part of what every open call may take.
+  constexpr size_t kUnreservedBytes = 8 * kKiB;
+  const size_t byte_count = (co_await CallGateway(&Gateway::EstimateReplySizes)).*size;
+  if (byte_count <= kUnreservedBytes) co_return Budget::Reservation();
+  co_return co_await replies.Reserve(owner, kCopyCount * byte_count);
+}
 
 }  // namespace buftree

@@ -50,6 +50,10 @@ class ServerContext {
     co_return co_await Offload(runtime, std::move(work));
   }
 
+  // Waits for the memory of a reply that takes up to `size`, and of the copies that it is built
+  // from.
+  Task<Budget::Reservation> ReserveReply(uint64_t owner, size_t ReplySizes::* size);
+
   // Runs `task` until it finishes or DestroyTasks is called.
   void Spawn(Task<> task) { scope_->Spawn(std::move(task)); }
 
@@ -61,9 +65,9 @@ class ServerContext {
   TokenCounts token_counts;
   std::vector<Caller> token_callers;
 
-  // Only `incoming`, `outgoing` and `comparisons` are held while waiting for a client; a holder
-  // that delays others is ended by GrpcCall::CheckTransferTime. A budget has guarantees if an idle
-  // client can hold it and a call has no substitute for it.
+  // Only `incoming`, `outgoing`, `comparisons` and `replies` are held while waiting for a client; a
+  // holder that delays others is ended by GrpcCall::CheckTransferTime. A budget has guarantees if
+  // an idle client can hold it and a call has no substitute for it.
   Budget incoming;       // Bytes of requests, and of messages of uploads without an encoder.
   Budget encoder_input;  // Bytes of messages of uploads with an encoder. Never waited for.
   Budget dictionaries;   // Bytes that uploads keep between messages. Never waited for.
@@ -72,6 +76,7 @@ class ServerContext {
   Budget stores;         // Bytes of segments that are not yet durable.
   Budget comparisons;    // Bytes that exports since a snapshot keep between messages.
   Budget outgoing;       // Bytes of results and exports.
+  Budget replies;        // Bytes of descriptions, lists and status documents.
 
   SchemaCache schemas;
   CombinerMemory partial_aggregates;

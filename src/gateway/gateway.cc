@@ -108,6 +108,19 @@ class GatewayProcess final : public Gateway {
     co_return tables;
   }
 
+  Task<ReplySizes> EstimateReplySizes() override {
+    constexpr size_t kProcessBytes = 4 * kKiB;
+    constexpr size_t kRecordBytes = 256;
+    ReplySizes sizes{.cluster_bytes =
+                         ((state_.nodes.size() + state_.gateways.size()) * kProcessBytes) +
+                         ((state_.tables.size() + state_.exports.size()) * kRecordBytes)};
+    for (const auto& [name, table] : state_.tables) {
+      sizes.table_bytes = std::max(sizes.table_bytes, table.schema().size());
+      sizes.cluster_bytes += table.schema().size();
+    }
+    co_return sizes;
+  }
+
   Task<Result<SessionInfo>> OpenSession(std::string session, uint64_t owner) override {
     BUFTREE_CO_RETURN_NOT_OK(CheckName("session", session));
     wire::ClientRequest request;

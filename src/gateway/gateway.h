@@ -69,6 +69,14 @@ struct TableInfo {
 
 enum class NodeMode : uint8_t { kActive, kDraining, kRemoved };
 
+// The text of replies that grow with the cluster, in bytes.
+struct ReplySizes {
+  // The largest description of a table.
+  size_t table_bytes = 0;
+  // The list of all tables or pins, or the status.
+  size_t cluster_bytes = 0;
+};
+
 struct SessionInfo {
   uint64_t attempt = 0;
   uint64_t next_counter = 0;
@@ -210,6 +218,8 @@ class Gateway {
                                            std::optional<uint64_t> revision) = 0;
   virtual Task<Result<TableInfo>> GetTable(std::string name) = 0;
   virtual Task<Result<std::vector<TableInfo>>> ListTables() = 0;
+  // By this gateway's view, without a call to the coordinator.
+  virtual Task<ReplySizes> EstimateReplySizes() = 0;
 
   // Creates the session if necessary and starts a new attempt. No batch of an earlier attempt
   // commits afterwards.

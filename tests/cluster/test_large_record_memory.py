@@ -1,5 +1,6 @@
 """Servers stay within a small --memory with large records."""
 
+import concurrent.futures
 import contextlib
 import json
 import time
@@ -71,5 +72,66 @@ def test_gateway_with_many_paused_readers_stays_within_memory(
             client.execute("documents", whole_range).select(["k", "v"]).to_pydict()
             == rows.to_pydict()
         )
+    for gateway in private_cluster.get_processes("gateway"):
+        assert gateway["counters"]["peak_memory_bytes"] <= memory_mib * MIB
+
+
+def test_maximum_of_many_large_values_fits_the_gateway(private_cluster: LocalCluster) -> None:
+    private_cluster.start(2, "--memory", f"{2 * _MEMORY_MIB}MiB")
+    rows = pa.table(
+        {"k": range(120), "v": [bytes([index * 7 % 120]) * 1_000_000 for index in range(120)]}
+    )
+    with buftree.connect(private_cluster.directory, retry_timeout=TIMEOUT_SECONDS) as client:
+        client.create_table("documents", rows.schema, ["k"])
+        client.submit("documents", rows)
+        aggregates = {"first": ("v", "min"), "last": ("v", "max")}
+        result = client.execute("documents", pa.table({"op": ["range"]}), aggregates=aggregates)
+    assert result.to_pylist() == [
+        {"op_index": 0, "first": bytes(1_000_000), "last": bytes([119]) * 1_000_000}
+    ]
+
+
+def test_filtered_streams_of_large_records_stay_within_memory(
+    private_cluster: LocalCluster,
+) -> None:
+    stream_count = 100
+    private_cluster.start(1, "--replication-factor", 1, "--memory", f"{2 * _MEMORY_MIB}MiB")
+    rows = pa.table({"k": range(3), "v": [bytes([index]) * 1_000_000 for index in range(3)]})
+    # Too many to be urgent, so one pass answers all streams.
+    lookups = pa.table({"op": ["lookup"] * 5000, "k": range(5000)})
+    with buftree.connect(private_cluster.directory, retry_timeout=TIMEOUT_SECONDS) as client:
+        client.create_table("documents", rows.schema, ["k"])
+        client.submit("documents", rows)
+
+        def has_all_rows(acknowledgement) -> bool:
+            result = client.read_result(
+                "documents", acknowledgement.sequence, filters=[("v", "!=", b"")]
+            )
+            return result.select(["k", "v"]).to_pydict() == rows.to_pydict()
+
+        acknowledgements = client.submit_many("documents", [lookups] * stream_count)
+        with concurrent.futures.ThreadPoolExecutor(stream_count) as pool:
+            assert all(pool.map(has_all_rows, acknowledgements))
+    assert max(private_cluster.get_node_counters("peak_memory_bytes")) <= 2 * _MEMORY_MIB * MIB
+
+
+def test_concurrent_lists_of_wide_tables_stay_within_memory(private_cluster: LocalCluster) -> None:
+    memory_mib = 2 * _MEMORY_MIB
+    private_cluster.start(2, "--memory", f"{memory_mib}MiB")
+    address = private_cluster.get_gateway_addresses()[0]
+    schema = pa.schema({f"column_{index:0200}": pa.int64() for index in range(1000)})
+    with buftree.connect(address, retry_timeout=TIMEOUT_SECONDS) as client:
+        for index in range(4):
+            client.create_table(f"table{index}", schema, schema.names[:1])
+    with flight.connect(f"grpc://{address}") as connection:
+
+        def count_tables(index: int) -> int:
+            if index % 2 == 0:
+                return len(list(connection.list_flights()))
+            (reply,) = connection.do_action(flight.Action("list_tables", b"{}"))
+            return reply.body.to_pybytes().count(b'"table_id"')
+
+        with concurrent.futures.ThreadPoolExecutor(150) as pool:
+            assert set(pool.map(count_tables, range(150))) == {4}
     for gateway in private_cluster.get_processes("gateway"):
         assert gateway["counters"]["peak_memory_bytes"] <= memory_mib * MIB

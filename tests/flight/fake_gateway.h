@@ -48,6 +48,8 @@ class FakeGateway final : public Gateway {
     co_return tables[name];
   }
 
+  Task<ReplySizes> EstimateReplySizes() override { co_return {}; }
+
   Task<Result<std::vector<TableInfo>>> ListTables() override {
     std::vector<TableInfo> list;
     list.reserve(tables.size());
