@@ -171,6 +171,9 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Memory and rounds
 
+- [One long aggregate was refused although its result was small](long-query-keeps-every-part.md)
+- [Filtered streams of large records took a node above its memory](streams-copy-large-records.md)
+- [Concurrent lists of tables took a gateway above its memory](replies-exceed-gateway-memory.md)
 - [The index of large records outgrew `--memory`](index-of-large-records.md)
 - [A batch whose large rows lay in one key range filled that range's disks](large-rows-in-one-range.md)
 - [A cached item of a later round stopped the rounds for 5 s](later-round-blocks-load.md)
