@@ -96,6 +96,8 @@ race. Extents now leave room for a commit (`CheckSpaceForCommit`).
 
 ## Cost
 
+Acknowledgements [now wait for the backup](acknowledged-backup.md), which makes its writes more frequent than this.
+
 A write to the backup is one request and one sync on three nodes, whatever the size of the cluster:
 at most four a second while commits of trees wait, one a second while only numbers are issued, and none
 when idle. A snapshot is written again when the entries take twice its size. Commits of trees are up to

@@ -15,8 +15,8 @@ may be lost or emptied without an operator. If another protocol could make the b
 | An old etcd, with a node's directory of the same time, or with every disk | Undetectable |
 | An old etcd on two hosts, one lost and one empty | Undetectable, unless a single fault needs an operator |
 | An old etcd from before an admission by two of four hosts | Was called undetectable, wrongly. [Fixed](bugs/old-log-with-smaller-quorums.md) |
-| An etcd from between an upload and its commit | Costly |
-| A recovery drops the last second | Costly, by the same change |
+| An etcd from between an upload and its commit | [Fixed](acknowledged-backup.md) |
+| A recovery drops the last second | Fixed by the same change |
 | Sequence numbers after `--allow-missing-hosts` | Undetectable, but a repetition can be made less likely |
 | A coordinator's memory goes back with etcd | Costly for exports. Undetectable for commits with one copy |
 | A creation on unmounted disks | Undetectable for the servers |
@@ -57,7 +57,7 @@ in simulated seconds, from one short run each. The simulated disks serve request
 | 64, 5,000, 64 MiB/s | 0.13 | | 0.18 |
 | 8, 20,000, 4 MiB/s, which is saturated | 1.31, and 19 batches completed | | 1.91, and 14 completed |
 
-It was not kept. [A complete version](acknowledged-backup.md) is built, but **not yet fit to ship**. Every commit of the cluster would wait for the disks of the same R + 1 nodes, and for their snapshots, which these runs were too small to show. The prototype was also
+It was not kept then, and [was built later](acknowledged-backup.md). Every commit of the cluster would wait for the disks of the same R + 1 nodes, and for their snapshots, which these runs were too small to show. The prototype was also
 incomplete: a gateway must not report a batch as saved from its own view, nor deliver its results or export it, before the mark.
 
 The halt itself is needed: an empty etcd looks like that of a new cluster, and the backups of a missing host cannot be known.

@@ -67,8 +67,8 @@ void PrintRecovery(const Response& response, bool prints_json) {
   }
   std::cout << fmt::format(
       "Recovered the control log. Tables: {}.\n"
-      "Every batch up to sequence {} is complete. No later batch is applied, even if it was "
-      "acknowledged: submit those again, in new sessions.\n"
+      "Every batch up to sequence {} is complete. No later batch is applied: submit those "
+      "again, in new sessions.\n"
       "The next batch gets sequence {}. Earlier sessions, results and exports have ended.\n",
       response.table_count(), complete_sequence, next_sequence);
   if (!missing_nodes.empty()) {

@@ -1,16 +1,19 @@
 #include "coordinator/coordinator.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <map>
 #include <utility>
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_reason.h"
 #include "control/control_client.h"
 #include "control/control_replica.h"
 #include "control/process_report.h"
 #include "control/recovery_transitions.h"
+#include "control/transitions.h"
 #include "coordinator/background_queue.h"
 #include "coordinator/balancing/balancer.h"
 #include "coordinator/balancing/traffic_balancer.h"
@@ -36,6 +39,19 @@ constexpr Duration kProbeFailureLifetime = std::chrono::seconds(2);
 // store but not each other do not depose each other continuously.
 constexpr int kDeposedTimeouts = 10;
 constexpr Duration kStoreRetryDelay = std::chrono::milliseconds(50);
+
+// Returns whether `outcome` tells a client that a batch or a change of a table is saved, or lets it
+// read one.
+bool ConfirmsTableChanges(wire::ClientRequest::RequestCase request, const wire::Outcome& outcome) {
+  using Request = wire::ClientRequest;
+  if (outcome.error_code() != 0) {
+    return GetReason(GetStatus(outcome)) == ErrorReason::kBatchAlreadySaved;
+  }
+  static constexpr std::array kRequests = {
+      Request::kCommitBatch, Request::kOpenSession, Request::kCreateTable,   Request::kDropTable,
+      Request::kAddColumn,   Request::kBeginExport, Request::kCreateSnapshot};
+  return !outcome.is_deferred() && std::ranges::contains(kRequests, request);
+}
 
 class CoordinatorProcess final : public Coordinator {
  public:
@@ -222,9 +238,13 @@ class CoordinatorProcess final : public Coordinator {
         *registration.mutable_delivered() = monitor_.GetDeliveredRounds(node);
       }
     }
+    const auto request_case = request.body.command().client_request().request_case();
     BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
                       co_await sequencer_.Propose(std::move(request.body), request.caller));
     response.body.set_index(state_.cluster.index());
+    if (ConfirmsTableChanges(request_case, response.body.outcome())) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForTableChanges());
+    }
     co_return response;
   }
 
@@ -316,6 +336,12 @@ class CoordinatorProcess final : public Coordinator {
       summary.set_first_stamp(batch->first_stamp());
       summary.set_operation_count(batch->operation_count());
       summary.set_owner(batch->owner());
+    }
+    // A client can name a batch before its acknowledgement, and every subscription begins here.
+    if (std::ranges::any_of(response.body.batches(), [this](const wire::BatchRecord& batch) {
+          return batch.sequence() > sequencer_.backup_writer().synced_sequence();
+        })) {
+      BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForTableChanges());
     }
     co_return response;
   }

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include <google/protobuf/util/message_differencer.h>
 #include <xxhash.h>
 
 #include "control/backup_size.h"
@@ -140,8 +141,16 @@ Result<BackupFiles> BackupFiles::Open(FileSystem& file_system) {
 }
 
 bool BackupFiles::HasPart(const Part& part) const {
-  return incoming_ && incoming_->id == part.backup_id &&
-         part.offset + part.data.size() <= incoming_->data_bytes;
+  // Coordinators of two terms may send different extensions for one offset.
+  if (part.position.index() != 0) {
+    return stored_.id == part.backup_id &&
+           google::protobuf::util::MessageDifferencer::Equals(stored_.position, part.position);
+  }
+  const auto has_part = [&](const std::optional<Backup>& backup) {
+    return backup && backup->id == part.backup_id &&
+           part.offset + part.data.size() <= backup->data_bytes;
+  };
+  return has_part(extended_) || has_part(incoming_);
 }
 
 Status BackupFiles::CreateFiles() const {
@@ -171,10 +180,12 @@ Status BackupFiles::WritePart(const Part& part) {
     incoming_ = {
         .id = part.backup_id, .cluster_id = part.cluster_id, .generation = stored_.generation + 1};
   }
-  if (!incoming_ || incoming_->id != part.backup_id || incoming_->data_bytes != part.offset) {
+  std::optional<Backup>& target =
+      incoming_ && incoming_->id == part.backup_id ? incoming_ : extended_;
+  if (!target || target->id != part.backup_id || target->data_bytes != part.offset) {
     return Status::Invalid("the control backup has no part that ends at offset ", part.offset);
   }
-  Backup& backup = *incoming_;
+  Backup& backup = *target;
   ARROW_ASSIGN_OR_RAISE(const auto file, file_system_->OpenFile(GetFileName(backup.generation)));
   const AlignedBuffer record = EncodeRecord(backup, part);
   ARROW_RETURN_NOT_OK(file->Write(backup.file_bytes, record.span(), IoPriority::kLog));
@@ -187,8 +198,12 @@ Status BackupFiles::WritePart(const Part& part) {
   backup.data_bytes += part.data.size();
   backup.file_bytes += record.size();
   if (part.position.index() == 0) return Status::OK();
-  if (stored_.generation != backup.generation) AllocateFiles(backup.file_bytes);
+  const bool is_replacement = stored_.generation != backup.generation;
   stored_ = backup;
+  if (is_replacement) {
+    AllocateFiles(stored_.file_bytes);
+    extended_ = std::exchange(incoming_, std::nullopt);
+  }
   return Status::OK();
 }
 

@@ -52,10 +52,15 @@ class BackupFiles {
   // The newest complete backup. Its position has index 0 if there is none.
   const Backup& stored() const { return stored_; }
 
+  // Returns whether a part may directly follow the stored backup.
+  bool CanExtendStoredBackup() const {
+    return extended_ && extended_->data_bytes == stored_.data_bytes;
+  }
+
   bool HasPart(const Part& part) const;
 
-  // Starts a backup at offset 0, or continues one. A part with a position is synced, and its backup
-  // becomes the stored one. Returns a corruption error if a sync fails.
+  // Starts a backup at offset 0, or continues it or the stored one. A part with a position is
+  // synced, and its backup becomes the stored one. Returns a corruption error if a sync fails.
   Status WritePart(const Part& part);
 
   // Returns the verified record of the stored backup that starts at `file_offset`.
@@ -69,7 +74,9 @@ class BackupFiles {
 
   FileSystem* file_system_;
   Backup stored_;
-  // Includes the parts after its last position.
+  // The stored backup with the parts after its last position, if this process has written it.
+  std::optional<Backup> extended_;
+  // Its replacement, until that has a position.
   std::optional<Backup> incoming_;
 };
 

@@ -18,7 +18,7 @@ constexpr Duration kLockTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-BackupHolder::BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local,
+BackupHolder::BackupHolder(Rpc& rpc, ControlClient& client, LocalReplica& local,
                            const FenceWriter& fence, FileSystem& file_system, BackupFiles files,
                            wire::ProcessInfo process)
     : rpc_(rpc),
@@ -67,11 +67,21 @@ Task<Reply<wire::StoreBackup>> BackupHolder::ServeStore(Message<wire::StoreBacku
       status = co_await Offload(rpc_.runtime(), [&] { return files.WritePart(part); });
     } else {
       *response.body.mutable_stored_position() = files.stored().position;
+      if (files.CanExtendStoredBackup()) {
+        response.body.set_stored_backup_id(files.stored().id);
+        response.body.set_stored_data_bytes(files.stored().data_bytes);
+      }
     }
   }
   UnlockFiles(std::move(files));
   if (IsCorruption(status)) rpc_.runtime().Crash(status);
   if (!status.ok()) co_return status;
+  // Only the view's position makes an older copy of the log halt before this node has fenced it.
+  const auto has_entry = [&] { return local_.state().ContainsPosition(part.position); };
+  if (!response.body.has_stored_position() &&
+      !co_await local_.changed().WaitUntil(has_entry, kControlStallTimeout)) {
+    co_return MakeRefusal("node ", local_.id(), " lacks control log entry ", part.position.index());
+  }
   co_return response;
 }
 

@@ -16,7 +16,7 @@ namespace buftree {
 // halts, and can recover it.
 class BackupHolder {
  public:
-  BackupHolder(Rpc& rpc, ControlClient& client, const LocalReplica& local, const FenceWriter& fence,
+  BackupHolder(Rpc& rpc, ControlClient& client, LocalReplica& local, const FenceWriter& fence,
                FileSystem& file_system, BackupFiles files, wire::ProcessInfo process);
 
   const BackupFiles::Backup& stored_backup() const { return files_.stored(); }
@@ -31,7 +31,7 @@ class BackupHolder {
 
   Rpc& rpc_;
   ControlClient& client_;
-  const LocalReplica& local_;
+  LocalReplica& local_;
   const FenceWriter& fence_;
   FileSystem& file_system_;
   const wire::ProcessInfo process_;

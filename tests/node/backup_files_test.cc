@@ -62,6 +62,42 @@ TEST(BackupFilesTest, PowerLossAtEveryStepKeepsTheLastCompleteBackup) {
   }
 }
 
+TEST(BackupFilesTest, StoredBackupIsExtendedBetweenThePartsOfItsReplacement) {
+  const std::vector<std::tuple<uint64_t, uint64_t, std::string, uint64_t>> parts = {
+      {1, 0, "a", 1}, {2, 0, "x", 0}, {1, 1, "b", 2}, {2, 1, "y", 0},
+      {1, 2, "c", 3}, {2, 2, "z", 4}, {2, 3, "d", 5}};
+  const std::vector<std::string> backups = {"0:", "1:a", "2:ab", "3:abc", "4:xyz", "5:xyzd"};
+  for (uint64_t step = 0, last_index = 0; last_index + 1 < backups.size(); ++step) {
+    ASSERT_LT(step, 100);
+    SimulatedFileSystem disk(step);
+    BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+    disk.InterruptAfter(step);
+    last_index = 0;
+    for (const auto& [backup_id, offset, data, index] : parts) {
+      if (!WritePart(files, backup_id, offset, data, index).ok()) break;
+      last_index = std::max(last_index, index);
+    }
+    if (last_index >= 4) EXPECT_TRUE(WritePart(files, 1, 3, "e", 6).IsInvalid());
+    disk.LosePower();
+    EXPECT_THAT(
+        ReadBackup(disk),
+        testing::AnyOf(backups[last_index], backups[std::min(last_index + 1, backups.size() - 1)]))
+        << "step " << step;
+  }
+}
+
+TEST(BackupFilesTest, ExtensionWithAnotherPositionIsNoDuplicate) {
+  SimulatedFileSystem disk;
+  BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+  ASSERT_TRUE(WritePart(files, 1, 0, "a", 1).ok());
+  ASSERT_TRUE(WritePart(files, 1, 1, "bc", 3).ok());
+  BackupFiles::Part part{.backup_id = 1, .offset = 1, .data = "bc"};
+  part.position = files.stored().position;
+  EXPECT_TRUE(files.HasPart(part));
+  part.position.set_index(4);
+  EXPECT_FALSE(files.HasPart(part));
+}
+
 TEST(BackupFilesTest, DamageEndsTheBackupBeforeItsRecord) {
   SimulatedFileSystem disk;
   BackupFiles files = BackupFiles::Open(disk).ValueOrDie();

@@ -5,7 +5,6 @@
 #include <chrono>
 #include <cstdlib>
 #include <list>
-#include <map>
 #include <ranges>
 
 #include "control/recovery_transitions.h"
@@ -362,8 +361,6 @@ class RandomControlLossTest : public ControlRecoveryTest,
     std::string session;
     // In order, without the refused ones.
     std::vector<Batch> submitted;
-    // By time.
-    std::map<Time, size_t> acknowledged_counts;
     bool is_stopped = false;
   };
 
@@ -396,7 +393,6 @@ class RandomControlLossTest : public ControlRecoveryTest,
       const size_t acknowledged_count = co_await load.client->SubmitBatches(std::move(batches));
       if (load.is_stopped) break;
       load.submitted.resize(earlier_count + acknowledged_count);
-      load.acknowledged_counts[cluster_->simulator().GetTime()] = load.submitted.size();
       co_await Sleep(cluster_->runtime(), random.GenerateDuration({}, milliseconds(300)));
     }
   }
@@ -443,7 +439,6 @@ class RandomControlLossTest : public ControlRecoveryTest,
     RecordProperty("backfilling_shard_count", status["backfilling_shard_count"].dump());
     RecordProperty("hot_range_count", std::to_string(status["hot_ranges"].size()));
     RecordProperty("backlog_bytes", status["backlog_bytes"].dump());
-    const Time loss_time = cluster_->simulator().GetTime();
     load.is_stopped = true;
     EXPECT_THAT(load.history.violations, testing::IsEmpty());
     // Only processes that keep running notice a rollback before the old log is continued.
@@ -462,9 +457,7 @@ class RandomControlLossTest : public ControlRecoveryTest,
     const size_t earlier_count = kept_batches_.size() + submitted.size();
     submitted.append_range(load.submitted);
     ASSERT_NO_FATAL_FAILURE(AcceptRecovery(*recovery, std::move(submitted)));
-    for (const auto& [time, count] : load.acknowledged_counts) {
-      if (time < loss_time - seconds(2)) EXPECT_GE(kept_batches_.size(), earlier_count + count);
-    }
+    EXPECT_GE(kept_batches_.size(), earlier_count + load.history.batches.size());
 
     WaitForStatus([](const Json& current) { return current["is_ready"] == true; });
     WaitForRepair();

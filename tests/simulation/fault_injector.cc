@@ -440,6 +440,18 @@ Task<> FaultInjector::DestroyHost() {
   }
 }
 
+Task<> FaultInjector::LoseHosts(uint32_t emptied_host_count) {
+  faults_.destroyed_host = 0;
+  for (uint32_t host = 0; host <= emptied_host_count; ++host) {
+    faults_.damaged_hosts.insert(host);
+    for (Process* process : GetHostProcesses(host, true)) {
+      cluster_.KillProcess(*process);
+      process->disk.Wipe();
+    }
+  }
+  return CutAllPower();
+}
+
 void FaultInjector::ReplaceDestroyedHost() {
   Restart(GetHostProcesses(std::exchange(faults_.destroyed_host, std::nullopt).value(), true));
 }

@@ -33,6 +33,8 @@ class FaultInjector {
   Task<> Run(Duration duration);
   Task<> CancelRemainingDrains();
 
+  // Cuts all power, destroys host 0, and empties the disks of the next `emptied_host_count` hosts.
+  Task<> LoseHosts(uint32_t emptied_host_count);
   // Starts the processes of the destroyed host again, on their empty disks.
   void ReplaceDestroyedHost();
 

@@ -141,40 +141,6 @@ TEST_F(RollbackIssueTest, RollbackOfEveryDiskIsNoticed) {
   ExpectExportWithoutBatch(client_->last_sequence());
 }
 
-// Of two commit delays, at least one ends between two control backups.
-TEST_F(RollbackIssueTest, LogFromBetweenUploadAndCommitIsNoticedAfterAnImmediatePowerLoss) {
-  bool is_batch_lost = false;
-  for (const Duration commit_delay : {milliseconds(100), milliseconds(400)}) {
-    StartClusterWithBatch(3);
-    // Its control backup delays the next one.
-    ASSERT_TRUE(Submit(MakeInserts(0, 100)));
-    SimulatedControlStore::Contents old_contents;
-    cluster_->simulator().Schedule(commit_delay,
-                                   [&] { old_contents = cluster_->store().contents(); });
-    client_->set_commit_delay(commit_delay);
-    ASSERT_TRUE(Submit(MakeInserts(100, 200)));
-    CutAllPower();
-    cluster_->store().contents() = old_contents;
-    StartWithoutNodes({});
-    is_batch_lost |= ExportsWithoutBatch(client_->last_sequence());
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_batch_lost), "is_batch_lost");
-}
-
-TEST_F(RollbackIssueTest, RecoveryKeepsTheLastAcknowledgedBatch) {
-  bool is_batch_lost = false;
-  for (const int batch_count : {2, 3}) {
-    StartClusterWithBatch(3);
-    for (int count = 0; count < batch_count; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
-    CutAllPower();
-    cluster_->store().contents() = {};
-    StartWithoutNodes({});
-    is_batch_lost |= Recover(/*allows_missing_hosts=*/false).recovery().complete_sequence() <
-                     client_->last_sequence();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_batch_lost), "is_batch_lost");
-}
-
 TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
   StartClusterWithBatch(2);
   CutAllPower();
@@ -250,14 +216,18 @@ TEST_F(RollbackIssueTest, SalvageOfAnOutdatedCopyBringsBackNoDeletedRecord) {
   history_.exports.clear();
 }
 
-// The hung disks keep the control backup of the batch unwritten while the export begins.
+// The hung disks keep the control backup of a session's attempt unwritten while the export begins.
 TEST_F(RollbackIssueTest, RecoveryAcceptsAnExportThatBeganDuringTheLastBackup) {
   StartClusterWithBatch(2);
-  // The control backup of the first batch delays that of the second.
-  for (int count = 0; count < 2; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
   for (const uint32_t id : {0, 1}) GetNode(id).disk.SetHung(true);
-  RunFor(milliseconds(1500));
   Process& process = cluster_->PickProcess(Role::kGateway);
+  const auto open_session = [](Gateway& gateway) {
+    return gateway.OpenSession("other", /*owner=*/0);
+  };
+  ASSERT_EQ(cluster_->RunTask(cluster_->CallGateway<SessionInfo>(process, open_session, kTimeout))
+                .status(),
+            Status::OK());
+  RunFor(milliseconds(1500));
   const auto begin_export = [](Gateway& gateway) {
     return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
   };

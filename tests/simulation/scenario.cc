@@ -7,6 +7,7 @@
 #include <initializer_list>
 #include <list>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -74,10 +75,15 @@ TreeOptions GenerateTreeOptions(SeededRandom& random) {
   return options;
 }
 
-ClusterShape GenerateShape(SeededRandom random, bool is_routed) {
+ClusterShape GenerateShape(SeededRandom random, bool is_routed,
+                           const std::optional<HostLoss>& loss) {
   ClusterShape shape{.coordinator = GenerateCoordinatorOptions(random),
                      .tree = GenerateTreeOptions(random)};
   shape.host_count = shape.coordinator.replication_factor + random.GenerateBelow(3);
+  if (loss) {
+    shape.coordinator.replication_factor = loss->replication_factor;
+    shape.host_count = loss->host_count;
+  }
   shape.node_count = shape.host_count + random.GenerateBelow(5);
   shape.gateway_count = random.GenerateBetween(2, 3);
   // The workload fills every buffer of a few MiB, as a flood does those of a production node. The
@@ -99,13 +105,15 @@ ClusterShape GenerateShape(SeededRandom random, bool is_routed) {
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, bool has_drains, bool has_readers, bool has_starvation)
-      : has_drains_(has_drains),
+  Scenario(uint64_t seed, bool has_drains, bool has_readers, bool has_starvation,
+           const std::optional<HostLoss>& host_loss = std::nullopt)
+      : host_loss_(host_loss),
+        has_drains_(has_drains),
         has_readers_(has_readers),
         changes_tables_(seed % 4 >= 2),
         has_selections_(seed % 3 != 1),
         purges_(seed % 5 == 4),
-        cluster_(seed, GenerateShape(SeededRandom(~seed), /*is_routed=*/has_starvation)),
+        cluster_(seed, GenerateShape(SeededRandom(~seed), /*is_routed=*/has_starvation, host_loss)),
         random_(cluster_.random()),
         generator_(random_, random_.GenerateBetween(50, 8000), /*deletes_ranges=*/seed % 2 == 1,
                    /*updates_columns=*/seed % 7 < 3),
@@ -138,7 +146,12 @@ class Scenario {
     if (changes_tables_) Start(AdministerTable());
     if (purges_) Start(PurgeRepeatedly());
     Start(CountLayoutChanges());
-    cluster_.RunTask(injector_.Run(kFaultDuration));
+    if (host_loss_) {
+      cluster_.simulator().RunFor(kFaultDuration / 2);
+      cluster_.RunTask(injector_.LoseHosts(host_loss_->emptied_host_count));
+    } else {
+      cluster_.RunTask(injector_.Run(kFaultDuration));
+    }
     is_stopping_ = true;
     if (WaitForClients()) {
       Start(CheckRecovery());
@@ -534,6 +547,7 @@ class Scenario {
     co_await ExportAllTables();
   }
 
+  const std::optional<HostLoss> host_loss_;
   const bool has_drains_;
   const bool has_readers_;
   const bool changes_tables_;
@@ -637,6 +651,11 @@ SimulatedClient::Batch WorkloadGenerator::GenerateBatch(uint64_t operation_count
 
 ScenarioReport RunScenario(uint64_t seed, bool has_drains, bool has_readers, bool has_starvation) {
   return Scenario(seed, has_drains, has_readers, has_starvation).Run();
+}
+
+ScenarioReport RunHostLossScenario(uint64_t seed, const HostLoss& loss) {
+  return Scenario(seed, /*has_drains=*/false, /*has_readers=*/false, /*has_starvation=*/false, loss)
+      .Run();
 }
 
 }  // namespace buftree

@@ -54,4 +54,15 @@ struct ScenarioReport {
 ScenarioReport RunScenario(uint64_t seed, bool has_drains = false, bool has_readers = false,
                            bool has_starvation = false);
 
+// A power loss of all hosts, after which host 0 stays away.
+struct HostLoss {
+  uint32_t replication_factor = 2;
+  uint32_t host_count = 3;
+  // This many further hosts return with empty disks.
+  uint32_t emptied_host_count = 0;
+};
+
+// Like RunScenario, with `loss` in place of the random faults.
+ScenarioReport RunHostLossScenario(uint64_t seed, const HostLoss& loss);
+
 }  // namespace buftree

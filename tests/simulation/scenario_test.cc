@@ -33,9 +33,12 @@ INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568
 // See journal/bugs/unfenced-term-in-random-faults.md. Like most seeds, these run without sanitizers
 // only.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-void ExpectOperatorActions(uint64_t seed, uint64_t replacement_count, uint64_t recovery_count) {
+INSTANTIATE_TEST_SUITE_P(UnfencedTermSeeds, ScenarioTest, testing::Values(7792, 7996, 110015));
+
+void ExpectOperatorActions(const HostLoss& loss, uint64_t replacement_count,
+                           uint64_t recovery_count) {
   spdlog::set_level(spdlog::level::critical);
-  ScenarioReport report = RunScenario(seed);
+  ScenarioReport report = RunHostLossScenario(/*seed=*/3, loss);
   EXPECT_THAT(report.violations, testing::IsEmpty());
   EXPECT_GT(report.counts["batches"], 0);
   EXPECT_GT(report.counts["exports"], 0);
@@ -44,15 +47,18 @@ void ExpectOperatorActions(uint64_t seed, uint64_t replacement_count, uint64_t r
 }
 
 TEST(UnfencedTermTest, ServiceResumesWithoutTheOperator) {
-  ExpectOperatorActions(7792, /*replacement_count=*/0, /*recovery_count=*/0);
+  ExpectOperatorActions({.replication_factor = 2, .host_count = 3}, /*replacement_count=*/0,
+                        /*recovery_count=*/0);
 }
 
 TEST(UnfencedTermTest, ServiceResumesOnceOneOfTwoAdmittedHostsIsReplaced) {
-  ExpectOperatorActions(7996, /*replacement_count=*/1, /*recovery_count=*/0);
+  ExpectOperatorActions({.replication_factor = 2, .host_count = 2}, /*replacement_count=*/1,
+                        /*recovery_count=*/0);
 }
 
 TEST(UnfencedTermTest, RecoveryKeepsEveryBatchAfterTwoOfThreeHostsAreDamaged) {
-  ExpectOperatorActions(110015, /*replacement_count=*/0, /*recovery_count=*/1);
+  ExpectOperatorActions({.replication_factor = 3, .host_count = 3, .emptied_host_count = 1},
+                        /*replacement_count=*/0, /*recovery_count=*/1);
 }
 #endif
 

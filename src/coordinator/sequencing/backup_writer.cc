@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <ranges>
+#include <string>
+#include <string_view>
 
 #include <spdlog/spdlog.h>
 
@@ -12,48 +14,133 @@
 namespace buftree {
 namespace {
 
-// Between two writes while checkpoints wait. Each is one request to the disk, and a sync.
+// Between two marks while checkpoints wait.
 constexpr Duration kMinBackupInterval = std::chrono::milliseconds(250);
-// Between two writes while numbers are issued, and so about the commits that a recovery loses.
+// Between two marks while numbers are issued.
 constexpr Duration kMaxBackupInterval = std::chrono::seconds(1);
 // Nothing reads a backup before a recovery, so it is written anew to replace any damage.
 constexpr Duration kMaxSnapshotAge = std::chrono::minutes(10);
+// For this long after a failure, a node is chosen only if too few other hosts are left.
 constexpr Duration kFailedHolderDelay = std::chrono::seconds(30);
+// Extensions take at most this fraction of a busy holder's time, or one write per
+// kMaxWriteInterval.
+constexpr int kWriteTimeDivisor = 4;
+constexpr Duration kMaxWriteInterval = std::chrono::milliseconds(50);
 constexpr int64_t kPartBytes = 512 * kKiB;
+
+std::string SerializeEntries(const auto& entries) {
+  wire::ControlBackup extension;
+  for (const Bytes& entry : entries) extension.add_entries(ViewBytes(entry));
+  return extension.SerializeAsString();
+}
 
 }  // namespace
 
 void BackupWriter::StartTerm() {
-  holders_.clear();
-  retry_times_.clear();
+  term_ = state_.GetPosition().term();
+  failures_.clear();
   lost_position_.reset();
   awaited_index_ = 0;
   target_index_ = state_.cluster.index();
+  // Every change of the tables issues a number, except a drop, whose repetition is a change again.
+  const bool is_synced = state_.cluster.backup().issued_count() == CountIssuedNumbers(state_);
+  table_change_index_ = is_synced ? 0 : state_.cluster.index();
+  synced_point_ = {state_.cluster.backup(), is_synced ? state_.cluster.last_sequence() : 0};
+}
+
+void BackupWriter::EndTerm() {
+  term_ = 0;
+  holders_.clear();
+  synced_.NotifyAll();
+}
+
+void BackupWriter::AddEntry(const Bytes& entry, bool changes_tables) {
+  for (const auto& holder : holders_) {
+    if (holder->replacement) holder->replacement->entries.push_back(entry);
+  }
+  if (changes_tables) table_change_index_ = state_.cluster.index();
+  StartWrites();
+}
+
+Task<Status> BackupWriter::WaitForTableChanges() {
+  const uint64_t term = term_;
+  const uint64_t index = table_change_index_;
+  const auto is_synced = [&] { return synced_point_.index() >= index; };
+  const auto has_ended = [&] { return term == 0 || term_ != term || state_.cluster.is_halted(); };
+  co_await synced_.WaitUntil([&] { return has_ended() || is_synced(); }, kAdmissionTimeout);
+  if (has_ended()) co_return Status::IOError("the coordinator was deposed, or has halted");
+  if (is_synced()) co_return Status::OK();
+  co_return Status::IOError("too few nodes have stored control log entry ", index,
+                            " in the control backup");
+}
+
+BackupWriter::EndPoint BackupWriter::GetCurrentPoint() const {
+  EndPoint point{.sequence = state_.cluster.last_sequence()};
+  *point.mark.mutable_position() = state_.GetPosition();
+  point.mark.set_issued_count(CountIssuedNumbers(state_));
+  return point;
 }
 
 void BackupWriter::ChooseHolders(Time now) {
-  std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
-  const auto is_usable = [&](NodeId node) {
-    return state_.IsActiveAndNotDown(node) &&
-           !retry_times_.contains(state_.nodes.at(node).incarnation());
-  };
+  std::erase_if(failures_, [&](const auto& entry) {
+    return now - entry.second.last_time >= kFailedHolderDelay;
+  });
   std::erase_if(holders_, [&](const auto& holder) {
-    return !is_usable(holder->node) ||
+    return !state_.IsActiveAndNotDown(holder->node) ||
            state_.nodes.at(holder->node).incarnation() != holder->incarnation;
   });
-  std::vector<NodeId> nodes;
-  nodes.reserve(holders_.size());
-  for (const auto& holder : holders_) nodes.push_back(holder->node);
-  // The coordinators, whose loss the backup is for, usually share the first hosts.
-  for (const auto& [node, record] : std::views::reverse(state_.nodes)) {
-    if (nodes.size() > state_.cluster.replication_factor()) break;
-    if (!is_usable(node) || state_.SharesHost(node, nodes)) continue;
-    nodes.push_back(node);
-    holders_.push_back(std::make_shared<Holder>(node, record.incarnation()));
+  // The first holder of each host, and the others.
+  std::vector<NodeId> first_nodes;
+  std::vector<NodeId> second_nodes;
+  for (const auto& holder : holders_) {
+    (state_.SharesHost(holder->node, first_nodes) ? second_nodes : first_nodes)
+        .push_back(holder->node);
   }
-  if (holders_.empty() && now - target_time_ >= kMaxBackupInterval) {
-    retry_times_.clear();
-    target_time_ = now;
+  const auto has_no_failure = [&](NodeId node) {
+    return !failures_.contains(state_.nodes.at(node).incarnation());
+  };
+  const auto add_holders = [&](std::vector<NodeId>& nodes, const auto& is_eligible) {
+    // The coordinators, whose loss the backup is for, usually share the first hosts.
+    for (const auto& [node, record] : std::views::reverse(state_.nodes)) {
+      if (first_nodes.size() > state_.cluster.replication_factor()) break;
+      if (!state_.IsActiveAndNotDown(node) || !is_eligible(node) ||
+          state_.SharesHost(node, nodes)) {
+        continue;
+      }
+      nodes.push_back(node);
+      Holder& holder = *holders_.emplace_back(std::make_shared<Holder>(node, record.incarnation()));
+      if (has_no_failure(node)) continue;
+      const auto [first_time, last_time] = failures_.at(holder.incarnation);
+      holder.retry_time =
+          last_time + std::clamp(last_time - first_time, kMinRetryDelay, kMaxRetryDelay);
+      holder.is_failing = last_time - first_time >= timeout_;
+    }
+  };
+  // A holder answers only once its view has the entry, so holders share no aggregators if possible.
+  if (const uint32_t group_size = state_.cluster.group_size(); group_size != 0) {
+    add_holders(first_nodes, [&](NodeId node) {
+      return has_no_failure(node) && std::ranges::none_of(first_nodes, [&](NodeId other) {
+               return other / group_size == node / group_size;
+             });
+    });
+  }
+  add_holders(first_nodes, has_no_failure);
+  // A short failure must not lower the number of hosts that an acknowledgement waits for.
+  if (first_nodes.size() < state_.cluster.replication_factor()) {
+    add_holders(first_nodes, [](NodeId) { return true; });
+  }
+  // Without a spare host, a second node of each host stands in for a slow one.
+  add_holders(second_nodes, [&](NodeId node) {
+    return has_no_failure(node) && !std::ranges::contains(first_nodes, node);
+  });
+  // They remain until a spare host has a backup.
+  if (first_nodes.size() > state_.cluster.replication_factor() &&
+      std::ranges::all_of(holders_, [&](const auto& holder) {
+        return holder->stream || std::ranges::contains(second_nodes, holder->node);
+      })) {
+    std::erase_if(holders_, [&](const auto& holder) {
+      return std::ranges::contains(second_nodes, holder->node);
+    });
   }
 }
 
@@ -73,95 +160,187 @@ void BackupWriter::ChooseTarget(Time now) {
   target_time_ = now;
 }
 
-std::optional<wire::BackupMark> BackupWriter::UpdateBackups(Duration timeout) {
+std::optional<wire::BackupMark> BackupWriter::UpdateBackups() {
+  if (!holders_.empty()) ChooseTarget(rpc_.runtime().GetTime());
+  StartWrites();
+  if (synced_point_.index() <= state_.cluster.backup().position().index()) return std::nullopt;
+  return synced_point_.mark;
+}
+
+bool BackupWriter::IsMarkAwaited() const {
+  const uint64_t recorded_index = state_.cluster.backup().position().index();
+  return recorded_index < synced_point_.index() && recorded_index < target_index_;
+}
+
+void BackupWriter::UpdateSyncedPoint() {
+  std::map<std::string_view, const EndPoint*> points_by_host;
+  for (const auto& holder : holders_) {
+    if (holder->is_failing) continue;
+    const EndPoint*& point = points_by_host[state_.nodes.at(holder->node).process().host()];
+    if (point == nullptr || point->index() < holder->end_point.index()) point = &holder->end_point;
+  }
+  if (points_by_host.empty()) return;
+  auto points = std::views::values(points_by_host) | std::ranges::to<std::vector>();
+  std::ranges::sort(points, std::greater(), &EndPoint::index);
+  // With fewer usable hosts, the remaining nodes must still write checkpoints and serve exports.
+  const EndPoint& point =
+      *points[std::min<size_t>(state_.cluster.replication_factor(), points.size()) - 1];
+  if (point.index() <= synced_point_.index()) return;
+  synced_point_ = point;
+  synced_.NotifyAll();
+}
+
+void BackupWriter::StartReplacements(Time now) {
+  // The stored backups take entries while the parts of a large snapshot are sent.
+  const bool is_due = std::ranges::any_of(holders_, [&](const auto& holder) {
+    const std::optional<Stream>& stream = holder->stream;
+    return stream && !holder->replacement &&
+           (stream->remaining_bytes <= stream->snapshot_bytes / 2 ||
+            now - stream->start_time >= kMaxSnapshotAge);
+  });
+  Bytes snapshot;
+  for (const auto& holder : holders_) {
+    if (holder->replacement || (holder->stream && !is_due) || now < holder->retry_time) continue;
+    if (snapshot == nullptr) {
+      wire::ControlBackup backup;
+      backup.set_snapshot(state_.SerializeSnapshot());
+      snapshot = MakeBytes(backup.SerializeAsString());
+    }
+    holder->replacement = {.stream = {.snapshot_bytes = snapshot->size(), .start_time = now},
+                           .snapshot = snapshot};
+  }
+}
+
+void BackupWriter::StartWrites() {
+  // A recovery replaces the state, which earlier snapshots and positions then do not describe.
+  if (state_.cluster.is_halted()) {
+    holders_.clear();
+    synced_point_ = {};
+    synced_.NotifyAll();
+  }
   // A backup of an old copy of the log would let the nodes delete what the lost entries need.
-  if (state_.cluster.is_halted() || state_.cluster.awaits_fence()) return std::nullopt;
+  if (term_ == 0 || state_.cluster.is_halted() || state_.cluster.awaits_fence()) return;
   const Time now = rpc_.runtime().GetTime();
   ChooseHolders(now);
-  if (holders_.empty()) return std::nullopt;
-  ChooseTarget(now);
-  Bytes snapshot;
-  std::vector<const wire::BackupMark*> marks;
+  UpdateSyncedPoint();
+  StartReplacements(now);
   for (const auto& holder : holders_) {
-    if (!holder->is_writing && now - holder->snapshot_time >= kMaxSnapshotAge)
-      holder->backup_id = 0;
     if (!holder->is_writing &&
-        (holder->backup_id == 0 || holder->mark.position().index() < target_index_)) {
-      StartWrite(holder, snapshot, timeout);
+        (holder->replacement || (holder->stream && holder->end_point.index() < GetWriteIndex()))) {
+      scope_.Spawn(WriteBackup(holder));
     }
-    marks.push_back(&holder->mark);
   }
-  const auto get_index = [](const wire::BackupMark* mark) { return mark->position().index(); };
-  std::ranges::sort(marks, std::greater(), get_index);
-  // With fewer usable hosts, the remaining nodes must still be able to write checkpoints.
-  const wire::BackupMark* mark =
-      marks[std::min<size_t>(state_.cluster.replication_factor(), marks.size()) - 1];
-  if (get_index(mark) <= get_index(&state_.cluster.backup())) return std::nullopt;
-  return *mark;
 }
 
-void BackupWriter::StartWrite(const std::shared_ptr<Holder>& holder, Bytes& snapshot,
-                              Duration timeout) {
-  if (const uint64_t index = holder->mark.position().index();
-      holder->backup_id != 0 && replica_.HasEntriesAfter(index)) {
-    wire::ControlBackup extension;
-    for (const Bytes& entry : replica_.GetEntriesAfter(index)) {
-      extension.add_entries(ViewBytes(entry));
-    }
-    holder->remaining_bytes -= static_cast<int64_t>(RoundUpToIoAlignment(extension.ByteSizeLong()));
-    if (holder->remaining_bytes > 0) {
-      scope_.Spawn(WriteBackup(holder, MakeBytes(extension.SerializeAsString()), timeout));
-      return;
-    }
-  }
-  if (snapshot == nullptr) {
-    wire::ControlBackup backup;
-    backup.set_snapshot(state_.SerializeSnapshot());
-    snapshot = MakeBytes(backup.SerializeAsString());
-  }
-  holder->backup_id = rpc_.runtime().GenerateRandom() | 1;
-  holder->snapshot_time = rpc_.runtime().GetTime();
-  holder->data_bytes = 0;
-  holder->remaining_bytes =
-      static_cast<int64_t>(GetMaxBackupBytes(snapshot->size())) - snapshot->size();
-  scope_.Spawn(WriteBackup(holder, snapshot, timeout));
-}
-
-Task<> BackupWriter::WriteBackup(std::shared_ptr<Holder> holder, Bytes data, Duration timeout) {
-  wire::BackupMark mark;
-  *mark.mutable_position() = state_.GetPosition();
-  mark.set_issued_count(CountIssuedNumbers(state_));
-  const bool is_snapshot = holder->data_bytes == 0;
+Task<> BackupWriter::WriteBackup(std::shared_ptr<Holder> holder) {
   holder->is_writing = true;
-  const Status status = co_await SendParts(*holder, std::move(data), mark.position(), timeout);
-  holder->is_writing = false;
-  if (status.ok()) {
-    holder->stored_position = mark.position();
-    holder->mark = std::move(mark);
-  } else {
-    holder->backup_id = 0;
-    // A failed extension is followed by a snapshot, which fits into the node's other file.
-    if (!status.IsCancelled() && (is_snapshot || status.IsIOError())) {
-      spdlog::info("node {} has not stored the control backup: {}", holder->node, status.message());
-      retry_times_[holder->incarnation] = rpc_.runtime().GetTime() + kFailedHolderDelay;
-    }
+  // Even without a delay, this lets the caller finish its pass over the holders.
+  const Duration delay = holder->next_write_time - rpc_.runtime().GetTime();
+  co_await Sleep(rpc_.runtime(), holder->replacement ? Duration() : std::max(delay, Duration()));
+  const auto is_holder = [&] { return std::ranges::contains(holders_, holder); };
+  const bool completes_replacement =
+      holder->replacement && holder->replacement->stream.data_bytes + kPartBytes >=
+                                 static_cast<uint64_t>(holder->replacement->stream.snapshot_bytes);
+  if (is_holder() && !completes_replacement && holder->end_point.index() < GetWriteIndex()) {
+    const Time start_time = rpc_.runtime().GetTime();
+    co_await ExtendBackup(*holder);
+    holder->next_write_time =
+        start_time +
+        std::min(kWriteTimeDivisor * (rpc_.runtime().GetTime() - start_time), kMaxWriteInterval);
+    if (is_holder()) StartWrites();
   }
-  on_change_();
+  if (is_holder()) co_await ContinueReplacement(*holder);
+  holder->is_writing = false;
+  StartWrites();
+  if (IsMarkAwaited() || lost_position_) on_change_();
 }
 
-Task<Status> BackupWriter::SendParts(Holder& holder, Bytes data, wire::LogPosition position,
-                                     Duration timeout) {
+Task<> BackupWriter::ExtendBackup(Holder& holder) {
+  const uint64_t index = holder.stored.stored_position().index();
+  if (!replica_.HasEntriesAfter(index)) holder.stream.reset();
+  if (!holder.stream) co_return;
+  Stream& stream = *holder.stream;
+  Bytes data = MakeBytes(SerializeEntries(replica_.GetEntriesAfter(index)));
+  stream.remaining_bytes -= static_cast<int64_t>(RoundUpToIoAlignment(data->size()));
+  Status status = Status::Cancelled("the file is full");
+  // The node cannot tell a part without a position from that of the other writer.
+  if (stream.remaining_bytes > 0 &&
+      (!std::exchange(stream.is_inherited, false) || data->size() <= kPartBytes)) {
+    status = co_await SendParts(holder, stream, std::move(data), GetCurrentPoint());
+  }
+  // A failed extension is followed by a snapshot, which fits into the node's other file.
+  if (!status.ok()) holder.stream.reset();
+  if (status.IsIOError()) ExcludeHolder(holder, status);
+}
+
+Task<> BackupWriter::ContinueReplacement(Holder& holder) {
+  if (!holder.replacement) co_return;
+  Replacement& replacement = *holder.replacement;
+  Stream& stream = replacement.stream;
+  const auto offset = static_cast<int64_t>(stream.data_bytes);
+  if (offset == 0) stream.id = rpc_.runtime().GenerateRandom() | 1;
+  Bytes data = arrow::SliceBuffer(replacement.snapshot, offset,
+                                  std::min(kPartBytes, stream.snapshot_bytes - offset));
+  std::optional<EndPoint> end_point;
+  if (offset + kPartBytes >= stream.snapshot_bytes) {
+    data = MakeBytes(data->ToString() + SerializeEntries(replacement.entries));
+    end_point = GetCurrentPoint();
+  }
+  const Status status = co_await SendParts(holder, stream, std::move(data), end_point);
+  if (status.IsCancelled()) {
+    stream.data_bytes = 0;
+    InheritStoredBackup(holder, /*remaining_bytes=*/stream.snapshot_bytes);
+  } else if (!status.ok()) {
+    ExcludeHolder(holder, status);
+  } else if (end_point) {
+    stream.remaining_bytes =
+        static_cast<int64_t>(GetMaxBackupBytes(stream.snapshot_bytes) - stream.data_bytes);
+    holder.stream = stream;
+    holder.replacement.reset();
+    failures_.erase(holder.incarnation);
+  }
+}
+
+void BackupWriter::InheritStoredBackup(Holder& holder, int64_t remaining_bytes) const {
+  holder.stream.reset();
+  const wire::LogPosition& position = holder.stored.stored_position();
+  if (holder.stored.stored_backup_id() == 0 || PrecedesRecovery(state_, position) ||
+      position.index() >= state_.cluster.index()) {
+    return;
+  }
+  holder.stream = {.id = holder.stored.stored_backup_id(),
+                   .data_bytes = holder.stored.stored_data_bytes(),
+                   .remaining_bytes = remaining_bytes,
+                   .is_inherited = true};
+}
+
+void BackupWriter::ExcludeHolder(const Holder& holder, const Status& reason) {
+  if (std::erase_if(holders_, [&](const auto& other) { return other.get() == &holder; }) == 0) {
+    return;
+  }
+  if (!failures_.contains(holder.incarnation)) {
+    spdlog::info("node {} has not stored the control backup: {}", holder.node, reason.message());
+  }
+  const Time now = rpc_.runtime().GetTime();
+  failures_.try_emplace(holder.incarnation, now).first->second.last_time = now;
+}
+
+Task<Status> BackupWriter::SendParts(Holder& holder, Stream& stream, Bytes data,
+                                     std::optional<EndPoint> end_point) {
   const std::vector<std::string> peers = {state_.nodes.at(holder.node).process().address()};
-  const CallTimeouts timeouts = {.hedge = timeout, .call = timeout, .stall = kControlStallTimeout};
+  const CallTimeouts timeouts = {
+      .hedge = timeout_, .call = timeout_, .stall = kControlStallTimeout};
   for (int64_t offset = 0; offset < data->size(); offset += kPartBytes) {
     std::vector<Bytes> payloads = {
         arrow::SliceBuffer(data, offset, std::min(kPartBytes, data->size() - offset))};
     wire::StoreBackup request;
-    request.set_backup_id(holder.backup_id);
-    request.set_offset(holder.data_bytes);
-    if (offset + kPartBytes >= data->size()) *request.mutable_position() = position;
-    *request.mutable_replaced_position() = holder.stored_position;
-    holder.data_bytes += payloads.front()->size();
+    request.set_backup_id(stream.id);
+    request.set_offset(stream.data_bytes);
+    if (end_point && offset + kPartBytes >= data->size()) {
+      *request.mutable_position() = end_point->mark.position();
+    }
+    *request.mutable_replaced_position() = holder.stored.stored_position();
+    stream.data_bytes += payloads.front()->size();
     BUFTREE_CO_ASSIGN(const auto response, co_await rpc_.CallAny(peers, std::move(request),
                                                                  timeouts, std::move(payloads)));
     if (!response.body.has_stored_position()) continue;
@@ -171,8 +350,13 @@ Task<Status> BackupWriter::SendParts(Holder& holder, Bytes data, wire::LogPositi
       lost_position_ = stored;
       co_return Status::IOError("its backup has entry ", stored.index(), ", which this log lacks");
     }
-    holder.stored_position = stored;
+    holder.stored = response.body;
     co_return Status::Cancelled("the node stores another backup");
+  }
+  if (end_point) {
+    *holder.stored.mutable_stored_position() = end_point->mark.position();
+    holder.is_failing = false;
+    holder.end_point = *std::move(end_point);
   }
   co_return Status::OK();
 }

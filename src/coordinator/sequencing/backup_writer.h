@@ -17,68 +17,137 @@
 namespace buftree {
 
 // Keeps a backup of the control log, a snapshot and the entries after it, on replication_factor + 1
-// nodes of different hosts. Nodes make nothing durable that depends on a later entry than
-// replication_factor of them store. See journal/control-recovery.md.
+// hosts. An entry is *synced* once replication_factor of them store it. Nodes make nothing durable
+// that depends on a later entry, and clients learn of no later change of the tables. See
+// journal/control-recovery.md and journal/acknowledged-backup.md.
 class BackupWriter {
  public:
-  // `on_change` is called when a write has finished.
-  BackupWriter(Rpc& rpc, const ControlReplica& replica, std::function<void()> on_change)
+  // Each call to a node has `timeout`. `on_change` is called when the control log has a mark or a
+  // lost position to record.
+  BackupWriter(Rpc& rpc, const ControlReplica& replica, Duration timeout,
+               std::function<void()> on_change)
       : rpc_(rpc),
         replica_(replica),
         state_(replica.state()),
+        timeout_(timeout),
         on_change_(std::move(on_change)),
+        synced_(rpc.runtime()),
         scope_(rpc.runtime()) {}
 
   // Forgets what other coordinators may have changed since the previous term.
   void StartTerm();
+  void EndTerm();
+
+  // Takes the entry that the replica has just appended. If it has changed the tables or their
+  // contents, it is written at once.
+  void AddEntry(const Bytes& entry, bool changes_tables);
+
+  // Returns once the latest change of the tables is synced, or an error.
+  Task<Status> WaitForTableChanges();
+  // The batches up to this one are known to be synced.
+  uint64_t synced_sequence() const { return synced_point_.sequence; }
 
   // A node's checkpoint waits for the entry at `index`.
   void RequestBackup(uint64_t index) { awaited_index_ = std::max(awaited_index_, index); }
 
-  // Starts the writes that are due, each call with `timeout`. Returns a mark if enough nodes store
-  // a later state than the control state records.
-  std::optional<wire::BackupMark> UpdateBackups(Duration timeout);
+  // Starts the writes that are due. Returns the synced mark if the control state has an older one.
+  std::optional<wire::BackupMark> UpdateBackups();
+  // Returns whether that mark needs an entry now. Otherwise the next entry takes it.
+  bool IsMarkAwaited() const;
 
   // Returns the position of a node's backup that this log lacks, if one was found.
   std::optional<wire::LogPosition> TakeLostPosition() { return std::exchange(lost_position_, {}); }
 
  private:
+  // The control state with which a backup ends.
+  struct EndPoint {
+    wire::BackupMark mark;
+    uint64_t sequence = 0;
+
+    uint64_t index() const { return mark.position().index(); }
+  };
+
+  // A backup in one of a node's two files.
+  struct Stream {
+    uint64_t id = 0;
+    uint64_t data_bytes = 0;
+    int64_t snapshot_bytes = 0;
+    // The disk space that further entries may take.
+    int64_t remaining_bytes = 0;
+    Time start_time{};
+    // Another writer began it, and this one has not extended it yet.
+    bool is_inherited = false;
+  };
+
+  // A backup that is still being sent.
+  struct Replacement {
+    Stream stream;
+    Bytes snapshot;
+    // Those since the snapshot.
+    std::vector<Bytes> entries;
+  };
+
   struct Holder {
     NodeId node = 0;
     uint64_t incarnation = 0;
     // What this writer has stored there.
-    wire::BackupMark mark;
+    EndPoint end_point;
     // What the node stores, perhaps from an earlier term.
-    wire::LogPosition stored_position;
-    // 0 if the next write starts with a snapshot.
-    uint64_t backup_id = 0;
-    uint64_t data_bytes = 0;
-    // The disk space that further entries may take.
-    int64_t remaining_bytes = 0;
+    wire::StoreBackup::Response stored;
+    // Absent if the stored backup cannot be extended.
+    std::optional<Stream> stream;
+    std::optional<Replacement> replacement;
     bool is_writing = false;
-    // When its last snapshot was started.
-    Time snapshot_time{};
+    Time next_write_time{};
+    // Of its first snapshot, if the node has failed before.
+    Time retry_time{};
+    // Its calls have failed for `timeout_`, so no entry waits for it until it has stored a backup.
+    bool is_failing = false;
   };
 
+  // The consecutive failures of a node.
+  struct Failures {
+    Time first_time{};
+    Time last_time{};
+  };
+
+  uint64_t GetWriteIndex() const { return std::max(target_index_, table_change_index_); }
+  EndPoint GetCurrentPoint() const;
   void ChooseHolders(Time now);
   void ChooseTarget(Time now);
-  // `snapshot` is shared between calls, and filled by the first one that needs it.
-  void StartWrite(const std::shared_ptr<Holder>& holder, Bytes& snapshot, Duration timeout);
-  Task<> WriteBackup(std::shared_ptr<Holder> holder, Bytes data, Duration timeout);
-  Task<Status> SendParts(Holder& holder, Bytes data, wire::LogPosition position, Duration timeout);
+  void UpdateSyncedPoint();
+  void StartReplacements(Time now);
+  void StartWrites();
+  // Extends the stored backup, and sends one part of its replacement.
+  Task<> WriteBackup(std::shared_ptr<Holder> holder);
+  Task<> ExtendBackup(Holder& holder);
+  Task<> ContinueReplacement(Holder& holder);
+  // Lets the backup that the node already stores take entries until its replacement is complete.
+  void InheritStoredBackup(Holder& holder, int64_t remaining_bytes) const;
+  void ExcludeHolder(const Holder& holder, const Status& reason);
+  // With `end_point`, `data` completes the backup, and is synced.
+  Task<Status> SendParts(Holder& holder, Stream& stream, Bytes data,
+                         std::optional<EndPoint> end_point);
 
   Rpc& rpc_;
   const ControlReplica& replica_;
   const ControlState& state_;
+  const Duration timeout_;
   std::function<void()> on_change_;
 
+  // 0 while this coordinator is a standby.
+  uint64_t term_ = 0;
   std::vector<std::shared_ptr<Holder>> holders_;
-  // By incarnation: when a node that has failed to store a snapshot may be chosen again.
-  std::map<uint64_t, Time> retry_times_;
+  // By incarnation.
+  std::map<uint64_t, Failures> failures_;
   std::optional<wire::LogPosition> lost_position_;
 
+  uint64_t table_change_index_ = 0;
+  EndPoint synced_point_;
+  Notifier synced_;
+
   uint64_t awaited_index_ = 0;
-  // Every holder is brought up to this entry.
+  // The control log records a mark as soon as this entry is synced.
   uint64_t target_index_ = 0;
   uint64_t target_issued_count_ = 0;
   Time target_time_{};

@@ -54,6 +54,18 @@ bool MayIssueNumber(const wire::Command& command) {
   return command.has_client_request() || command.has_register_gateway();
 }
 
+bool CreatesOrDropsTable(const wire::ControlEntry& entry,
+                         const std::vector<wire::Outcome>& outcomes) {
+  for (int index = 0; index < entry.commands_size(); ++index) {
+    const wire::ClientRequest& request = entry.commands(index).client_request();
+    if ((request.has_create_table() || request.has_drop_table()) &&
+        outcomes[index].error_code() == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool WaitsForFence(const ControlState& state, const wire::Command& command) {
   // The coordinator's own empty commands, for `status` or for a halt, never wait.
   if (!command.has_seen_position() || !state.ContainsPosition(command.seen_position()))
@@ -87,7 +99,7 @@ Sequencer::Sequencer(Rpc& rpc, ControlStore& store, ControlReplica& replica,
       traffic_(state_, options),
       placer_(state_, monitor, options),
       urgent_tracker_(state_, monitor),
-      backup_writer_(rpc, replica, [this] { NotifyInput(); }),
+      backup_writer_(rpc, replica, options.node_timeout, [this] { NotifyInput(); }),
       get_fenced_index_([&monitor](NodeId node) -> uint64_t {
         const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
         return report != nullptr ? report->fenced_index() : 0;
@@ -121,7 +133,7 @@ Task<Status> Sequencer::RunTerm() {
   disk_admission_.StartTerm();
   tombstone_admission_.StartTerm();
   placer_.Reset();
-  backup_writer_.StartTerm();
+  if (is_active_) backup_writer_.StartTerm();
   term_start_time_ = last_entry_time_ = runtime_.GetTime();
   monitor_.StartTerm(runtime_.GetTime());
   for (Time head_check_time{}; is_active_;) {
@@ -149,6 +161,7 @@ Task<Status> Sequencer::RunTerm() {
                      awaits_fence ? std::min(next_time - now, kPollInterval) : next_time - now);
     }
   }
+  backup_writer_.EndTerm();
   for (const auto& proposal : std::exchange(waiting_proposals_, {})) {
     proposal->Finish(Status::IOError("the coordinator was deposed"));
   }
@@ -169,8 +182,12 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
   Result<std::vector<wire::Outcome>> outcomes = Status::IOError("the coordinator was deposed");
   if (is_appended.ValueOr(false)) {
     bytes_until_checkpoint_ -= std::ssize(serialized) + kEntryOverheadBytes;
-    outcomes = replica_.AppendEntry(MakeBytes(std::move(serialized)));
+    const uint64_t previous_sequence = state_.cluster.last_sequence();
+    const Bytes contents = MakeBytes(std::move(serialized));
+    outcomes = replica_.AppendEntry(contents);
     BUFTREE_CHECK(outcomes.ok());
+    backup_writer_.AddEntry(contents, state_.cluster.last_sequence() != previous_sequence ||
+                                          CreatesOrDropsTable(entry, *outcomes));
     if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
   }
   for (const auto& proposal : proposals) {
@@ -209,9 +226,9 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
     progress.set_history_retention(std::min(options_.history_retention, kMinHistoryAge).count());
   }
   progress.set_paces_inserts(admission_.paces_inserts());
-  if (auto mark = backup_writer_.UpdateBackups(options_.node_timeout)) {
+  if (auto mark = backup_writer_.UpdateBackups()) {
     *progress.mutable_backup() = *std::move(mark);
-    is_needed = true;
+    is_needed |= backup_writer_.IsMarkAwaited();
   }
 
   wire::ControlEntry entry;

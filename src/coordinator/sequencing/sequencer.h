@@ -47,6 +47,7 @@ class Sequencer {
   }
   Admission& admission() { return admission_; }
   const Admission& admission() const { return admission_; }
+  BackupWriter& backup_writer() { return backup_writer_; }
   TrafficMonitor& traffic() { return traffic_; }
 
   // Commits wait from a severe overload until the monitor's overloads are taken, and while they are

@@ -1,0 +1,219 @@
+// A client learns of a batch only once the control backup has it, and no single holder of that
+// backup delays it. See journal/acknowledged-backup.md.
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "simulation/cluster_fixture.h"
+#include "simulation/control_proposer.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+class AcknowledgedBackupTest : public ClusterFixture {
+ protected:
+  void StartClusterWithBatch(uint32_t node_count, uint32_t host_count) {
+    ClusterShape shape = MakeShape();
+    shape.node_count = node_count;
+    shape.host_count = host_count;
+    StartCluster(shape);
+    SubmitUntilSaved(MakeInserts(0, 100));
+    RunFor(seconds(10));
+  }
+
+  uint64_t LoseStoreAndRecover() {
+    CutAllPower();
+    cluster_->store().contents() = {};
+    StartAllProcesses();
+    return cluster_->RunTask(cluster_->RecoverControlLog(/*allows_missing_hosts=*/false))
+        .ValueOrDie()
+        .recovery()
+        .complete_sequence();
+  }
+
+  template <typename T>
+  Result<T> CallGateway(std::function<Task<Result<T>>(Gateway&)> call, Duration timeout) {
+    return cluster_->RunTask(
+        cluster_->CallGateway<T>(cluster_->PickProcess(Role::kGateway), std::move(call), timeout));
+  }
+
+  Status CreateTable(const std::string& name, const std::string& schema) {
+    const auto create_table = [name, schema](Gateway& gateway) {
+      return gateway.CreateTable(name, schema, std::nullopt);
+    };
+    return CallGateway<TableInfo>(create_table, kTimeout).status();
+  }
+
+  // A snapshot has a part, and takes a round trip, for every 8 tables.
+  void StartClusterWithLargeState(int table_count) {
+    ClusterShape shape = MakeShape();
+    shape.node_count = shape.host_count = 3;
+    shape.node_memory_bytes = shape.gateway_memory_bytes = 256 * kMiB;
+    StartCluster(shape);
+    for (int index = 0; index < table_count; ++index) {
+      ASSERT_EQ(CreateTable("large" + std::to_string(index), std::string(60 * kKiB, 'x')),
+                Status::OK());
+    }
+  }
+
+  // A batch without operations has no segments, so only the backup can delay it.
+  Duration MeasureLongestAcknowledgement(Duration duration) {
+    Duration longest{};
+    for (const Time end_time = cluster_->simulator().GetTime() + duration;
+         cluster_->simulator().GetTime() < end_time;) {
+      const Time start_time = cluster_->simulator().GetTime();
+      EXPECT_TRUE(Submit({}));
+      longest = std::max(longest, cluster_->simulator().GetTime() - start_time);
+    }
+    return longest;
+  }
+
+  void SetDisksHung(bool is_hung) {
+    for (uint32_t id = 0; id < cluster_->shape().node_count; ++id)
+      GetNode(id).disk.SetHung(is_hung);
+  }
+};
+
+TEST_F(AcknowledgedBackupTest, RecoveryKeepsTheLastAcknowledgedBatch) {
+  for (const int batch_count : {2, 3}) {
+    StartClusterWithBatch(3, 3);
+    for (int count = 0; count < batch_count; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+    CutAllPower();
+    // The recovery may lack one host.
+    GetNode(batch_count - 1).disk.Wipe();
+    EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+  }
+}
+
+// Of two commit delays, at least one ends between two periodic backups.
+TEST_F(AcknowledgedBackupTest, LogFromBetweenUploadAndCommitHaltsAfterAnImmediatePowerLoss) {
+  for (const Duration commit_delay : {milliseconds(100), milliseconds(400)}) {
+    StartClusterWithBatch(3, 4);
+    ASSERT_TRUE(Submit(MakeInserts(0, 100)));
+    SimulatedControlStore::Contents old_contents;
+    cluster_->simulator().Schedule(commit_delay,
+                                   [&] { old_contents = cluster_->store().contents(); });
+    client_->set_commit_delay(commit_delay);
+    ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+    CutAllPower();
+    cluster_->store().contents() = old_contents;
+    StartAllProcesses();
+    RunFor(seconds(20));
+    EXPECT_EQ(GetStatus()["is_halted"], true);
+  }
+}
+
+TEST_F(AcknowledgedBackupTest, RecoveryKeepsTheLastAcknowledgedDrop) {
+  StartClusterWithBatch(3, 3);
+  ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
+  LoseStoreAndRecover();
+  EXPECT_THAT(GetStatus()["tables"], testing::IsEmpty());
+}
+
+TEST_F(AcknowledgedBackupTest, NoRequestRevealsABatchBeforeTheBackupHasIt) {
+  StartClusterWithBatch(3, 3);
+  ControlProposer observer(*cluster_);
+  const uint64_t sequence = client_->last_sequence() + 1;
+  // The disks hang between the upload and the commit.
+  client_->set_commit_delay(milliseconds(400));
+  cluster_->simulator().Schedule(milliseconds(300), [this] { SetDisksHung(true); });
+  const auto submit = [](SimulatedClient& client) -> Task<> {
+    co_await client.SubmitBatches({MakeBatch(Operation::Type::kLookup, 0, 10)});
+  };
+  cluster_->Spawn(submit(*client_));
+  RunFor(seconds(1));
+  ASSERT_EQ(observer.state().cluster.last_sequence(), sequence);
+
+  const Duration timeout = milliseconds(500);
+  const auto begin_export = [](Gateway& gateway) {
+    return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
+  };
+  EXPECT_FALSE(CallGateway<ExportInfo>(begin_export, timeout).ok());
+  const auto open_session = [](Gateway& gateway) {
+    return gateway.OpenSession("other", /*owner=*/0);
+  };
+  EXPECT_FALSE(CallGateway<SessionInfo>(open_session, timeout).ok());
+  const auto get_table = [sequence](Gateway& gateway) { return gateway.GetResultTable(sequence); };
+  EXPECT_FALSE(CallGateway<TableInfo>(get_table, timeout).ok());
+  EXPECT_FALSE(history_.batches.contains(sequence));
+
+  SetDisksHung(false);
+  RunFor(seconds(1));
+  EXPECT_TRUE(history_.batches.contains(sequence));
+  FetchResults();
+}
+
+TEST_F(AcknowledgedBackupTest, LargeSnapshotsDelayNoAcknowledgement) {
+  StartClusterWithLargeState(/*table_count=*/50);
+  // The backup is written anew when it is 10 minutes old.
+  RunFor(seconds(590));
+  cluster_->network().SetConditions({.min_delay = milliseconds(20), .max_delay = milliseconds(20)});
+  EXPECT_LT(MeasureLongestAcknowledgement(seconds(15)), milliseconds(300));
+  cluster_->network().SetConditions({});
+  EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+}
+
+TEST_F(AcknowledgedBackupTest, TakeoverWaitsForNoSnapshot) {
+  std::vector<Duration> delays;
+  for (const int table_count : {0, 120}) {
+    StartClusterWithLargeState(table_count);
+    ASSERT_TRUE(Submit({}));
+    RunFor(seconds(5));
+    cluster_->network().SetConditions(
+        {.min_delay = milliseconds(20), .max_delay = milliseconds(20)});
+    cluster_->KillProcess(GetActiveCoordinator());
+    delays.push_back(MeasureLongestAcknowledgement(milliseconds(1)));
+    cluster_->network().SetConditions({});
+    EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+  }
+  // The 15 parts of the large snapshot take 600 ms.
+  EXPECT_LT(delays[1], delays[0] + milliseconds(200));
+}
+
+// The nodes stay up, but the calls to two of the three holders fail for a second.
+TEST_F(AcknowledgedBackupTest, FailedCallsDoNotLeaveTheBackupOnOneHost) {
+  StartClusterWithBatch(3, 3);
+  for (const uint32_t id : {0, 1}) cluster_->network().CloseInboundPort(GetNode(id).address);
+  cluster_->simulator().Schedule(seconds(1), [this] { cluster_->network().Heal(); });
+  ASSERT_TRUE(Submit({}));
+  CutAllPower();
+  GetNode(2).disk.Wipe();
+  EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+}
+
+enum class HolderFault : uint8_t { kPause, kHungDisk, kFullDisk, kKill };
+
+// The parameters are the number of hosts, which have two nodes each, and the fault.
+class FaultyBackupHolderTest
+    : public AcknowledgedBackupTest,
+      public testing::WithParamInterface<std::tuple<uint32_t, HolderFault>> {};
+
+TEST_P(FaultyBackupHolderTest, DelaysNoAcknowledgement) {
+  const auto [host_count, fault] = GetParam();
+  for (uint32_t id = 0; id < 2 * host_count; ++id) {
+    StartClusterWithBatch(2 * host_count, host_count);
+    Process& node = GetNode(id);
+    if (fault == HolderFault::kPause) node.runtime->Pause();
+    if (fault == HolderFault::kHungDisk) node.disk.SetHung(true);
+    if (fault == HolderFault::kFullDisk) node.disk.SetQuota(0);
+    if (fault == HolderFault::kKill) cluster_->KillProcess(node);
+    EXPECT_LT(MeasureLongestAcknowledgement(seconds(7)), milliseconds(100)) << "node " << id;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    HostsAndFaults, FaultyBackupHolderTest,
+    testing::Combine(testing::Values(2, 3),
+                     testing::Values(HolderFault::kPause, HolderFault::kHungDisk,
+                                     HolderFault::kFullDisk, HolderFault::kKill)));
+
+}  // namespace
+}  // namespace buftree
