@@ -160,6 +160,38 @@ TEST(TermFenceTest, MissingHostsCannotHaveAdmittedAHostWithThreeOrMoreCopies) {
   EXPECT_GT(fence_count, 0);
 }
 
+TEST(TermFenceTest, TermWithTwoCopiesWaitsOnlyForSilentHostsThatCouldHaveContinuedAlone) {
+  for (size_t host_count = 2; host_count <= 9; ++host_count) {
+    const ControlState state = MakeState(2, std::vector(host_count, wire::HOLDER_STATE_MEMBER));
+    for (size_t silent_count = 0; silent_count < host_count; ++silent_count) {
+      const auto get_fenced_index = [&](NodeId node) {
+        return node < silent_count ? 0 : kTermStartIndex;
+      };
+      EXPECT_EQ(CanCompleteFence(state, get_fenced_index, {}),
+                silent_count < 2 && !CanAdmitHost(2, host_count, silent_count))
+          << host_count << " hosts, " << silent_count << " silent";
+    }
+  }
+}
+
+TEST(TermFenceTest, AdmissionWaitsOnlyIfATermCouldServeWithoutTheSyncedHosts) {
+  for (uint32_t factor = 2; factor <= 5; ++factor) {
+    for (size_t host_count = factor + 1; host_count <= 9; ++host_count) {
+      const ControlState state =
+          MakeState(factor, std::vector(host_count, wire::HOLDER_STATE_MEMBER));
+      for (NodeId synced_count = 1; synced_count < host_count; ++synced_count) {
+        const auto get_fenced_index = [&](NodeId node) {
+          return node < synced_count ? 0 : kTermStartIndex;
+        };
+        const std::set empty_nodes(std::from_range, std::views::iota(NodeId{0}, synced_count));
+        EXPECT_NE(CanAdmitHost(factor, host_count, synced_count),
+                  CanCompleteFence(state, get_fenced_index, empty_nodes))
+            << factor << " copies, " << host_count << " hosts, " << synced_count << " synced";
+      }
+    }
+  }
+}
+
 TEST(TermFenceTest, NodeThatEntersReentersOrLeavesDoesNotCountForTheMajority) {
   for (const uint32_t factor : {1, 2, 3}) {
     SCOPED_TRACE(factor);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <format>
 #include <tuple>
 #include <utility>
 
@@ -85,8 +86,8 @@ Task<> FaultInjector::Run(Duration duration) {
     if (enabled_faults_.empty()) continue;
     cluster_.Spawn(RunFault(enabled_faults_[random_.GenerateBelow(enabled_faults_.size())]));
   }
-  is_ending_ = true;
-  while (running_count_ > 0) co_await Sleep(cluster_.runtime(), milliseconds(100));
+  // A cancellation may need the operator, who acts only after Run.
+  while (running_count_ > cancelling_count_) co_await Sleep(cluster_.runtime(), milliseconds(100));
   // A restored snapshot may have brought back a fault that had ended.
   for (Process* node : once_unreadable_nodes_) node->disk.ClearReadFaults();
 }
@@ -429,7 +430,7 @@ Task<> FaultInjector::FailAllReads() {
 
 Task<> FaultInjector::DestroyHost() {
   const ClusterShape& shape = cluster_.shape();
-  if (shape.host_count <= shape.coordinator.replication_factor) co_return;
+  if (shape.host_count <= shape.coordinator.replication_factor || !allows_destruction_) co_return;
   const std::optional<uint32_t> host = co_await AcquireExpendableHost();
   if (!host || faults_.destroyed_host) co_return;
   faults_.destroyed_host = host;
@@ -531,15 +532,13 @@ Task<> FaultInjector::DrainNode() {
 }
 
 Task<> FaultInjector::CancelDrain(uint32_t node_id) {
+  ++cancelling_count_;
   while (true) {
     const Status result = co_await cluster_.SetNodeMode(node_id, NodeMode::kActive);
-    // A removed node is invalid until its registration makes it active.
-    if (result.ok() || result.IsInvalid()) break;
-    if (!is_ending_) continue;
-    // The term may need the operator, who acts only after Run.
-    const auto status = co_await cluster_.GetStatus();
-    if (status.ok() && status->at("is_log_unverified") == true) co_return;
+    // A removed node does not exist until its registration makes it active.
+    if (result.ok() || result.message() == std::format("node {} does not exist", node_id)) break;
   }
+  --cancelling_count_;
   draining_node_ids_.erase(node_id);
 }
 

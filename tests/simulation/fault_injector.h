@@ -29,9 +29,12 @@ class FaultInjector {
   void EnableStarvation();
 
   // Injects faults for `duration`, and returns once all have ended. A destroyed host stays away,
-  // and a drain remains if an unfenced term refuses to cancel it.
+  // and the cancellations of drains go on until they succeed.
   Task<> Run(Duration duration);
   Task<> CancelRemainingDrains();
+
+  // Until this is called, no host is destroyed: a new cluster has no spare one yet.
+  void AllowDestruction() { allows_destruction_ = true; }
 
   // Cuts all power, destroys host 0, and empties the disks of the next `emptied_host_count` hosts.
   Task<> LoseHosts(uint32_t emptied_host_count);
@@ -102,10 +105,12 @@ class FaultInjector {
   std::vector<Fault> enabled_faults_;
   std::map<std::string, uint64_t> fault_counts_;
   size_t running_count_ = 0;
-  bool is_ending_ = false;
+  // The faults that have ended, except for the cancellation of their drain.
+  size_t cancelling_count_ = 0;
   // The hosts that may lack data. Silent damage is never known to be repaired.
   std::vector<uint32_t> expendable_hosts_;
   bool has_silent_damage_ = false;
+  bool allows_destruction_ = false;
   std::set<uint32_t> draining_node_ids_;
   std::vector<Process*> once_unreadable_nodes_;
   size_t destructive_count_ = 0;

@@ -34,6 +34,7 @@ class FenceFaultModel {
   // `state` is the result of the entry after that of the previous call.
   void RecordEntry(const ControlState& state, const InjectedFaults& faults, Time time);
 
+  bool HasSpareHost() const { return GetMemberHosts().size() > replication_factor_; }
   bool IsExceeded(const InjectedFaults& faults) const;
 
  private:

@@ -4,6 +4,8 @@
 #include <array>
 #include <chrono>
 #include <set>
+#include <tuple>
+#include <vector>
 
 #include "simulation/cluster_fixture.h"
 
@@ -322,6 +324,38 @@ TEST_F(RestoredLogTest, TakeoverWithoutTwoHostsWaitsForOneOfThem) {
   RunFor(seconds(60));
   ExpectRefusal();
   cluster_->StartProcess(GetNode(0));
+  ExpectService();
+}
+
+// The other tests expect refusals, and would pass with a fence that refuses too often.
+TEST_F(RestoredLogTest, EveryLossThatTheManualToleratesDelaysATermByLessThanThreeSeconds) {
+  struct Loss {
+    uint32_t replication_factor;
+    uint32_t host_count;
+    std::set<uint32_t> stopped_hosts;
+    std::set<uint32_t> emptied_hosts;
+  };
+  const std::vector<Loss> losses = {{2, 2, {}, {1}},    {2, 3, {0}, {}},    {2, 3, {}, {2}},
+                                    {2, 4, {3}, {}},    {3, 3, {1}, {}},    {3, 3, {}, {0}},
+                                    {3, 4, {0}, {3}},   {3, 4, {}, {1, 2}}, {3, 5, {2, 4}, {}}};
+  for (const auto& [replication_factor, host_count, stopped_hosts, emptied_hosts] : losses) {
+    SCOPED_TRACE(testing::PrintToString(
+        std::tie(replication_factor, host_count, stopped_hosts, emptied_hosts)));
+    StartClusterWithBatch(host_count, replication_factor);
+    CutAllPower();
+    for (const uint32_t host : emptied_hosts) GetNode(host).disk.Wipe();
+    RestartWithoutNodes(stopped_hosts, seconds(3));
+    EXPECT_EQ(GetStatus()["is_log_unverified"], false);
+    EXPECT_EQ(OpenSession(), Status::OK());
+  }
+}
+
+// The random faults destroy no host before this admission.
+TEST_F(RestoredLogTest, AddedHostIsASpareOneWithinThreeSeconds) {
+  StartClusterWithBatch(2);
+  cluster_->AddNode();
+  RunFor(seconds(3));
+  RestartWithoutNodes({0});
   ExpectService();
 }
 

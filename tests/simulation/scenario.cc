@@ -202,6 +202,7 @@ class Scenario {
     starved_nodes_.insert_range(control_state_.cluster.starved_nodes());
     LogHolderSet();
     fault_model_.RecordEntry(control_state_, injector_.faults(), cluster_.simulator().GetTime());
+    if (fault_model_.HasSpareHost()) injector_.AllowDestruction();
     status &= CheckShards(control_state_);
     status &= copy_checker_.CheckEntry(control_state_);
     status &= view_checker_.CheckEntry(control_state_, entry);
@@ -477,6 +478,12 @@ class Scenario {
   // Does what docs/operations.md tells the operator to do if a takeover lacks too many hosts.
   void RestoreService() {
     const InjectedFaults& faults = injector_.faults();
+    std::set<uint32_t> faulty_hosts = faults.damaged_hosts;
+    if (faults.destroyed_host) faulty_hosts.insert(*faults.destroyed_host);
+    if (faulty_hosts.size() < 2 && faults.drained_nodes.empty() &&
+        cluster_.shape().host_count > 2) {
+      history_.violations.emplace_back("the loss of one host needs the operator");
+    }
     if (cluster_.shape().coordinator.replication_factor == 2 && faults.destroyed_host &&
         faults.damaged_hosts.size() == faults.damaged_hosts.count(*faults.destroyed_host)) {
       ++event_counts_["operator: replaced host"];
@@ -488,7 +495,8 @@ class Scenario {
   }
 
   // A recovery ends all sessions, results and exports, so the clients' tasks end too. The
-  // acknowledged batches, and the others of the log, must be in the tables afterwards.
+  // acknowledged batches, and the others of the log, must be in the tables afterwards, and each
+  // open result must be refused or right.
   void RecoverControlLog() {
     cluster_.CancelTasks();
     running_count_ = 0;
@@ -507,17 +515,21 @@ class Scenario {
     }
     const wire::RecoveryRecord& recovery = response->recovery();
     history_.skipped_sequences[recovery.complete_sequence()] = recovery.reserved_sequence();
+    for (SimulatedClient& client : clients_) Start(FetchDiscardedResults(client));
+    for (SimulatedClient& client : side_clients_) Start(FetchDiscardedResults(client));
+  }
+
+  Task<> FetchDiscardedResults(SimulatedClient& client) {
+    const size_t count = co_await client.FetchDiscardedResults();
+    event_counts_["results that were open at a recovery"] += count;
   }
 
   bool AreRunningNodesMembers() const {
     return std::ranges::all_of(cluster_.processes(), [this](const auto& process) {
       if (process->role != SimulatedCluster::Role::kNode || !process->IsRunning()) return true;
       const wire::NodeRecord* record = control_state_.FindNode(process->id);
-      if (record == nullptr) return false;
-      // A request for a drain that has timed out may take effect after its cancellation.
-      return record->holder_state() == wire::HOLDER_STATE_MEMBER ||
-             (record->mode() == wire::NODE_MODE_DRAINING &&
-              injector_.faults().drained_nodes.contains(process->id));
+      return record != nullptr && record->mode() == wire::NODE_MODE_ACTIVE &&
+             record->holder_state() == wire::HOLDER_STATE_MEMBER;
     });
   }
 

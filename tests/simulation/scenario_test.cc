@@ -44,6 +44,7 @@ void ExpectOperatorActions(const HostLoss& loss, uint64_t replacement_count,
   EXPECT_GT(report.counts["exports"], 0);
   EXPECT_EQ(report.counts["operator: replaced host"], replacement_count);
   EXPECT_EQ(report.counts["operator: recovered control log"], recovery_count);
+  EXPECT_EQ(report.counts["results that were open at a recovery"] > 0, recovery_count > 0);
 }
 
 TEST(UnfencedTermTest, ServiceResumesWithoutTheOperator) {

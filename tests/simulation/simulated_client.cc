@@ -249,7 +249,7 @@ void SimulatedClient::ReplaceSession(const ControlState& state) {
   session_ += "-recovered";
   attempt_.reset();
   next_counter_ = 0;
-  outstanding_sequences_.clear();
+  discarded_sequences_ = std::exchange(outstanding_sequences_, {});
   unconfirmed_sequences_.clear();
 }
 
@@ -289,7 +289,24 @@ struct SimulatedClient::ResultRead {
   Selection selection;
   std::map<uint64_t, ResultCollector> collectors;
   std::optional<StreamHandover> handover;
+  bool is_invalid = false;
 };
+
+Task<size_t> SimulatedClient::FetchDiscardedResults() {
+  for (const uint64_t sequence : discarded_sequences_) {
+    const auto read = std::make_shared<ResultRead>(std::set{sequence});
+    while (!read->incomplete_sequences.empty() && !read->is_invalid) {
+      SimulatedCluster::Process& process = cluster_.PickProcess(Role::kGateway);
+      std::ignore = co_await cluster_.CallGateway<bool>(
+          process,
+          [this, &process, read](Gateway& gateway) {
+            return ReadResults(gateway, *process.runtime, read);
+          },
+          seconds(60));
+    }
+  }
+  co_return std::exchange(discarded_sequences_, {}).size();
+}
 
 Task<> SimulatedClient::FetchResults(Duration read_interval) {
   const auto read = std::make_shared<ResultRead>(outstanding_sequences_, read_interval, selection_);
@@ -370,6 +387,7 @@ Task<Result<bool>> SimulatedClient::ReadResults(Gateway& gateway, Runtime& runti
     collectors.clear();
   }
   const Status status = co_await gateway.SubscribeToResults(stream_id, sequences);
+  read->is_invalid = status.IsInvalid();
   if (status.IsInvalid() && std::ranges::includes(outstanding_sequences_, sequences)) {
     history_.violations.push_back(session_ + ": " + status.message());
   }

@@ -42,6 +42,10 @@ class SimulatedClient {
   // batches of a cancelled SubmitBatches that `state`, from before the recovery, has saved.
   void ReplaceSession(const ControlState& state);
 
+  // Subscribes to each result that was outstanding at ReplaceSession, until it is refused, expired
+  // or complete. Returns their number.
+  Task<size_t> FetchDiscardedResults();
+
   // Applies to the batches that are submitted later.
   void set_result_deadline(std::optional<Duration> deadline) { result_deadline_ = deadline; }
 
@@ -99,6 +103,7 @@ class SimulatedClient {
   uint64_t received_row_count_ = 0;
   std::set<uint64_t> outstanding_sequences_;
   std::set<uint64_t> unconfirmed_sequences_;
+  std::set<uint64_t> discarded_sequences_;
 };
 
 }  // namespace buftree
