@@ -12,7 +12,6 @@
 #include "base/error_reason.h"
 #include "base/parse_number.h"
 #include "control/lost_snapshot.h"
-#include "control/recovery_transitions.h"
 #include "control/transitions.h"
 #include "gateway/export_divider.h"
 
@@ -34,14 +33,6 @@ constexpr Duration kMergeLifetime = seconds(30);
 
 std::string FormatSnapshotId(const wire::ExportRecord& pin) {
   return std::format("{:x}-{}", pin.term(), pin.end_stamp());
-}
-
-// Returns a position after every batch. A recovered log has no entry beyond the backup, which is
-// extended only if a number has been issued.
-wire::LogPosition GetLineagePosition(const ControlState& state) {
-  const wire::BackupMark& backup = state.cluster.backup();
-  return backup.issued_count() == CountIssuedNumbers(state) ? backup.position()
-                                                            : state.GetPosition();
 }
 
 std::string FormatLineage(const std::string& snapshot_id, const wire::LogPosition& position) {
@@ -77,7 +68,8 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(outcome.request_id()));
   ExportInfo info{
       .id = pin.id(), .sequence = outcome.sequence(), .snapshot_id = FormatSnapshotId(pin)};
-  info.lineage = FormatLineage(info.snapshot_id, GetLineagePosition(state_));
+  // The coordinator has replied once the mark follows every batch. A recovered log contains it.
+  info.lineage = FormatLineage(info.snapshot_id, state_.cluster.backup().position());
   const auto layout = state_.GetLayout(state_.FindLayoutId(pin.end_stamp()));
   for (const Layout::Interval& interval : layout->SplitRange(GetTableRange(pin.table_id()))) {
     if (interval.striping != nullptr) {

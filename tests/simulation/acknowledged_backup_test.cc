@@ -189,6 +189,44 @@ TEST_F(AcknowledgedBackupTest, FailedCallsDoNotLeaveTheBackupOnOneHost) {
   EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
 }
 
+// The hung disks keep the control backup of a session's attempt unwritten while the export begins.
+TEST_F(AcknowledgedBackupTest, RecoveryAcceptsAnExportThatBeganDuringTheLastBackup) {
+  StartClusterWithBatch(2, 2);
+  SetDisksHung(true);
+  Process& process = cluster_->PickProcess(Role::kGateway);
+  const auto open_session = [](Gateway& gateway) {
+    return gateway.OpenSession("other", /*owner=*/0);
+  };
+  ASSERT_EQ(cluster_->RunTask(cluster_->CallGateway<SessionInfo>(process, open_session, kTimeout))
+                .status(),
+            Status::OK());
+  RunFor(milliseconds(1500));
+  const auto begin_export = [](Gateway& gateway) {
+    return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
+  };
+  const ExportInfo info =
+      cluster_->RunTask(cluster_->CallGateway<ExportInfo>(process, begin_export, kTimeout))
+          .ValueOrDie();
+  SetDisksHung(false);
+  // Ends before the next backup, which would include the export.
+  RunFor(milliseconds(2));
+  ASSERT_EQ(LoseStoreAndRecover(), info.sequence);
+  RunFor(seconds(20));
+  // Ends the export's sequence number, with which the gateway could compare its snapshot.
+  History later_history;
+  SimulatedClient later_client(*cluster_, later_history, "later");
+  WaitForRepair();
+  ASSERT_EQ(cluster_->RunTask(later_client.SubmitBatches({MakeInserts(0, 10)})), 1);
+  RunFor(seconds(30));
+  const auto check_lineage = [&](Gateway& gateway) {
+    return gateway.CheckLineage(SimulatedClient::kTableName, info.sequence, info.lineage,
+                                /*owner=*/0);
+  };
+  const bool is_accepted =
+      cluster_->RunTask(cluster_->CallGateway<bool>(process, check_lineage, kTimeout)).ValueOrDie();
+  EXPECT_TRUE(is_accepted);
+}
+
 enum class HolderFault : uint8_t { kPause, kHungDisk, kFullDisk, kKill };
 
 // The parameters are the number of hosts, which have two nodes each, and the fault.

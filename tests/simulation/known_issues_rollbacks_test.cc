@@ -216,45 +216,5 @@ TEST_F(RollbackIssueTest, SalvageOfAnOutdatedCopyBringsBackNoDeletedRecord) {
   history_.exports.clear();
 }
 
-// The hung disks keep the control backup of a session's attempt unwritten while the export begins.
-TEST_F(RollbackIssueTest, RecoveryAcceptsAnExportThatBeganDuringTheLastBackup) {
-  StartClusterWithBatch(2);
-  for (const uint32_t id : {0, 1}) GetNode(id).disk.SetHung(true);
-  Process& process = cluster_->PickProcess(Role::kGateway);
-  const auto open_session = [](Gateway& gateway) {
-    return gateway.OpenSession("other", /*owner=*/0);
-  };
-  ASSERT_EQ(cluster_->RunTask(cluster_->CallGateway<SessionInfo>(process, open_session, kTimeout))
-                .status(),
-            Status::OK());
-  RunFor(milliseconds(1500));
-  const auto begin_export = [](Gateway& gateway) {
-    return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
-  };
-  const ExportInfo info =
-      cluster_->RunTask(cluster_->CallGateway<ExportInfo>(process, begin_export, kTimeout))
-          .ValueOrDie();
-  for (const uint32_t id : {0, 1}) GetNode(id).disk.SetHung(false);
-  // Ends before the next backup, which would include the export.
-  RunFor(milliseconds(2));
-  CutAllPower();
-  cluster_->store().contents() = {};
-  StartWithoutNodes({});
-  ASSERT_EQ(Recover(/*allows_missing_hosts=*/false).recovery().complete_sequence(), info.sequence);
-  // Ends the export's sequence number, with which the gateway could compare its snapshot.
-  History later_history;
-  SimulatedClient later_client(*cluster_, later_history, "later");
-  WaitForRepair();
-  ASSERT_EQ(cluster_->RunTask(later_client.SubmitBatches({MakeInserts(0, 10)})), 1);
-  RunFor(seconds(30));
-  const auto check_lineage = [&](Gateway& gateway) {
-    return gateway.CheckLineage(SimulatedClient::kTableName, info.sequence, info.lineage,
-                                /*owner=*/0);
-  };
-  const bool is_accepted =
-      cluster_->RunTask(cluster_->CallGateway<bool>(process, check_lineage, kTimeout)).ValueOrDie();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
-}
-
 }  // namespace
 }  // namespace buftree

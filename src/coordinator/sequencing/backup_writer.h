@@ -44,6 +44,7 @@ class BackupWriter {
 
   // Returns once the latest change of the tables is synced, or an error.
   Task<Status> WaitForTableChanges();
+  uint64_t synced_index() const { return synced_point_.index(); }
   // The batches up to this one are known to be synced.
   uint64_t synced_sequence() const { return synced_point_.sequence; }
 
