@@ -1,4 +1,4 @@
-// Open bugs that lose acknowledged batches; each test has one expected failure. See
+// Open bugs that lose acknowledged batches; all but one test have an expected failure. See
 // journal/undetectable-rollbacks.md.
 
 #include <chrono>
@@ -83,6 +83,26 @@ class RollbackIssueTest : public PlacedTableFixture {
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ExportsWithoutBatch(sequence)), "ExportsWithoutBatch");
   }
 
+  // Node 0 is paused too, and the others save a batch meanwhile.
+  void ResumeCoordinatorOnOldLog(Duration pause) {
+  LoadTable(3);
+  proposer_.reset();
+  Process& active = GetActiveCoordinator();
+  active.runtime->Pause();
+  GetNode(0).runtime->Pause();
+  RunFor(milliseconds(100));
+  const auto old_contents = cluster_->store().contents();
+  RunFor(pause);
+  SubmitUntilSaved(MakeInserts(100, 200));
+  for (const auto& process : cluster_->processes()) {
+    if (process.get() != &active && process.get() != &GetNode(0)) cluster_->KillProcess(*process);
+  }
+  cluster_->store().contents() = old_contents;
+  active.runtime->Resume();
+  GetNode(0).runtime->Resume();
+  for (const uint32_t id : {0, 1}) cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
+  }
+
   History export_history_;
   std::optional<SimulatedClient> export_client_;
 };
@@ -156,24 +176,15 @@ TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(reserved, issued_sequence), "issued_sequence");
 }
 
+// Memory that goes back takes the clock with it, so the coordinator sees no more than a short pause.
 TEST_F(RollbackIssueTest, CoordinatorWhoseMemoryGoesBackWithTheLogExportsNoOldData) {
-  LoadTable(3);
-  proposer_.reset();
-  Process& active = GetActiveCoordinator();
-  active.runtime->Pause();
-  GetNode(0).runtime->Pause();
-  RunFor(milliseconds(100));
-  const auto old_contents = cluster_->store().contents();
-  RunFor(seconds(20));
-  SubmitUntilSaved(MakeInserts(100, 200));
-  for (const auto& process : cluster_->processes()) {
-    if (process.get() != &active && process.get() != &GetNode(0)) cluster_->KillProcess(*process);
-  }
-  cluster_->store().contents() = old_contents;
-  active.runtime->Resume();
-  GetNode(0).runtime->Resume();
-  for (const uint32_t id : {0, 1}) cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
+  ResumeCoordinatorOnOldLog(/*pause=*/seconds(5));
   ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+TEST_F(RollbackIssueTest, CoordinatorThatWasPausedDuringARestoreExportsNoOldData) {
+  ResumeCoordinatorOnOldLog(/*pause=*/seconds(20));
+  EXPECT_FALSE(ExportsWithoutBatch(client_->last_sequence()));
 }
 
 TEST_F(RollbackIssueTest, ClusterThatWasCreatedOnUnmountedDisksHaltsOnceTheyAreMounted) {

@@ -140,6 +140,13 @@ Task<Status> Sequencer::RunTerm() {
     has_input_ = false;
     Proposals proposals;
     const Time start_time = runtime_.GetTime();
+    // A standby has had time to take over. The store shows that only if it was not restored since.
+    if (start_time - last_entry_time_ >= kControlStallTimeout && !state_.cluster.is_halted()) {
+      is_appended = Status::IOError("this term has appended no entry for ",
+                                    (start_time - last_entry_time_) / milliseconds(1), " ms");
+      is_active_ = false;
+      break;
+    }
     std::optional<wire::ControlEntry> entry = BuildEntry(proposals);
     if (entry) {
       is_appended = co_await AppendEntry(*std::move(entry), term, std::move(proposals));
