@@ -246,9 +246,11 @@ class CoordinatorProcess final : public Coordinator {
       BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForTableChanges());
     }
     // The mark becomes the export's lineage, and the next entry records it.
-    if (request_case == wire::ClientRequest::kBeginExport && response.body.outcome().error_code() == 0) {
+    if (request_case == wire::ClientRequest::kBeginExport &&
+        response.body.outcome().error_code() == 0) {
       const uint64_t synced_index = sequencer_.backup_writer().synced_index();
-      while (state_.cluster.backup().position().index() < synced_index && !state_.cluster.is_halted()) {
+      while (state_.cluster.backup().position().index() < synced_index &&
+             !state_.cluster.is_halted()) {
         BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(wire::Command())).status());
       }
       response.body.set_index(state_.cluster.index());

@@ -9,8 +9,9 @@
 namespace buftree {
 
 // Exchanges a handshake with each of `addresses` at once, and blocks for at most the connect
-// timeout of `options`. Returns NotImplemented if a peer has another transport version. A peer that
-// does not answer is no error.
+// timeout of `options`. Returns an error if a peer has another transport version, or accepts the
+// connection without a handshake, as a paused one does; or unless this process and the peers with
+// its version are the majority.
 Status CheckPeerVersions(std::span<const std::string> addresses, const TcpOptions& options);
 
 }  // namespace buftree

@@ -82,7 +82,7 @@ SocketTask SetUpAcceptedSocket(Socket socket, SocketTimeouts timeouts, TlsContex
 }
 
 SocketTask ResolveAndConnect(Socket socket, NameResolver& resolver, std::string address,
-                             Handshake handshake, SocketTimeouts timeouts, TlsContext tls) {
+                             Handshake handshake, SocketTimeouts timeouts, TlsContext tls, Callback on_connected) {
   const Result<HostPort> target = HostPort::Parse(address);
   if (!target.ok()) co_return target.status();
   asio::error_code parse_error;
@@ -95,6 +95,7 @@ SocketTask ResolveAndConnect(Socket socket, NameResolver& resolver, std::string 
     for (const asio::ip::address& host : *addresses) endpoints.emplace_back(host, target->port);
   }
   co_await asio::async_connect(socket, endpoints);
+  on_connected();
   ConfigureSocket(socket, timeouts);
   co_return co_await ExchangeHandshakes(MakeConnectedStream(std::move(socket), tls, target->host),
                                         handshake);
@@ -162,10 +163,10 @@ Result<tcp::acceptor> OpenListener(asio::io_context& context, const HostPort& ad
 
 void ConnectSocket(asio::io_context& context, const std::string& address,
                    const Handshake& handshake, const SocketTimeouts& timeouts,
-                   const TlsContext& tls, SocketCallback on_done) {
+                   const TlsContext& tls, SocketCallback on_done, Callback on_connected) {
   SpawnWithTimeout(context.get_executor(),
                    ResolveAndConnect(Socket(context), asio::use_service<NameResolver>(context),
-                                     address, handshake, timeouts, tls),
+                                     address, handshake, timeouts, tls, std::move(on_connected)),
                    timeouts.connect, std::move(on_done));
 }
 

@@ -321,14 +321,7 @@ class _EarlierCoordinator(socketserver.ThreadingTCPServer):
                 pass
 
 
-_PAUSE_IS_UNNOTICED = pytest.mark.xfail(
-    reason="a silent coordinator does not show its version",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("is_paused", [False, pytest.param(True, marks=_PAUSE_IS_UNNOTICED)])
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_log_is_not_upgraded_while_an_earlier_coordinator_runs(
     port_lock: None, tmp_path: Path, is_paused: bool
 ) -> None:

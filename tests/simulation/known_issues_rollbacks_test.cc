@@ -85,22 +85,23 @@ class RollbackIssueTest : public PlacedTableFixture {
 
   // Node 0 is paused too, and the others save a batch meanwhile.
   void ResumeCoordinatorOnOldLog(Duration pause) {
-  LoadTable(3);
-  proposer_.reset();
-  Process& active = GetActiveCoordinator();
-  active.runtime->Pause();
-  GetNode(0).runtime->Pause();
-  RunFor(milliseconds(100));
-  const auto old_contents = cluster_->store().contents();
-  RunFor(pause);
-  SubmitUntilSaved(MakeInserts(100, 200));
-  for (const auto& process : cluster_->processes()) {
-    if (process.get() != &active && process.get() != &GetNode(0)) cluster_->KillProcess(*process);
-  }
-  cluster_->store().contents() = old_contents;
-  active.runtime->Resume();
-  GetNode(0).runtime->Resume();
-  for (const uint32_t id : {0, 1}) cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
+    LoadTable(3);
+    proposer_.reset();
+    Process& active = GetActiveCoordinator();
+    active.runtime->Pause();
+    GetNode(0).runtime->Pause();
+    RunFor(milliseconds(100));
+    const auto old_contents = cluster_->store().contents();
+    RunFor(pause);
+    SubmitUntilSaved(MakeInserts(100, 200));
+    for (const auto& process : cluster_->processes()) {
+      if (process.get() != &active && process.get() != &GetNode(0)) cluster_->KillProcess(*process);
+    }
+    cluster_->store().contents() = old_contents;
+    active.runtime->Resume();
+    GetNode(0).runtime->Resume();
+    for (const uint32_t id : {0, 1})
+      cluster_->StartProcess(cluster_->GetProcess(Role::kGateway, id));
   }
 
   History export_history_;
@@ -176,7 +177,8 @@ TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(reserved, issued_sequence), "issued_sequence");
 }
 
-// Memory that goes back takes the clock with it, so the coordinator sees no more than a short pause.
+// Memory that goes back takes the clock with it, so the coordinator sees no more than a short
+// pause.
 TEST_F(RollbackIssueTest, CoordinatorWhoseMemoryGoesBackWithTheLogExportsNoOldData) {
   ResumeCoordinatorOnOldLog(/*pause=*/seconds(5));
   ExpectExportWithoutBatch(client_->last_sequence());

@@ -335,9 +335,9 @@ TEST_F(RestoredLogTest, EveryLossThatTheManualToleratesDelaysATermByLessThanThre
     std::set<uint32_t> stopped_hosts;
     std::set<uint32_t> emptied_hosts;
   };
-  const std::vector<Loss> losses = {{2, 2, {}, {1}},    {2, 3, {0}, {}},    {2, 3, {}, {2}},
-                                    {2, 4, {3}, {}},    {3, 3, {1}, {}},    {3, 3, {}, {0}},
-                                    {3, 4, {0}, {3}},   {3, 4, {}, {1, 2}}, {3, 5, {2, 4}, {}}};
+  const std::vector<Loss> losses = {{2, 2, {}, {1}},  {2, 3, {0}, {}},    {2, 3, {}, {2}},
+                                    {2, 4, {3}, {}},  {3, 3, {1}, {}},    {3, 3, {}, {0}},
+                                    {3, 4, {0}, {3}}, {3, 4, {}, {1, 2}}, {3, 5, {2, 4}, {}}};
   for (const auto& [replication_factor, host_count, stopped_hosts, emptied_hosts] : losses) {
     SCOPED_TRACE(testing::PrintToString(
         std::tie(replication_factor, host_count, stopped_hosts, emptied_hosts)));

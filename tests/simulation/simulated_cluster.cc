@@ -162,9 +162,9 @@ Task<Result<nlohmann::json>> SimulatedCluster::GetStatus() {
 
 Task<Status> SimulatedCluster::SetNodeMode(uint32_t node, NodeMode mode) {
   // As the clients do, so that a call that has timed out cannot undo a later one.
-  BUFTREE_CO_ASSIGN(const uint64_t revision,
-                    co_await CallGateway<uint64_t>(PickProcess(Role::kGateway), &Gateway::GetRevision,
-                                                   std::chrono::seconds(12)));
+  BUFTREE_CO_ASSIGN(const uint64_t revision, co_await CallGateway<uint64_t>(
+                                                 PickProcess(Role::kGateway), &Gateway::GetRevision,
+                                                 std::chrono::seconds(12)));
   const auto set_mode = [node, mode, revision](Gateway& gateway) {
     return AdaptStatus(gateway.SetNodeMode(node, mode, revision));
   };
