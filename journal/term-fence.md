@@ -138,7 +138,9 @@ the operator, and passed. `FenceFaultModel` now decides, in every run, from the 
 - The operator acts if the term is unfenced 30 s after the last fault, and the damaged hosts are R, or at least as many as the intact ones of that set.
   Except with three copies on three hosts, only a destroyed host counts for the second condition.
 - With two copies it starts that host on empty disks. Otherwise it recovers with `--allow-missing-hosts`. The clients continue in new sessions, and the exports must
-  have every batch of the log. Results that were open are not checked, because a recovery discards them.
+  have every batch of the log. Each result that was open must be refused or right.
+- It is a violation if the operator acts after a fault of one host only, unless the run has drains or two hosts. The injector therefore destroys no host before the set has had a spare one;
+  `RestoredLogTest.AddedHostIsASpareOneWithinThreeSeconds` bounds that time, and `UnfencedTermTest` constructs the runs that need the operator.
 
 | Commit | Seeds | Runs | Failures | Runs with the operator |
 |---|---|---|---|---|
@@ -164,6 +166,25 @@ forbids A to admit C. We wait in 1. An override that ends the wait in 1 also end
 Now let A start with an empty directory at the end of both. They are still alike, and 1 is the replacement of a disk, which
 must need no operator. So the cluster serves in both. Execution 2 then has lost both original hosts, every later host, and etcd.
 
+### Breaking the tie between two hosts
+
+Execution 1 above stops all coordinators. In a takeover, the standbys keep running, and their memory could be a third vote. Each would keep the latest position that a fenced term has sent it. A change by half of the hosts
+would wait until most coordinators have its position, and a fence could lack half of the hosts if most coordinators have such a position and the log contains it. That is safe under kills, pauses, partitions and a restored etcd.
+
+It was not built, because every such rule weakens the fence. Take execution 1 with running standbys, and execution 2 with the standbys' machines returned to snapshots at L. B, etcd and the standbys again have the same bytes, so
+a rule that serves in 1 serves an old log in 2. Today that needs a snapshot of the active coordinator. The gain is also small: one host of two can commit nothing, so it would save only the `cluster recover` that keeps every batch.
+
+A host that is being admitted could break the tie if it left the set only after a sync, as in [the third option](#a-takeover-while-a-node-reenters). That shortens the time without a spare host by one sync,
+but not by the node's start and first checkpoint, which precede it.
+
+### Replacing two of four hosts with three copies
+
+1. A and B get new disks, and the power fails. C and D are intact.
+2. C and D are away. A and B admit E, and the three save a batch. A and B get new disks, E stops, etcd is restored, and C and D return.
+
+The running disks are equal, and 1 is within the promises. So A and B must not admit E, or the fence is weakened as it is for two hosts. `TermFenceTest.AdmissionWaitsOnlyIfATermCouldServeWithoutTheSyncedHosts`
+checks for two to five copies on up to nine hosts that an admission waits exactly if such a pair exists. `TermWithTwoCopiesWaitsOnlyForSilentHostsThatCouldHaveContinuedAlone` checks the same for the fence.
+
 ### A copy from between an upload and its commit
 
 1. A batch is uploaded, etcd is copied, and every process stops.
@@ -176,7 +197,8 @@ The commit writes only to etcd, so the disks are equal. Execution 1 is a plain p
 | Halt if a node has an uncommitted segment | Every power loss under load would need a recovery |
 | Commit such segments at the start | The nodes know neither the order of the batches nor which ones were refused |
 | Sync the commit's position on R hosts before the acknowledgement | The only way to make the disks differ. It adds a third sync in series to every batch, and saves no batch: the recovery then drops it, with a report |
-| Rely on the control backup, which follows within a second | Kept. The loss needs a restore of all of etcd, a copy from within one commit, and a stop of every process within that second |
+| Rely on the control backup, which follows within a second | Kept up to 0.9.0. The loss needs a restore of all of etcd, a copy from within one commit, and a stop of every process within that second |
+| [Acknowledge once the backup has the commit](acknowledged-backup.md) | Chosen in 0.10.0. It saves the batch |
 
 ## Full disks
 

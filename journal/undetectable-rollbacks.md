@@ -43,8 +43,8 @@ now needs an operator. Before 0.5.0, a drained node left the set without any quo
 
 ## The last second
 
-A commit writes only to etcd. A copy from between the upload and the commit thus fits the disks, until the control backup has the commit. For the same reason a recovery drops acknowledged batches, and so does
-`--etcd-sole-survivor` if the survivor lacks them. The equal bytes are a result of this protocol, not of every one.
+Up to 0.9.0, a commit wrote only to etcd. A copy from between the upload and the commit thus fitted the disks, until the control backup had the commit. For the same reason a recovery dropped acknowledged batches, and so did
+`--etcd-sole-survivor` if the survivor lacked them. The equal bytes were a result of this protocol, not of every one.
 
 The fix is to acknowledge a batch only once the backup's mark includes it. The old journal rejected a sync of the commit's position because it "saves no batch", but the backup does save it.
 
@@ -71,7 +71,8 @@ states the skip.
 ## A coordinator's memory goes back with etcd
 
 The harmless execution pauses the coordinators and etcd at L, and cuts off B and C. In the harmful one, B and C save batches while A is away, and then the coordinators' machines return to their snapshots at L.
-A and the coordinators have the same bytes, so the coordinator cannot know that it needs a new term. A clock does not show it, since a pause moves the clock too.
+A and the coordinators have the same bytes, so the coordinator cannot know that it needs a new term. A [long pause](bugs/paused-coordinator-resumes-old-term.md) now starts one, but a snapshot takes the
+monotonic clock back with it. The wall clock may be corrected later, but nothing makes that precede the export.
 
 With R above 1 no batch commits, because it needs a host that has fenced the term. An export from A does succeed, and is old. A design could make every export wait for a fence's quorum. Exports of reachable keys would then
 fail while R hosts are down, when an operator most needs them, and the manual says that they work. It was not built. With one copy, the harmless execution must also commit on A, so nothing can be done there

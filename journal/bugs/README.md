@@ -28,6 +28,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Coordinators did not start if every read of etcd's log took over 30 s](etcd-log-read-exceeds-timeout.md)
 - [`cluster init` succeeded beside the running nodes of a cluster](init-beside-running-nodes.md)
 - [A copy of etcd from 0.6.0 could serve with three copies](old-log-with-smaller-quorums.md)
+- [A recovery dropped the last second of acknowledged batches](recovery-drops-last-second.md)
+- [A paused coordinator continued its term on a restored etcd](paused-coordinator-resumes-old-term.md)
 
 ## Damaged and outdated copies
 

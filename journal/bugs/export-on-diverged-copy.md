@@ -36,5 +36,12 @@
 - **Found by** an independent test of the operator's tools.
 - **Cause.** An idle cluster does not extend its control backup, so the recovered log lacked the position in `lineage`, although it had every batch.
 - **Fix.** If no number was issued since the backup, `lineage` has the backup's position.
-- **Limit.** An export that begins while the last backup is being written is still refused after a recovery.
 - **Test.** `test_finished_exports_of_an_idle_cluster_are_accepted_after_its_recovery`.
+
+## It still refused one that began during the last backup
+
+- **Found by** a review of that fix.
+- **Cause.** While a backup was being written, `lineage` had the position of the pin, which that backup lacked.
+- **Fix.** An export [waits for the backup](../acknowledged-backup.md) of every batch anyway. The coordinator now also replies only once the log has recorded that mark, and `lineage` is always the mark.
+- **Cost.** An export that begins under load waits for one more entry.
+- **Test.** `AcknowledgedBackupTest.RecoveryAcceptsAnExportThatBeganDuringTheLastBackup`.

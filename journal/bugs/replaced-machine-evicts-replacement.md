@@ -23,4 +23,14 @@ became a complete replica of a shard. Its empty directory was then refused while
 a missing mount. Two such gateways evicted each other. A registration now has a hash of `/etc/machine-id`, and rules 2 and 4 compare that too. An id in the data directory would not do,
 because the directory under a missing mount has another one as well. Machines without an id, or clones with one id, are left with rule 3.
 
+**What is left for clones.** Two executions end alike. In one, a machine starts a node without its mount, and later with it. In the other, a clone replaces the machine, and later the machine returns. In both, a process with
+the same host name, address and machine id registers an outdated former directory while the node is down, and the first must be refilled without an operator.
+
+| Further evidence | Why not |
+|---|---|
+| The boot id | The repair of a mount often includes a reboot |
+| The firmware's UUID | Only root can read it, and the servers do not run as root |
+| The hardware address of the network interface | It changes with each start of a container, which would then refuse its own volume |
+| Admitting such a directory only once the node's data has been copied elsewhere | Without a spare host that never happens |
+
 **Tests.** `ReplacedMachineTest`.

@@ -8,4 +8,4 @@
   Counting such a directory as intact was rejected: it cannot be told from one that was rolled back.
 - **Seed 7996 exceeds the fault model.** A host is destroyed, with the active coordinator, in the cluster's first second, when only two of three hosts have been admitted.
   [No design](../term-fence.md#what-no-design-can-detect) can serve there. The [simulated operator](../term-fence.md#the-simulated-operator) starts the host on empty disks, and every check passes.
-- **Tests.** `RestoredLogTest.SpareHostWithoutReplicasFencesATermAfterItWasDown`, and both seeds in `UnfencedTermTest`.
+- **Tests.** `RestoredLogTest.SpareHostWithoutReplicasFencesATermAfterItWasDown`, and both seeds in `ScenarioTest`. Any change of the timing changes their faults, so `UnfencedTermTest` constructs the runs that need the operator.
