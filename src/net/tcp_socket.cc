@@ -82,7 +82,8 @@ SocketTask SetUpAcceptedSocket(Socket socket, SocketTimeouts timeouts, TlsContex
 }
 
 SocketTask ResolveAndConnect(Socket socket, NameResolver& resolver, std::string address,
-                             Handshake handshake, SocketTimeouts timeouts, TlsContext tls, Callback on_connected) {
+                             Handshake handshake, SocketTimeouts timeouts, TlsContext tls,
+                             Callback on_connected) {
   const Result<HostPort> target = HostPort::Parse(address);
   if (!target.ok()) co_return target.status();
   asio::error_code parse_error;

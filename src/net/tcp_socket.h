@@ -49,9 +49,10 @@ struct EstablishedSocket {
 using SocketCallback = std::function<void(Result<EstablishedSocket>)>;
 
 // Resolves `address`, connects, calls `on_connected`, and exchanges handshakes.
-void ConnectSocket(asio::io_context& context, const std::string& address,
-                   const Handshake& handshake, const SocketTimeouts& timeouts,
-                   const TlsContext& tls, SocketCallback on_done, Callback on_connected = [] {});
+void ConnectSocket(
+    asio::io_context& context, const std::string& address, const Handshake& handshake,
+    const SocketTimeouts& timeouts, const TlsContext& tls, SocketCallback on_done,
+    Callback on_connected = [] {});
 
 // Exchanges handshakes on an accepted `socket`.
 void AcceptHandshake(Socket socket, const SocketTimeouts& timeouts, const TlsContext& tls,

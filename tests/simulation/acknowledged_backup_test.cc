@@ -163,7 +163,7 @@ TEST_F(AcknowledgedBackupTest, LargeSnapshotsDelayNoAcknowledgement) {
 
 TEST_F(AcknowledgedBackupTest, TakeoverWaitsForNoSnapshot) {
   std::vector<Duration> delays;
-  for (const int table_count : {0, 120}) {
+  for (const int table_count : {0, 50}) {
     StartClusterWithLargeState(table_count);
     ASSERT_TRUE(Submit({}));
     RunFor(seconds(5));
@@ -174,8 +174,8 @@ TEST_F(AcknowledgedBackupTest, TakeoverWaitsForNoSnapshot) {
     cluster_->network().SetConditions({});
     EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
   }
-  // The 15 parts of the large snapshot take 600 ms.
-  EXPECT_LT(delays[1], delays[0] + milliseconds(200));
+  // The 5 further parts of the large snapshot take 200 ms.
+  EXPECT_LT(delays[1], delays[0] + milliseconds(100));
 }
 
 // The nodes stay up, but the calls to two of the three holders fail for a second.

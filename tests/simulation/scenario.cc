@@ -491,6 +491,11 @@ class Scenario {
     } else {
       ++event_counts_["operator: recovered control log"];
       RecoverControlLog();
+      // Without that host, no batch would get all its copies.
+      if (faults.destroyed_host &&
+          cluster_.shape().host_count == cluster_.shape().coordinator.replication_factor) {
+        injector_.ReplaceDestroyedHost();
+      }
     }
   }
 
