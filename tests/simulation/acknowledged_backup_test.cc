@@ -162,20 +162,26 @@ TEST_F(AcknowledgedBackupTest, LargeSnapshotsDelayNoAcknowledgement) {
 }
 
 TEST_F(AcknowledgedBackupTest, TakeoverWaitsForNoSnapshot) {
-  std::vector<Duration> delays;
-  for (const int table_count : {0, 50}) {
-    StartClusterWithLargeState(table_count);
-    ASSERT_TRUE(Submit({}));
-    RunFor(seconds(5));
-    cluster_->network().SetConditions(
-        {.min_delay = milliseconds(20), .max_delay = milliseconds(20)});
-    cluster_->KillProcess(GetActiveCoordinator());
-    delays.push_back(MeasureLongestAcknowledgement(milliseconds(1)));
-    cluster_->network().SetConditions({});
-    EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
-  }
-  // The 5 further parts of the large snapshot take 200 ms.
-  EXPECT_LT(delays[1], delays[0] + milliseconds(100));
+  StartClusterWithLargeState(/*table_count=*/50);
+  ASSERT_TRUE(Submit({}));
+  RunFor(seconds(5));
+  cluster_->network().SetConditions({.min_delay = milliseconds(20), .max_delay = milliseconds(20)});
+  cluster_->KillProcess(GetActiveCoordinator());
+  std::optional<Time> commit_time;
+  cluster_->store().SetObserver([&](const std::string& serialized) {
+    wire::ControlEntry entry;
+    ASSERT_TRUE(entry.ParseFromString(serialized));
+    for (const wire::Command& command : entry.commands()) {
+      if (commit_time || !command.client_request().has_commit_batch()) continue;
+      commit_time = cluster_->simulator().GetTime();
+    }
+  });
+  ASSERT_TRUE(Submit({}));
+  cluster_->store().SetObserver([](const std::string&) {});
+  // Two round trips and the reply take 100 ms. The further parts of the snapshot take 200 ms more.
+  EXPECT_LT(cluster_->simulator().GetTime() - commit_time.value(), milliseconds(200));
+  cluster_->network().SetConditions({});
+  EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
 }
 
 // The nodes stay up, but the calls to two of the three holders fail for a second.
