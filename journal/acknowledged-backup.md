@@ -1,7 +1,6 @@
 # Acknowledging a batch only once the control backup has it
 
-**This is not in the product.** The commit "Acknowledge a batch only once the control backup has it" has the code and its tests, and the next one removes them. Before it returns, it needs
-three standard runs on a quiet machine, an explanation of the [2.4 s](#costs), two new seeds for `UnfencedTermTest`, and a run of the pytest suites.
+A first version was committed and removed again before 0.9.0, because of [an unexplained delay](#the-delay-of-24-s). It returned in 0.10.0, with the last two rows of the table below.
 
 ## The problem
 
@@ -20,8 +19,11 @@ The coordinator holds its reply until R holders on different hosts have synced t
 | Snapshots | Sent in parts, between which the stored backup is extended | All holders replace their backup at once, which would stop every acknowledgement for that long |
 | When a holder answers | Once its view has the entry too | Otherwise it could fence the term of a restored log although its backup is newer. Holders are therefore chosen from different routing groups |
 | How often | At once, but for at most a quarter of a holder's time, or every 50 ms | Without that, 80 batches/s raised the mean writes of 4 nodes from 100 to 136 per second, of 200. The limit's own gain is within the noise: at 160 batches/s, 200 and 184 without it, and 163 and 195 with it |
+| A takeover | The new term extends the stored backups while it sends its snapshot | The first version sent the whole snapshot before its first acknowledgement, at one round trip and one write per 512 KiB. A duplicate is now recognized by its position, because two terms may write at one offset |
+| A failed call | The node is tried again if fewer than R other hosts are left, and counts until it has failed for a node timeout | The first version excluded it for 30 s. Two reset connections on three hosts then left every batch of that time with one backup |
 
-No format changes. With fewer than R usable hosts, the remaining ones suffice, as for checkpoints; exports would stop otherwise. A batch that is acknowledged then is lost only with etcd and those hosts.
+No stored format changes. With fewer than R usable hosts, the remaining ones suffice, as for checkpoints; exports would stop otherwise. No segment can be stored then, so that concerns the batches that were
+being committed, and changes of tables. They are lost only if etcd and those hosts are lost too, before another host has returned.
 
 ## Costs
 
@@ -51,10 +53,23 @@ and the new build 0.11 and 1.86. At 160,000 operations/s per node they gave 0.53
 | Its write requests per node and second | 153, 145, 161 | 179, 158, 190 |
 | `--profile none --records-per-node 100000 --batch-size 1000 --rate 20000`, on a disk; the median | 0.021 | 0.027 |
 
-**Open.** After the measurement of the second pair with batches of 200, while it waited for its results, the new build's acknowledgements stayed at 2.4 s for a minute, against 0.25 s. The cause
-is unknown, and the third pair did not repeat it in 200 s. No comparison has three runs on a quiet machine, and none has the standard size. A new term still writes a whole snapshot before its first acknowledgement.
+## The delay of 2.4 s
+
+After the second pair with batches of 200, the new build's acknowledgements stayed at 2.4 s for a minute, against 0.25 s. The first guesses were a queue on the holders' disks, and repeated snapshots.
+
+The queue was in the client. `bench flood` keeps 32 batches in flight, and measures from the time at which a batch was due. At 160 batches/s, that window suffices only while a batch takes under 200 ms. A slightly longer time,
+on cores without spare time, builds a queue that then shrinks only by the small remaining margin. These three runs of 40 s shared their cores with each other and with builds, at a load average of 400 to 560:
+
+| Build | Batches in flight | Acknowledged operations/s, of 32,000 | Window divided by rate | p99 | Longest gap between acknowledgements |
+|---|---|---|---|---|---|
+| 0.9.0 | 32 | 26,130 | 245 ms | 9.9 s | 0.24 s |
+| First version | 32 | 20,530 | 312 ms | 20.0 s | 0.38 s |
+| First version, `--clients 32` | 128 | 30,195 | 848 ms | 5.3 s | 0.42 s |
+
+Another pair, at a load average of 200 to 400, had a p99 of 8.3 s with 0.9.0 and 4.6 s with the first version. So the delay needs no wait for the backup, and no acknowledgement stalls. But that wait is a third sync
+in series, and a client with a fixed window of small batches gets a lower rate by it: 21% lower in the table.
 
 ## Tests
 
-`AcknowledgedBackupTest` and `FaultyBackupHolderTest`. `RandomControlLossTest` now requires every acknowledged batch, where it allowed a loss of 2 s. The 200 seeds of `simulate` from 500000 pass.
-Two seeds of `UnfencedTermTest` keep every promise, but no longer reach the operator action that they assert, and fail until they are replaced.
+`AcknowledgedBackupTest` and `FaultyBackupHolderTest`. `RandomControlLossTest` requires every acknowledged batch, where it allowed a loss of 2 s. `UnfencedTermTest` constructs its faults, because its seeds
+no longer reached the operator.
