@@ -194,6 +194,8 @@ TEST_F(SpoolTest, StatusCountsRowsThatWaitForTheDiskButNotForTheClient) {
   ASSERT_GT(SumCounters(GetStatus(), "spooled_bytes"), 0);
   EXPECT_GT(GetStatus()["result_delay_microseconds"], 60'000'000);
   WaitForStatus([](const Json& status) { return status["result_delay_microseconds"] == 0; });
+  // Unlike the delay, the counters are reported only every 250 ms.
+  RunFor(std::chrono::milliseconds(250));
   EXPECT_EQ(SumCounters(GetStatus(), "spooled_bytes"), 0);
 }
 
