@@ -16,8 +16,13 @@ The digest covered every stamp from the tree's horizon on. To check it on trees 
 The digest of such a tree now starts at the common horizon, from which every stamp can be read. The same experiment then found no difference in 30 seeds. In 3 of them queries
 waited for a comparison with a node that was down, which the simulated operator does not drain.
 
-**Not covered:** a wrong record that was overwritten before the upgrade, and that only a pin below the common horizon still reads. Comparing at each pin would detect it, but both nodes would
-have to agree on a list of pins that shrinks during the scan. That was not built.
+## Records that only a pin reads
+
+That left out a wrong record that was overwritten before the upgrade, and that a pin below the common horizon still reads. The reply now also has a digest for each snapshot and export
+of the answering node's control state, over the stored keys of that pin's layout. The caller compares those that it still knows, so the two need not agree on a list. It costs one more scan per pin.
+The test is `RecordThatOnlyAnOldPinReadsIsCompared`.
+
+**Not covered:** the same for an unconfirmed result. A node's view lacks those batches, and the gaps cannot stand in for them: only the 8 largest are published, so a stamp outside them may be wrong in a correct copy.
 
 ## What cannot be detected
 

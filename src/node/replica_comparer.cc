@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <string>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
@@ -149,9 +151,21 @@ Task<Result<bool>> ReplicaComparer::HasSameRecords(NodeId node, KeyRange range) 
   BUFTREE_CO_ASSIGN(const auto response,
                     co_await rpc_.Call(record->process().address(), request, kCallTimeout));
   const Stamp end_stamp = response.body.end_stamp();
-  co_await local_.changed().WaitUntil([&] { return local_.applied().end_stamp() >= end_stamp; });
+  co_await local_.changed().WaitUntil([&] {
+    return local_.applied().end_stamp() >= end_stamp &&
+           state_.cluster.index() >= response.body.control_index();
+  });
   BUFTREE_CO_ASSIGN(const uint64_t digest,
-                    co_await ComputeDigest(range, response.body.horizon(), end_stamp));
+                    co_await ComputeDigest({range, end_stamp, /*includes_history=*/true},
+                                           response.body.horizon()));
+  const std::map<uint64_t, uint64_t> pin_digests(response.body.pin_digests().begin(),
+                                                 response.body.pin_digests().end());
+  for (const auto& [id, expected_digest] : pin_digests) {
+    const auto pin = state_.exports.find(id);
+    if (pin == state_.exports.end() || pin->second.is_lost()) continue;
+    BUFTREE_CO_ASSIGN(const uint64_t pin_digest, co_await ComputePinDigest(range, pin->second));
+    if (pin_digest != expected_digest) co_return false;
+  }
   co_return digest == response.body.digest();
 }
 
@@ -171,17 +185,43 @@ Task<Reply<wire::GetRangeDigest>> ReplicaComparer::ServeDigest(wire::GetRangeDig
   const auto horizon_pin = local_.PinHorizon();
   const Stamp horizon = std::max(get_min_horizon(), tree_.GetHorizon().GetMaxStamp(range));
   const Stamp end_stamp = local_.applied().end_stamp();
-  BUFTREE_CO_ASSIGN(const uint64_t digest, co_await ComputeDigest(range, horizon, end_stamp));
+  BUFTREE_CO_ASSIGN(const uint64_t digest,
+                    co_await ComputeDigest({range, end_stamp, /*includes_history=*/true}, horizon));
   Message<wire::GetRangeDigest::Response> response;
+  response.body.set_control_index(state_.cluster.index());
+  const std::vector<wire::ExportRecord> pins(std::from_range, std::views::values(state_.exports));
+  for (const wire::ExportRecord& pin : pins) {
+    if (pin.end_stamp() >= horizon || pin.is_lost()) continue;
+    BUFTREE_CO_ASSIGN(const uint64_t pin_digest, co_await ComputePinDigest(range, pin));
+    (*response.body.mutable_pin_digests())[pin.id()] = pin_digest;
+  }
   response.body.set_horizon(horizon);
   response.body.set_end_stamp(end_stamp);
   response.body.set_digest(digest);
   co_return response;
 }
 
-Task<Result<uint64_t>> ReplicaComparer::ComputeDigest(KeyRange range, Stamp horizon,
-                                                      Stamp end_stamp) {
-  const auto scan = tree_.OpenScan({range, end_stamp, /*includes_history=*/true});
+Task<Result<uint64_t>> ReplicaComparer::ComputePinDigest(KeyRange range, wire::ExportRecord pin) {
+  // Replicas may differ in the stored keys of later layouts, which the pin does not read.
+  const RangeSet parts = state_.GetLayout(state_.FindLayoutId(pin.end_stamp()))
+                             ->GetStoredRanges(GetTableRange(pin.table_id()))
+                             .Intersect(RangeSet(range));
+  uint64_t digest = 0;
+  for (const KeyRange& part : parts) {
+    BUFTREE_CO_ASSIGN(const uint64_t part_digest,
+                      co_await ComputeDigest({part, pin.end_stamp()}, pin.end_stamp()));
+    digest ^= part_digest;
+  }
+  // The end of the pin lets its layout change, and the target of a backfill omit its versions.
+  if (!CanExportAt(state_, pin.table_id(), pin.end_stamp())) {
+    co_return MakeRefusal("the pin at stamp ", pin.end_stamp(), " has ended");
+  }
+  co_return digest;
+}
+
+Task<Result<uint64_t>> ReplicaComparer::ComputeDigest(ScanRequest request, Stamp horizon) {
+  const KeyRange& range = request.range;
+  const auto scan = tree_.OpenScan(request);
   HistoryHasher hasher(horizon);
   for (ScanChunk chunk; RangeSet(range).Subtract(local_.GetCompleteRanges()).IsEmpty();) {
     if (chunk.is_last) co_return hasher.digest();

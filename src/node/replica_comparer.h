@@ -31,7 +31,9 @@ class ReplicaComparer {
   Task<Status> CompareRanges(NodeId node, RangeSet ranges);
   Task<Result<bool>> HasSameRecords(NodeId node, KeyRange range);
   Task<Reply<wire::GetRangeDigest>> ServeDigest(wire::GetRangeDigest request);
-  Task<Result<uint64_t>> ComputeDigest(KeyRange range, Stamp horizon, Stamp end_stamp);
+  // These require that the tree's horizon stands still for `range`.
+  Task<Result<uint64_t>> ComputeDigest(ScanRequest request, Stamp horizon);
+  Task<Result<uint64_t>> ComputePinDigest(KeyRange range, wire::ExportRecord pin);
 
   Rpc& rpc_;
   LocalReplica& local_;

@@ -45,6 +45,16 @@ class PlacedTableFixture : public ClusterFixture {
     RunFor(std::chrono::seconds(5));
   }
 
+  // Begins an export that is never read.
+  void PinTable() {
+    const auto begin_export = [](Gateway& gateway) {
+      return gateway.BeginExport(SimulatedClient::kTableName, std::nullopt, {}, /*owner=*/0);
+    };
+    const auto info = cluster_->RunTask(cluster_->CallGateway<ExportInfo>(
+        cluster_->PickProcess(Role::kGateway), begin_export, kTimeout));
+    ASSERT_EQ(info.status(), Status::OK());
+  }
+
   std::optional<ControlProposer> proposer_;
 };
 

@@ -54,6 +54,13 @@ class RewrittenBlockTest : public PlacedTableFixture {
     RunFor(seconds(20));
   }
 
+  void PinTableAndDeleteRevivedKey() {
+    PinTable();
+    ASSERT_TRUE(Submit(MakeBatch(Operation::Type::kDelete, kKeyCount, kKeyCount + 1)));
+    RunFor(seconds(60));
+    ASSERT_GT(proposer_->state().cluster.common_horizon(), proposer_->state().cluster.horizon());
+  }
+
   static std::string MakeRevivedRecord() {
     const std::string key = MakeRange(kKeyCount, kKeyCount + 1).lower;
     std::string packed;
@@ -83,6 +90,21 @@ TEST_F(RewrittenBlockTest, DifferingCopyIsNotServedUntilOneIsEmptied) {
   GetNode(0).disk.Wipe();
   cluster_->StartProcess(GetNode(0));
   RunFor(seconds(60));
+  ReadTable();
+}
+
+TEST_F(RewrittenBlockTest, RecordThatOnlyAnOldPinReadsIsCompared) {
+  AddNodeRecordWithoutVersion();
+  PinTableAndDeleteRevivedKey();
+  UpgradeNodes(MakeRevivedRecord());
+  EXPECT_GT(GetNodeCounter(GetStatus(), 0, "differing_bytes"), 0);
+}
+
+TEST_F(RewrittenBlockTest, EqualCopiesWithAnOldPinAreServed) {
+  AddNodeRecordWithoutVersion();
+  PinTableAndDeleteRevivedKey();
+  UpgradeNodes("");
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 0, "uncompared_bytes"), 0);
   ReadTable();
 }
 
