@@ -81,6 +81,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Purge](purge.md)
 - [One tree per range, on extents with parity](one-tree.md)
 - [Indexing range tombstones](range-tombstone-index.md)
+- [Merges after a restart](merges-after-a-restart.md)
 
 ## Faults and repair
 

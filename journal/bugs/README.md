@@ -75,6 +75,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A completely full disk could not free space](full-disk-cannot-free-space.md)
 - [One full disk refused every lookup without a spare host](full-disk-refuses-lookups.md)
 - [One full disk stopped the results of every table](full-disk-stalls-results.md)
+- [A file system quota stopped all commits](quota-is-not-noticed.md)
 - [Inserts were admitted as if each node had a disk of its own and an even share](inserts-admitted-by-mean-space.md)
 - [Adding a smaller disk made the cluster refuse every insert](levelling-fills-small-disk.md)
 - [A running node that cannot checkpoint stopped all commits in the end](node-without-checkpoints-stops-commits.md)
@@ -183,13 +184,14 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Records near 1 MiB took a node beyond a `--memory` of 64 MiB](small-memory-budget.md)
 - [After a wide column was added, plain reads exceeded a gateway's memory](added-column-result-memory.md)
 - [A count_distinct within its limit exceeded a gateway's memory, and silenced its stream](count-distinct-memory.md)
-- [One batch of `expire` rows on a striped table exceeds the memory (open)](expire-rows-on-stripes-exceed-memory.md)
+- [One batch of `expire` rows on a striped table exceeded the memory](expire-rows-on-stripes-exceed-memory.md)
 - [Frozen snapshots kept range tombstones in memory without a limit](frozen-tombstones-exceed-memory.md)
 - [The updates of one key were read a quadratic number of times](hot-key-patches-read-again.md)
 - [Overlapping range deletions blocked the nodes](overlapping-range-deletions.md)
 - [Subscriptions with a long filter took every role above its memory](pushdown-per-subscription.md)
 - [One ticket with 64 string aggregates took a gateway to 1,500 MiB](repeated-string-aggregates.md)
 - [One table's snapshot made every table refuse range deletions](snapshot-blocks-range-deletions.md)
+- [A ninth pin, or a pin before a striping, kept range deletions in memory](pins-keep-range-deletions.md)
 - [Repeated queries stopped the rounds of a routed cluster](repeated-queries-stall-rounds.md)
 
 ## Network partitions and lost nodes

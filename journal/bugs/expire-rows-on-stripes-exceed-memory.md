@@ -1,12 +1,16 @@
-# One batch of `expire` rows on a striped table exceeds the memory (open)
+# One batch of `expire` rows on a striped table exceeded the memory
 
 - **Found by** an independent test of the fixes of the tree.
 - **Symptom.** With 80 stripings and 552 shards on 6 nodes, one batch of 1,000 `expire` rows took a node to 174 and 225 MiB in two runs with `--memory 128MiB`, and the next such row was
   refused. One row took it to 57 MiB. In 0.7.0 [all nodes count as down](overlapping-range-deletions.md) instead.
-- **Cause.** `TombstoneAdmission` admits up to 1,000 rows beyond the nodes' reports, but `ResolveRangeTombstones` stores one tombstone for each row and stored key range of the node.
-- **Considered, and not built.**
+- **Cause.** `TombstoneAdmission` admits up to 1,000 rows beyond the nodes' reports, but `ResolveRangeTombstones` stored one tombstone for each row and stored key range of the node.
+- **Fix.** A row with several pieces on a node is one tombstone in table keys, with a *mask*: the node's stored keys of that table. Tombstones with equal masks share one, in memory, in
+  a reader's copy and in each edit of the manifest. A drop or a merge changes the mask instead of cutting each tombstone.
+- **Rejected.**
   - Refusing a batch by its rows times the key ranges: it would refuse a valid batch forever, and the coordinator knows only the number of rows, not their keys.
-  - One tombstone over the hull of a node's ranges: every start and move drops the keys between them, which cuts it again.
+  - One tombstone over the hull of a node's ranges: every start and move drops the keys between them, which cuts it again. A wide `delete_range` has no hull across stripes either.
   - Keeping only the highest bound of a batch's `expire` rows: wrong for the queries and updates between them.
-  - One list of ranges that the parts of a tombstone share. This removes the cause, but changes the tree, its readers and the manifest, which was too much to test in the time left.
-- **Test.** The expected failure `test_nodes_with_many_key_ranges_take_15000_expire_rows` has the same cause. It shows the early refusal, and does not measure the memory.
+  - Sharing the ranges only in the tree: one leaf-parent can span all of them, so each reader would expand them again.
+- **Cost.** `tree-manifest` has version 6. While such tombstones exist, a reader searches the mask for each version, and sweeps the wide `delete_range` rows once per stripe. Speed was not measured.
+- **Tests.** `test_nodes_with_many_key_ranges_take_15000_expire_rows`, `MemoryDoesNotGrowWithTheRangesOfAMask`, `MasksMatchAModelAfterRandomEdits`, and the seeds of
+  `FrozenSnapshotPropertyTest` from 12 on.

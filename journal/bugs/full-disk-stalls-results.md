@@ -25,8 +25,7 @@ replica, or if it is no longer stalled and another replica's disk is full.
 **Cost.** Results wait 5 s, and the queries are then answered again. The report has a new field, which older coordinators ignore.
 
 **Open.** If the node has the last running replica of some keys, or their other replicas' disks are full too, results wait until the keys have been
-[copied to a disk with space](node-without-checkpoints-stops-commits.md), or else for space. They also wait
-if writes fail because of a quota that the file system's free space does not show; that case is from reading the code.
+[copied to a disk with space](node-without-checkpoints-stops-commits.md), or else for space.
 
 **Tests.** `FullDiskResultsTest` has one test for each wait, which fails without the report of that wait, and the expected failure
 `QueriesAreAnsweredWhileAllDisksAreFull`. `FullDiskExclusionTest` has the coordinator's conditions.

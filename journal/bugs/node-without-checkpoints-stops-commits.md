@@ -22,14 +22,20 @@ replicas, the log is truncated without it. A node whose next round is truncated 
 **A second cause.** The log is also kept for a former data directory during a refill, up to 4,096 records whatever `--control-state-limit` is. With a limit of 32 KiB, an
 isolated node's refill stopped commits after 35 batches. No further round was planned, so the node never looked stalled. That retention now ends at half of the limit.
 
-**Open.** With no spare host, or no disk with space, nothing can replace the node, and commits wait as before. Truncating the log anyway would leave its unflushed updates
-on one disk. From reading the code: a quota that the free space does not show is noticed only when the node's memory is full, which lookups alone do not cause.
+## Without a spare host
 
-Only queries are committed in that state, so two designs that keep no log for them were considered. Neither was built.
+Nothing can replace the node then, and truncating the log anyway would leave its unflushed updates on one disk. Only queries are committed in that state, but even the
+checkpoint of a round without updates appended a page to the manifest.
+
+**Fix.** Such a checkpoint overwrites a slot of the allocated file `commit-state` if the manifest has no space. The node is then durable in the usual sense, so no rule of the control log changes.
+It reports `is_manifest_full`, and is still replaced if a host is spare, because it refuses inserts. That costs 8 KiB per node and one sync per start.
+
+**Open.** If the disk fills before the node has flushed its updates, the round of the first of them holds all later ones, and commits wait as before.
 
 | Option | Why not |
 |---|---|
-| A checkpoint also stands for the later rounds that have no updates | It helps only if the node had flushed everything before its disk filled. Otherwise the round of its first unflushed update holds all later ones |
+| The control log accepts a checkpoint for the later rounds without updates | It covers the same cases as the file, but changes the registration, which tells current from outdated directories |
+| Allocated pages for one flush | They would take 16% of `--memory`, which on a disk as small as `--memory` is more than the reserve. The committed rounds that the node has not applied have no such bound |
 | Remove finished rounds of queries from the middle of the log | Views, replay, former directories and the control backup all take the retained rounds to be consecutive |
 
-**Tests.** `ControlStateLimitTest`, in which `FullDiskDoesNotStopCommitsWithoutASpareHost` is the expected failure, and `StallStatusTest`.
+**Tests.** `ControlStateLimitTest`, in which `FullDiskWithUnflushedUpdatesDoesNotStopCommitsWithoutASpareHost` is the expected failure, `StallStatusTest` and `StateFileTest`. [A quota](quota-is-not-noticed.md) has its own report.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
+
+#include "block/stored_key.h"
 
 namespace buftree {
 namespace {
@@ -28,7 +31,48 @@ size_t GetUpperKeyOffset(const Entry& entry) {
                   entry.value.size());
 }
 
+// Returns the lowest key of its size that is above all keys with `prefix`.
+std::string IncrementPrefix(std::string_view prefix) {
+  std::string next(prefix);
+  for (char& byte : next | std::views::reverse) {
+    byte = static_cast<char>(static_cast<uint8_t>(byte) + 1);
+    if (byte != 0) break;
+  }
+  return next;
+}
+
+// Unlike IsStripedKey, also accepts a bound that ends within the stripe's prefix.
+bool IsInStripeArea(std::string_view key) { return !key.empty() && (key.front() & 0x80) != 0; }
+
 }  // namespace
+
+std::string_view ViewTableKey(std::string_view stored_key, std::string& buffer) {
+  if (!IsInStripeArea(stored_key)) return stored_key;
+  buffer = stored_key.substr(0, kTableIdBytes);
+  buffer.front() &= 0x7f;
+  buffer += stored_key.substr(std::min(kStripePrefixBytes, stored_key.size()));
+  return buffer;
+}
+
+RangeSet CoverTableKeys(const RangeSet& stored_keys) {
+  RangeSet table_keys;
+  std::string buffer;
+  for (const KeyRange& range : stored_keys) {
+    if (!IsInStripeArea(range.lower)) {
+      table_keys.Add(range);
+      continue;
+    }
+    const std::string prefix = range.lower.substr(0, kStripePrefixBytes);
+    const std::string table_id(ViewTableKey(prefix, buffer));
+    KeyRange cover{table_id, IncrementPrefix(table_id)};
+    if (IsStripedKey(prefix) && range.upper <= IncrementPrefix(prefix)) {
+      cover.lower = ViewTableKey(range.lower, buffer);
+      if (range.upper.starts_with(prefix)) cover.upper = ViewTableKey(range.upper, buffer);
+    }
+    table_keys.Add(cover);
+  }
+  return table_keys;
+}
 
 std::string_view ColumnBound::SkipColumns(std::string_view key) const {
   for (const uint16_t width : skipped_widths) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,18 +32,30 @@ struct ColumnBound {
   bool operator==(const ColumnBound&) const = default;
 };
 
+// A set of stored keys that many range tombstones share.
+using KeyMask = std::shared_ptr<const RangeSet>;
+
 // Equivalent to a kDelete entry with `stamp` for every key of `range` that `bound` matches.
 struct RangeTombstone {
   KeyRange range;
   Stamp stamp = 0;
   std::optional<ColumnBound> bound;
+  // If set, it deletes those of these stored keys whose table keys `range` and `bound` select.
+  KeyMask mask;
 
   // REQUIRES: `entry` is a kDeleteRange that AppendTo has written.
   static RangeTombstone FromEntry(const Entry& entry);
+  // Omits the mask.
   void AppendTo(std::string& packed) const;
 
   bool operator==(const RangeTombstone&) const = default;
 };
+
+// Returns the table key of `stored_key`, which may be stored in `buffer`.
+std::string_view ViewTableKey(std::string_view stored_key, std::string& buffer);
+// Returns a superset of the table keys of `stored_keys`, which is exact for a range within one
+// stripe. REQUIRES: no range has keys of two tables.
+RangeSet CoverTableKeys(const RangeSet& stored_keys);
 
 // Returns the exclusive upper key. REQUIRES: HasKeyRange(entry.kind).
 std::string_view GetUpperKey(const Entry& entry);

@@ -529,7 +529,10 @@ Stamp LocalReplica::ComputeCompleteStamp() const {
   // The copies of a layout change have stamp 0, and follow the updates that hide them.
   Stamp stamp = durable_.end_stamp();
   for (const wire::LayoutChange& change : state().layout_changes) {
-    stamp = std::min(stamp, change.first_stamp());
+    // A pin of its table keeps a change unsettled long after the last copy.
+    const bool has_all_copies =
+        GetCommonHorizon(state()) > change.first_stamp() && durable_.round() >= change.last_round();
+    if (!has_all_copies) stamp = std::min(stamp, change.first_stamp());
   }
   return stamp;
 }

@@ -25,6 +25,7 @@
 #include "node/loop_lag_meter.h"
 #include "node/query_auditor.h"
 #include "node/query_repeater.h"
+#include "node/quota_file_system.h"
 #include "node/range_measurer.h"
 #include "node/range_server.h"
 #include "node/replica_comparer.h"
@@ -88,11 +89,13 @@ Result<uint64_t> IdentifyCluster(const LocalReplica& local, const BackupFiles& b
 
 // The parts of a node that exist before its data directory is recovered.
 struct Links {
-  Links(Runtime& runtime, Transport& transport, const ProcessOptions& options)
-      : rpc(runtime, transport),
+  Links(Runtime& runtime, Transport& transport, FileSystem& disk, const ProcessOptions& options)
+      : file_system(disk),
+        rpc(runtime, transport),
         control(rpc, wire::ROLE_NODE, options.id),
         client(rpc, control, options.coordinator_addresses) {}
 
+  QuotaFileSystem file_system;
   Rpc rpc;
   ControlReplica control;
   ControlClient client;
@@ -147,6 +150,7 @@ class NodeProcess final : public Node {
     scope_.Spawn(Register());
     scope_.Spawn(WarnWhileUnanswered(cluster_id));
     scope_.Spawn(applier_.Run());
+    scope_.Spawn(links_->file_system.RunProbes(rpc_.runtime(), options_.memory_bytes));
     scope_.Spawn(RemoveDroppedTables(rpc_.runtime(), *local_));
   }
 
@@ -376,6 +380,7 @@ class NodeProcess final : public Node {
     AddCounter(report, "retained_bytes", tree.retained_bytes);
     AddCounter(report, "cached_bytes", tree.cached_bytes);
     AddCounter(report, "unverified_bytes", tree.unverified_bytes);
+    if (tree.is_manifest_full) AddCounter(report, "is_manifest_full", 1);
     AddCounter(report, "created_generation_count", tree.generation_counts.created_count);
     AddCounter(report, "generation_read_count", tree.generation_counts.read_count);
     AddCounter(report, "restored_generation_count", tree.generation_counts.restored_count);
@@ -466,17 +471,17 @@ class NodeProcess final : public Node {
 
 Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, Transport& transport,
                                           FileSystem& file_system, NodeOptions options) {
-  auto links = std::make_unique<Links>(runtime, transport, options.process);
-  ARROW_ASSIGN_OR_RAISE(auto local,
-                        LocalReplica::Open(runtime, file_system, links->control, options));
-  ARROW_ASSIGN_OR_RAISE(BackupFiles backup_files, BackupFiles::Open(file_system));
-  ARROW_ASSIGN_OR_RAISE(auto log, SegmentLog::Open(runtime, file_system));
+  auto links = std::make_unique<Links>(runtime, transport, file_system, options.process);
+  FileSystem& disk = links->file_system;
+  ARROW_ASSIGN_OR_RAISE(auto local, LocalReplica::Open(runtime, disk, links->control, options));
+  ARROW_ASSIGN_OR_RAISE(BackupFiles backup_files, BackupFiles::Open(disk));
+  ARROW_ASSIGN_OR_RAISE(auto log, SegmentLog::Open(runtime, disk));
   ARROW_ASSIGN_OR_RAISE(const uint64_t cluster_id, IdentifyCluster(*local, backup_files, *log));
   links->rpc.SetClusterId(cluster_id);
-  ARROW_ASSIGN_OR_RAISE(ResultSpool spool, ResultSpool::Open(runtime, file_system));
-  return std::make_unique<NodeProcess>(std::move(links), file_system, std::move(options),
-                                       std::move(local), std::move(log), std::move(spool),
-                                       std::move(backup_files), cluster_id);
+  ARROW_ASSIGN_OR_RAISE(ResultSpool spool, ResultSpool::Open(runtime, disk));
+  return std::make_unique<NodeProcess>(std::move(links), disk, std::move(options), std::move(local),
+                                       std::move(log), std::move(spool), std::move(backup_files),
+                                       cluster_id);
 }
 
 }  // namespace buftree

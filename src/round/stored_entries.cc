@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <map>
+#include <memory>
 #include <span>
 #include <utility>
 #include <vector>
@@ -69,6 +71,15 @@ bool AddRangeQuery(const Entry& query, std::span<const wire::Striping> stripings
   return !is_inside;
 }
 
+// Returns the stored keys that `layout` gives a table among `assigned_ranges`.
+KeyMask BuildTableMask(uint32_t table_id, const Layout& layout, const RangeSet& assigned_ranges) {
+  RangeSet keys;
+  for (const KeyRange& area : {GetTableRange(table_id), GetStripeArea(table_id, 0, UINT32_MAX)}) {
+    for (const KeyRange& piece : ResolveRangeQuery(area, layout, assigned_ranges)) keys.Add(piece);
+  }
+  return std::make_shared<const RangeSet>(std::move(keys));
+}
+
 }  // namespace
 
 std::string ConvertToStoredKeys(std::string packed, const Layout& layout) {
@@ -132,18 +143,28 @@ std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layo
 
 std::vector<RangeTombstone> ResolveRangeTombstones(std::string_view updates, const Layout& layout,
                                                    const RangeSet& assigned_ranges) {
-  std::vector<RangeTombstone> parts;
+  std::vector<RangeTombstone> tombstones;
+  std::map<uint32_t, KeyMask> masks;
   for (const Entry entry : EntryRange(updates)) {
     if (entry.kind != EntryKind::kDeleteRange) continue;
-    RangeTombstone whole = RangeTombstone::FromEntry(entry);
-    if (whole.bound && IsStripedKey(entry.key)) {
-      whole.bound->skipped_widths.front() = kStripePrefixBytes;
+    RangeTombstone tombstone = RangeTombstone::FromEntry(entry);
+    std::vector<KeyRange> pieces = ResolveRangeQuery(tombstone.range, layout, assigned_ranges);
+    if (pieces.empty()) continue;
+    if (pieces.size() == 1) {
+      tombstone.range = std::move(pieces.front());
+      if (tombstone.bound && IsStripedKey(entry.key)) {
+        tombstone.bound->skipped_widths.front() = kStripePrefixBytes;
+      }
+    } else {
+      const uint32_t table_id = GetTableId(entry.key);
+      KeyMask& mask = masks[table_id];
+      if (mask == nullptr) mask = BuildTableMask(table_id, layout, assigned_ranges);
+      tombstone.range = GetTableKeys(tombstone.range);
+      tombstone.mask = mask;
     }
-    for (KeyRange& piece : ResolveRangeQuery(whole.range, layout, assigned_ranges)) {
-      parts.push_back({std::move(piece), whole.stamp, whole.bound});
-    }
+    tombstones.push_back(std::move(tombstone));
   }
-  return parts;
+  return tombstones;
 }
 
 void AppendWithTableKeys(std::string_view packed, std::string& output) {

@@ -25,7 +25,8 @@ std::string ConvertToStoredKeys(std::string packed, const Layout& layout);
 std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layout& layout,
                                         const RangeSet& assigned_ranges);
 
-// Returns the parts among `assigned_ranges` of the range tombstones in `updates`.
+// Returns the range tombstones in `updates`, restricted to `assigned_ranges`. Those with several
+// pieces there have a mask, which those of one table share.
 std::vector<RangeTombstone> ResolveRangeTombstones(std::string_view updates, const Layout& layout,
                                                    const RangeSet& assigned_ranges);
 

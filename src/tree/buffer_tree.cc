@@ -236,6 +236,7 @@ class BufferTreeImpl final : public BufferTree {
         .retained_bytes = store_.GetRetainedBytes(),
         .cached_bytes = context_.cache.GetBytes(),
         .unverified_bytes = scrubber_.EstimateUnverifiedBytes(),
+        .is_manifest_full = checkpointer_.is_manifest_full(),
         .generation_counts = store_.generation_counts(),
         .waiting_query_count = queries_.EstimateQueryCount() + sweeper_.EstimateQueryCount(),
         .answered_urgent_count = urgent_passes_.answered_count(),

@@ -39,7 +39,8 @@ struct TreeOptions {
   Duration scrub_interval = std::chrono::hours(24);
   // The number of merges and passes of the sweep that may run at once; at least 2 are used.
   size_t thread_count = 1;
-  // The disk space that is kept for the commits that free space; see CommitReserve.
+  // The disk space that is kept for the commits that free space; see CommitReserve. If it is
+  // not 0, a state without updates also becomes durable on a full disk; see StateFile.
   uint64_t commit_reserve_bytes = 0;
   // If set, it is awaited between choosing what becomes durable next and making that durable.
   std::function<Task<>()> commit_barrier;
@@ -153,6 +154,8 @@ struct TreeStatistics {
   uint64_t cached_bytes = 0;    // Copies of extents in spare memory.
   // Stored bytes that remain to be verified after damage at the start or in several extents.
   uint64_t unverified_bytes = 0;
+  // The latest commit had no space in the manifest, so only a state without updates is durable.
+  bool is_manifest_full = false;
   GenerationCounts generation_counts;
   uint64_t waiting_query_count = 0;
   uint64_t answered_urgent_count = 0;  // Urgent requests that did not wait for the sweep.
@@ -191,7 +194,8 @@ class BufferTree {
 
   // Each acts as a kDelete update of all its keys, also of those whose older versions are added
   // later. A history scan returns it as such, but only for the keys that have an older version.
-  // They stay in memory until the horizon and a leaf merge have passed them.
+  // They stay in memory until a leaf merge has applied them, which waits for the horizon or the
+  // stamp of SetCompleteStamp.
   virtual void AddRangeTombstones(std::vector<RangeTombstone> tombstones) = 0;
   // Whether they have used up their share of the memory. Further ones are still accepted.
   virtual bool ExceedsTombstoneMemory() const = 0;

@@ -122,8 +122,8 @@ def _delete_thousand_ids(client, first_id):
 
 
 def test_range_deletions_are_refused_until_their_memory_returns(private_cluster):
-    # The history holds the memory for longer than the client retries, and then expires by itself.
-    private_cluster.start(2, "--memory=64MiB", "--history-retention=40s")
+    # The memory returns after a checkpoint, which an idle node writes after 40 s.
+    private_cluster.start(2, "--memory=64MiB", "--flush-interval=160s")
     with buftree.connect(private_cluster.directory, retry_timeout=5) as client:
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
         client.submit("events", pa.table({"id": range(100_000)}))
@@ -138,20 +138,20 @@ def test_range_deletions_are_refused_until_their_memory_returns(private_cluster)
         assert read_export(client, "events")["id"].to_pylist() == expected_ids
 
 
-def test_purge_returns_the_memory_of_range_deletions(private_cluster):
+def test_memory_of_range_deletions_returns_within_the_history(private_cluster):
     private_cluster.start(2, "--memory=64MiB", "--history-retention=1h", "--flush-interval=1s")
-    with buftree.connect(private_cluster.directory, retry_timeout=15) as client:
+    with buftree.connect(private_cluster.directory) as client:
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
         client.submit("events", pa.table({"id": range(100_000)}))
-        deleted_count = 0
-        while _delete_thousand_ids(client, deleted_count):
-            deleted_count += 1000
-            assert deleted_count < 50_000
-        client.submit("events", pa.table({"op": ["delete"], "id": [99_999]}))
+        wait_until(partial(_delete_thousand_ids, client, 0), client.get_status)
+        sequence = client.submit("events", pa.table({"op": ["delete"], "id": [99_999]})).sequence
+        # The nodes have memory for fewer than 10,000.
+        for first_id in range(1000, 20_000, 1000):
+            wait_until(partial(_delete_thousand_ids, client, first_id), client.get_status)
+        with client.open_export("events", sequence=sequence) as export:
+            assert export.open_reader().read_all()["id"].to_pylist() == [*range(1000, 99_999)]
         client.purge_table("events")
-        wait_until(lambda: _delete_thousand_ids(client, deleted_count), client.get_status)
-        expected_ids = [*range(deleted_count + 1000, 99_999)]
-        assert read_export(client, "events")["id"].to_pylist() == expected_ids
+        assert read_export(client, "events")["id"].to_pylist() == [*range(20_000, 99_999)]
 
 
 def test_memory_of_range_deletions_returns_beside_an_export(private_cluster):
@@ -167,13 +167,9 @@ def test_memory_of_range_deletions_returns_beside_an_export(private_cluster):
         assert read_export(client, "events")["id"].to_pylist() == [*range(20_000, 100_000)]
 
 
-@pytest.mark.xfail(
-    reason="a row takes memory once for each key range of a node",
-    raises=AssertionError,
-    strict=True,
-)
 def test_nodes_with_many_key_ranges_take_15000_expire_rows(private_cluster):
-    private_cluster.start(4, "--memory=256MiB", "--history-retention=1h", "--flush-interval=1s")
+    # Without a checkpoint, no merge returns their memory.
+    private_cluster.start(4, "--memory=256MiB", "--history-retention=1h", "--flush-interval=1h")
     with buftree.connect(private_cluster.directory, retry_timeout=15) as client:
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
         ids = np.random.default_rng(1).integers(0, 2**62, 1_000_000)
@@ -183,9 +179,6 @@ def test_nodes_with_many_key_ranges_take_15000_expire_rows(private_cluster):
             assert _try_range_deletions(client, rows)
 
 
-@pytest.mark.xfail(
-    reason="a node freezes at most 8 snapshots of a key", raises=AssertionError, strict=True
-)
 def test_memory_of_range_deletions_returns_beside_ten_exports(private_cluster):
     private_cluster.start(2, "--memory=64MiB", "--history-retention=1s", "--flush-interval=1s")
     with (
@@ -194,7 +187,7 @@ def test_memory_of_range_deletions_returns_beside_ten_exports(private_cluster):
     ):
         client.create_table("events", pa.schema({"id": pa.int64()}), ["id"])
         client.submit("events", pa.table({"id": range(100_000)}))
-        # The nodes have memory for fewer than 10,000, so no two exports share a frozen snapshot.
+        # The nodes have memory for fewer than 10,000.
         for index in range(100):
             if index % 10 == 0:
                 exports.enter_context(client.open_export("events"))

@@ -103,10 +103,39 @@ TEST_F(ControlStateLimitTest, NodeWithAFullDiskDoesNotStopCommits) {
   ExpectNodeToReturn(1);
 }
 
-// Known issue; see journal/bugs/node-without-checkpoints-stops-commits.md.
 TEST_F(ControlStateLimitTest, FullDiskDoesNotStopCommitsWithoutASpareHost) {
   StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10), /*node_count=*/2);
   WaitForRepair();
+  GetNode(1).disk.SetCapacity(0);
+  cluster_->Spawn(RunLookups());
+  ExpectCommitsAndTruncation();
+
+  // The node's checkpoint is not outdated, although the log has been truncated.
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.LosePower();
+  GetNode(1).disk.SetCapacity(kGiB);
+  cluster_->StartProcess(GetNode(1));
+  EXPECT_EQ(GetNodeCounter(WaitForRepair(), 1, "backfilled_bytes"), 0);
+  ReadEveryCopy();
+}
+
+TEST_F(ControlStateLimitTest, NodeAtItsQuotaDoesNotStopCommits) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10));
+  WaitForRepair();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  GetNode(1).disk.SetQuota(0);
+  cluster_->Spawn(RunLookups());
+  ExpectCommitsAndTruncation();
+  EXPECT_TRUE(Submit(MakeInserts(0, 100)));
+  GetNode(1).disk.SetQuota(kGiB);
+  ExpectNodeToReturn(1);
+}
+
+// Known issue; see journal/bugs/node-without-checkpoints-stops-commits.md.
+TEST_F(ControlStateLimitTest, FullDiskWithUnflushedUpdatesDoesNotStopCommitsWithoutASpareHost) {
+  StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10), /*node_count=*/2);
+  WaitForRepair();
+  ASSERT_TRUE(Submit(MakeInserts(0, 10)));
   GetNode(1).disk.SetCapacity(0);
   cluster_->Spawn(RunLookups());
   RunFor(std::chrono::minutes(1));

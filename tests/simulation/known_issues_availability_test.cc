@@ -158,26 +158,5 @@ TEST_F(AvailabilityIssueTest, FirstRefusalBehindAFirewallTakesLessThanFiveSecond
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, seconds(5)), "delay");
 }
 
-// Like ControlStateLimitTest.NodeWithAFullDiskDoesNotStopCommits, with a quota.
-TEST_F(AvailabilityIssueTest, NodeAtItsQuotaDoesNotStopCommits) {
-  ClusterShape shape = MakeShape();
-  shape.coordinator.control_state_limit_bytes = 32 * kKiB;
-  StartCluster(shape);
-  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
-  WaitForRepair();
-  GetNode(1).disk.SetQuota(0);
-  const auto run_lookups = [](SimulatedClient& client) -> Task<> {
-    while (client.last_sequence() < 200) {
-      std::vector<Batch> batches = {MakeBatch(kLookup, 0, 1)};
-      co_await client.SubmitBatches(std::move(batches));
-      while (client.HasOutstandingResults()) co_await client.FetchResults();
-    }
-  };
-  cluster_->Spawn(run_lookups(*client_));
-  RunFor(std::chrono::minutes(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client_->last_sequence(), 200), "last_sequence");
-  EXPECT_EQ(GetStatus()["commit_wait_reason"], "control_state");
-}
-
 }  // namespace
 }  // namespace buftree

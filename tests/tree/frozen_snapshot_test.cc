@@ -222,11 +222,21 @@ TEST_F(FrozenSnapshotTest, ScrubberFindsDamageInASnapshot) {
 }
 
 constexpr uint64_t kFirstRangeDeletionSeed = 8;
+constexpr uint64_t kFirstMaskSeed = 12;
 
 class FrozenSnapshotPropertyTest : public FrozenSnapshotTest,
                                    public testing::WithParamInterface<uint64_t> {
  public:
   FrozenSnapshotPropertyTest() : FrozenSnapshotTest(GetParam()) {}
+
+  KeyMask DrawMask() {
+    RangeSet keys;
+    for (uint64_t number = 0; number < kKeyCount; number += kKeyCount / 16) {
+      if (harness.DrawBelow(3) != 0)
+        keys.Add({MakeKey(number), MakeKey(number + (kKeyCount / 20))});
+    }
+    return std::make_shared<const RangeSet>(std::move(keys));
+  }
 };
 
 TEST_P(FrozenSnapshotPropertyTest, ServesEveryPinAcrossBackfillsAndCrashes) {
@@ -234,8 +244,9 @@ TEST_P(FrozenSnapshotPropertyTest, ServesEveryPinAcrossBackfillsAndCrashes) {
   for (int step = 0; step < 40 && !HasFailure(); ++step) {
     WriteUpdates(harness.DrawBelow(kKeyCount));
     if (GetParam() >= kFirstRangeDeletionSeed) {
-      harness.DeleteRange(DrawRange());
-      harness.DeleteRange(DrawRange(), harness.DrawBelow(256));
+      const KeyMask mask = GetParam() >= kFirstMaskSeed ? DrawMask() : nullptr;
+      harness.DeleteRange(DrawRange(), std::nullopt, mask);
+      harness.DeleteRange(DrawRange(), harness.DrawBelow(256), mask);
       WriteUpdates(harness.DrawBelow(kKeyCount / 10));
     }
     if (harness.DrawBelow(3) == 0) AddPin();
@@ -265,7 +276,7 @@ TEST_P(FrozenSnapshotPropertyTest, ServesEveryPinAcrossBackfillsAndCrashes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FrozenSnapshotPropertyTest,
-                         testing::Range<uint64_t>(0, kFirstRangeDeletionSeed + 4));
+                         testing::Range<uint64_t>(0, kFirstMaskSeed + 4));
 
 }  // namespace
 }  // namespace buftree

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -91,6 +92,84 @@ TEST(RangeTombstonesTest, MatchesAModelAfterRandomEdits) {
   }
 }
 
+// Stripe 0 stands for the unstriped key.
+std::string MakeStoredKey(uint64_t stripe, uint64_t number) {
+  if (stripe == 0) return MakeKey(number);
+  return "\x80\0\0\1\0\0\0\1\0"s + static_cast<char>(stripe) + MakeKey(number).substr(4);
+}
+
+TEST(RangeTombstonesTest, MasksMatchAModelAfterRandomEdits) {
+  constexpr uint64_t kStripeCount = 4;
+  constexpr uint64_t kKeyCount = 30;
+  constexpr Stamp kStampCount = 20;
+  SeededRandom random(1);
+  std::vector<std::string> keys;
+  for (uint64_t index = 0; index < kStripeCount * kKeyCount; ++index) {
+    keys.push_back(MakeStoredKey(index / kKeyCount, index % kKeyCount));
+  }
+  const auto draw_range = [&] {
+    const uint64_t begin = random.Generate() % keys.size();
+    const uint64_t end = std::min(begin + (random.Generate() % 50), keys.size() - 1);
+    return KeyRange{keys[begin], keys[begin < kKeyCount ? std::min(end, kKeyCount - 1) : end]};
+  };
+  tree::TombstoneList rows;
+  for (Stamp stamp = 0; stamp < kStampCount; ++stamp) {
+    const uint64_t begin = random.Generate() % kKeyCount;
+    rows.push_back({MakeRange(begin, begin + 1 + (random.Generate() % 20)), stamp});
+    if (stamp % 3 == 0) rows.back().bound = {{11}, {static_cast<char>(begin + 5)}};
+  }
+  tree::RangeTombstones tombstones;
+  std::vector<RangeSet> model(kStampCount);
+  for (int step = 0; step < 1000; ++step) {
+    const Stamp stamp = random.Generate() % kStampCount;
+    if (step % 3 == 0) {
+      const KeyRange range = draw_range();
+      tombstones.Remove(range, stamp);
+      for (Stamp lower = 0; lower < stamp; ++lower) model[lower].Remove(range);
+    } else {
+      RangeSet mask(draw_range());
+      mask.Add(draw_range());
+      model[stamp].Add(mask);
+      RangeTombstone tombstone = rows[stamp];
+      tombstone.mask = std::make_shared<const RangeSet>(std::move(mask));
+      tombstones.Add(std::move(tombstone));
+    }
+    const KeyRange range = step % 2 == 0 ? KeyRange() : draw_range();
+    tree::TombstoneMatcher matcher(tombstones.Select(range));
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const std::string table_key = MakeKey(index % kKeyCount);
+      const auto expected = std::ranges::find_if(rows, [&](const RangeTombstone& row) {
+        return row.stamp >= stamp && range.Contains(keys[index]) &&
+               model[row.stamp].Contains(keys[index]) && row.range.Contains(table_key) &&
+               (!row.bound || row.bound->Matches(table_key));
+      });
+      ASSERT_EQ(matcher.FindDeletion(keys[index], stamp),
+                expected != rows.end() ? std::optional(expected->stamp) : std::nullopt);
+    }
+  }
+  tombstones.Remove({});
+  EXPECT_TRUE(tombstones.IsEmpty());
+  EXPECT_EQ(tombstones.memory_bytes(), 0);
+}
+
+TEST(RangeTombstonesTest, MemoryDoesNotGrowWithTheRangesOfAMask) {
+  constexpr Stamp kTombstoneCount = 1000;
+  RangeSet keys;
+  for (uint64_t stripe = 1; stripe <= 100; ++stripe) {
+    keys.Add({MakeStoredKey(stripe, 0), MakeStoredKey(stripe, 1000)});
+  }
+  tree::RangeTombstones tombstones;
+  for (Stamp stamp = 0; stamp < kTombstoneCount; ++stamp) {
+    tombstones.Add({MakeRange(0, stamp + 100), stamp, {}, std::make_shared<const RangeSet>(keys)});
+  }
+  for (uint64_t stripe = 1; stripe <= 20; ++stripe) {
+    tombstones.Remove({MakeStoredKey(stripe, 10), MakeStoredKey(stripe, 20)});
+  }
+  EXPECT_LT(tombstones.memory_bytes(),
+            kTombstoneCount * tree::ComputeMemoryBytes({MakeRange(0, 1)}) * 11 / 10);
+  EXPECT_EQ(tombstones.Select({}).size(), kTombstoneCount);
+}
+
 TEST(TombstoneMatcherTest, FindsTheFirstDeletionAmongOverlappingBounds) {
   constexpr Stamp kStampCount = 300;
   SeededRandom random(1);
@@ -152,12 +231,11 @@ TEST(OverlappingTombstonesTest, LimitIsReadMergedAndRecoveredBesideAPin) {
   harness.ReadRange({});
   harness.AwaitResults();
 
-  // Their memory alone is a reason to freeze a snapshot for the pin.
+  // Their memory returns while the pin holds the horizon, without a frozen snapshot.
   harness.tree().SetCompleteStamp(harness.next_stamp, {});
-  harness.tree().ReleaseStamps({{{}, {pin + 1, pin + kTombstoneCount}}});
-  EXPECT_EQ(harness.tree().GetStatistics().generation_counts.frozen_count, 1);
   harness.simulator.RunFor(std::chrono::seconds(60));
-  EXPECT_FALSE(harness.tree().HasRangeTombstones({}, pin + kTombstoneCount));
+  EXPECT_FALSE(harness.tree().HasRangeTombstones({}, harness.next_stamp));
+  harness.ExpectScanMatchesModel({}, pin + kTombstoneCount + 1);
   harness.ExpectScanMatchesModel({}, pin);
   harness.ExpectScanMatchesModel({}, harness.next_stamp);
 }
@@ -257,7 +335,7 @@ class RangeTombstoneTest : public testing::Test {
 };
 
 TEST_F(RangeTombstoneTest, SpaceReturnsOnceTheHorizonHasPassed) {
-  // Each recovery divides the leaves anew, which makes some merges due, and the first one the most.
+  // The first recovery divides the leaves anew, which can make a merge due.
   Restart();
   harness_.Settle();
   const Stamp earlier_stamp = harness_.next_stamp;
@@ -268,7 +346,7 @@ TEST_F(RangeTombstoneTest, SpaceReturnsOnceTheHorizonHasPassed) {
   Restart();
   harness_.simulator.RunFor(std::chrono::seconds(60));
   // Merging the tombstones now would write all of the leaves.
-  EXPECT_LT(harness_.file_system.GetCounters().written_bytes - written_bytes, loaded_bytes_ / 10);
+  EXPECT_LT(harness_.file_system.GetCounters().written_bytes - written_bytes, loaded_bytes_ / 50);
   harness_.ExpectScanMatchesModel({}, earlier_stamp);
   harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
 

@@ -120,9 +120,10 @@ class TreeHarness {
   }
 
   // As Write. With `end_byte`, deletes only the keys whose last byte is lower.
-  // REQUIRES: the keys in `range` are as long as `range.lower`.
-  void DeleteRange(const KeyRange& range, std::optional<uint8_t> end_byte = std::nullopt) {
-    RangeTombstone tombstone{range, next_stamp++};
+  // REQUIRES: the keys in `range` are as long as `range.lower`; `mask` has no striped key.
+  void DeleteRange(const KeyRange& range, std::optional<uint8_t> end_byte = std::nullopt,
+                   KeyMask mask = nullptr) {
+    RangeTombstone tombstone{.range = range, .stamp = next_stamp++, .mask = std::move(mask)};
     if (end_byte) {
       tombstone.bound = {{static_cast<uint16_t>(range.lower.size() - 1)},
                          {static_cast<char>(*end_byte)}};
@@ -149,9 +150,10 @@ class TreeHarness {
       model.Write(update.key, update.stamp, update.value);
       return;
     }
-    const auto& [range, stamp, bound] = *update.tombstone;
+    const auto& [range, stamp, bound, mask] = *update.tombstone;
     model.DeleteKeys(range.lower, range.upper, stamp, [&](const std::string& key) {
-      return !bound || key.substr(key.size() - 1) < bound->upper;
+      return (!mask || mask->Contains(key)) &&
+             (!bound || key.substr(key.size() - 1) < bound->upper);
     });
   }
 

@@ -39,6 +39,12 @@ bool HasFullDisk(const wire::ProcessReport& report) {
   return report.has_reserve_usage() && report.reserve_usage().writable_bytes() == 0;
 }
 
+// Such a node's durable round advances only over rounds without updates.
+bool HasFullManifest(const wire::ProcessReport& report) {
+  return HasFullDisk(report) &&
+         std::ranges::contains(report.counters(), "is_manifest_full", &wire::Counter::name);
+}
+
 bool HasMultipleWaitingStreams(const ControlState& state) {
   std::set<uint64_t> stream_ids;
   for (const uint64_t sequence : state.subscribed_sequences) {
@@ -83,7 +89,9 @@ void ProcessMonitor::RecordReport(wire::ProcessReport report, Time now) {
         std::min(process.lag_allowance_bytes, applied_bytes / kCatchUpDivisor);
     process.progress_time = process.apply_time = now;
   }
-  if (report.durable_round() > previous.durable_round()) process.checkpoint_time = now;
+  if (report.durable_round() > previous.durable_round() && !HasFullManifest(previous)) {
+    process.checkpoint_time = now;
+  }
   failure_detector_.RecordReport(report.role(), report.id());
   if (report.counters().empty()) {
     report.mutable_counters()->Swap(process.report.mutable_counters());
@@ -153,7 +161,8 @@ void ProcessMonitor::RestartIdleTimeouts(Process& process, Time now) const {
   const wire::ProcessReport& report = process.report;
   if (report.applied_round() >= state_.cluster.closed_round()) process.progress_time = now;
   if (report.applied_round() >= state_.cluster.planned_round()) process.apply_time = now;
-  if (report.durable_round() >= report.applied_round() || !HasFullDisk(report)) {
+  if (!HasFullDisk(report) ||
+      (report.durable_round() >= report.applied_round() && !HasFullManifest(report))) {
     process.checkpoint_time = now;
   }
 }

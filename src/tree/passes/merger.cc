@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <utility>
 
 namespace buftree::tree {
@@ -14,12 +15,12 @@ Stamp GetEndStamp(const VersionStore& store, const Merge& merge, const KeyRange&
   return std::max(store.GetHorizon(range), merge.generation_end_stamp);
 }
 
-// Tombstones may be dropped, and stamps zeroed, only below every version that the merge leaves out.
-Stamp ComputePurgeStamp(const VersionStore& store, const Merge& merge, const KeyRange& range,
-                        const RangeSnapshot& snapshot) {
-  const MergePlan& plan = merge.plan;
+// Returns the lowest stamp of a stored version that a leaf merge leaves out, or 0 for any other
+// merge. Tombstones may be dropped, and stamps zeroed, only below it.
+Stamp FindOmittedStamp(const VersionStore& store, const MergePlan& plan,
+                       const RangeSnapshot& snapshot) {
   if (!plan.is_leaf_merge) return 0;
-  Stamp stamp = std::min(GetEndStamp(store, merge, range), store.GetMinUnbufferedStamp());
+  Stamp stamp = store.GetMinUnbufferedStamp();
   for (size_t index = 0; index < snapshot.run_ids.size(); ++index) {
     if (std::ranges::contains(plan.source_ids, snapshot.run_ids[index])) continue;
     for (const ExtentPtr& extent : snapshot.sources[index]) {
@@ -131,15 +132,24 @@ MergeOutput::MergeOutput(TreeContext& context, VersionStore& store, Merger& merg
       writer_(
           ChooseRunLayout(context, merge.plan.is_leaf_merge ? RunKind::kLeaves : RunKind::kUpdates),
           GetEndStamp(store, merge, remaining_range_),
-          ComputePurgeStamp(store, merge, remaining_range_, snapshot)),
+          std::min(GetEndStamp(store, merge, remaining_range_),
+                   FindOmittedStamp(store, merge.plan, snapshot))),
       output_(context, IoPurpose::kMerge) {
   merge.purge_stamp = std::min(merge.purge_stamp, writer_.purge_stamp());
-  tombstone_end_stamp_ = std::max(tombstone_end_stamp_, writer_.purge_stamp());
-  for (const RangeTombstone& tombstone : snapshot.tombstones) {
-    if (StampInterval{writer_.purge_stamp(), tombstone_end_stamp_}.Contains(tombstone.stamp)) {
-      restored_tombstones_.Add(tombstone);
-    }
+  // The output has an ordinary tombstone for each version that a range tombstone deletes. So one
+  // that precedes all other versions is obsolete, even above the horizon.
+  Stamp applied_stamp = writer_.purge_stamp();
+  if (merge.RemovesGenerations()) {
+    applied_stamp =
+        std::max(applied_stamp, std::min(store.GetCompleteStamp(remaining_range_),
+                                         FindOmittedStamp(store, merge.plan, snapshot)));
   }
+  tombstone_end_stamp_ = std::max(tombstone_end_stamp_, applied_stamp);
+  const auto is_restored = [&](const RangeTombstone& tombstone) {
+    return StampInterval{applied_stamp, tombstone_end_stamp_}.Contains(tombstone.stamp);
+  };
+  restored_tombstones_.AddAll(
+      {std::from_range, snapshot.tombstones | std::views::filter(is_restored)});
   for (const RunId id : snapshot.run_ids) {
     is_input_.push_back(std::ranges::contains(merge.plan.source_ids, id));
   }

@@ -111,7 +111,7 @@ class MergeOutput {
   bool has_installed_ = false;
   std::vector<bool> is_input_;
   // The leaves keep their range tombstones from this stamp on. Below it, they get those of the
-  // input that the merge does not purge, which differ from theirs if the input is a generation.
+  // input that the merge does not apply, which differ from theirs if the input is a generation.
   Stamp tombstone_end_stamp_;
   RangeTombstones restored_tombstones_;
   uint64_t input_bytes_ = 0;

@@ -3,7 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -13,8 +15,8 @@
 namespace buftree::tree {
 
 // Finds the range tombstones that delete the keys of an ascending sequence, in logarithmic time for
-// each key and each tombstone. The first call sorts them; the constructor does no work. Not
-// thread-safe.
+// each key and each tombstone. A tombstone with a mask may cost that once per stripe. The first
+// call sorts them; the constructor does no work. Not thread-safe.
 class TombstoneMatcher {
  public:
   explicit TombstoneMatcher(TombstoneList tombstones) : tombstones_(std::move(tombstones)) {}
@@ -50,18 +52,33 @@ class TombstoneMatcher {
     size_t index;
   };
 
+  // The tombstones with one mask. Their matcher takes table keys.
+  struct MaskedMatcher {
+    KeyMask mask;
+    std::unique_ptr<TombstoneMatcher> matcher;
+  };
+
+  // Moves the tombstones with a mask to `masked_matchers_`.
+  void BuildMaskedMatchers();
   void BuildGroups();
   void AdvanceToKey(std::string_view key);
+  // Permits a call with `key`, which may be below that of an earlier one.
+  void RewindToKey(std::string_view key);
 
-  const TombstoneList tombstones_;
+  TombstoneList tombstones_;
+  bool is_built_ = false;
+  std::vector<MaskedMatcher> masked_matchers_;
+  std::string table_key_buffer_;
   // By ColumnBound::skipped_widths, which is empty for those without a bound.
   std::map<std::vector<uint16_t>, Group> groups_;
   std::vector<const Group*> active_groups_;
-  // Those that have not started, by descending lower key.
-  std::vector<Leaf> waiting_leaves_;
+  // By ascending lower key. Those from `started_count_` on have not started.
+  std::vector<Leaf> leaves_;
+  size_t started_count_ = 0;
   // A min-heap by upper key.
   std::vector<Leaf> active_leaves_;
-  // The active tombstones change at this key.
+  // The active tombstones are the same for all keys from `min_key_` up to `change_key_`.
+  std::string_view min_key_;
   std::string_view change_key_;
 };
 

@@ -48,7 +48,7 @@ double EstimateRangeDeletedBytes(const VersionStore& store, const TreeNode& node
   size_t memory_bytes = 0;
   for (const KeyRange& range : RangeSet(node.range).Subtract(store.damaged_ranges())) {
     leaves.tombstones().Visit(range, purge_stamp, [&](const RangeTombstone& tombstone) {
-      tombstones.push_back({tombstone.range.Intersect(range), tombstone.stamp, tombstone.bound});
+      tombstones.push_back(tombstone);
       memory_bytes += ComputeMemoryBytes(tombstone);
       // The merge is then due, so the time of an estimate does not grow with further ones.
       return kStoredBytesPerMemoryByte * memory_bytes < max_bytes;

@@ -154,14 +154,29 @@ Stamp Dispatcher::GetEndStamp(const TreeNode& node) const {
              : store_.GetHorizon(node.range);
 }
 
-double Dispatcher::GetRangeDeletedBytes(const TreeNode& node, Stamp purge_stamp) {
+bool Dispatcher::IsTombstoneMemoryLow() const {
+  return store_.tombstones().memory_bytes() > context_.limits.tombstone_bytes / 2;
+}
+
+Stamp Dispatcher::GetInputEndStamp(const TreeNode& node) const {
+  const Stamp end_stamp = GetEndStamp(node);
+  const Stamp complete_stamp = store_.GetCompleteStamp(node.range);
+  // All tables share that memory, so it does not wait for the horizon of one.
+  return complete_stamp > end_stamp && IsTombstoneMemoryLow() &&
+                 store_.tombstones().Overlaps(node.range, complete_stamp)
+             ? complete_stamp
+             : end_stamp;
+}
+
+double Dispatcher::GetRangeDeletedBytes(const TreeNode& node, Stamp unbuffered_stamp) {
   if (!node.IsLeafParent() || store_.tombstones().IsEmpty()) return 0;
   const auto [estimate, is_new] = range_deleted_bytes_.try_emplace(node.range.lower);
   double& bytes = estimate->second;
   if (!is_new) return bytes;
-  bytes = EstimateRangeDeletedBytes(store_, node, purge_stamp);
+  bytes =
+      EstimateRangeDeletedBytes(store_, node, std::min(GetInputEndStamp(node), unbuffered_stamp));
   // Only a merge frees their memory, however little they delete.
-  if (bytes > 0 && store_.tombstones().memory_bytes() > context_.limits.tombstone_bytes / 2) {
+  if (bytes > 0 && IsTombstoneMemoryLow()) {
     bytes += static_cast<double>(node.leaves.bytes + context_.limits.extent_bytes);
   }
   return bytes;
@@ -186,8 +201,7 @@ void Dispatcher::UpdateNodes() {
         node, merged_stamps_.GetMaxStamp(node.range), std::min(end_stamp, unbuffered_stamp));
     state_.nodes.push_back(DescribeNode(node, end_stamp, purged_fraction, context_.limits));
     state_.nodes.back().is_swept = IsSwept(node);
-    state_.nodes.back().range_deleted_bytes =
-        GetRangeDeletedBytes(node, std::min(end_stamp, unbuffered_stamp));
+    state_.nodes.back().range_deleted_bytes = GetRangeDeletedBytes(node, unbuffered_stamp);
     for (const Slice& slice : node.buffer) updates.Add(slice.summary);
     leaves.Add(node.leaves);
     nodes_.push_back(&node);
@@ -310,10 +324,10 @@ std::optional<MergePlan> Dispatcher::PlanMerge() const {
         job.kind == kSmallSlicesIntoRun
             ? PlanBufferMerge(store_, merger_.busy_ranges(), node)
             : PlanLeafMerge(store_, merger_.busy_ranges(), node.range,
-                            job.kind == kOldSlicesIntoLeaves ? GetEndStamp(node) : kMaxStamp);
+                            job.kind == kOldSlicesIntoLeaves ? GetInputEndStamp(node) : kMaxStamp);
     if (!plan) continue;
     plan->end_stamp = GetEndStamp(node);
-    if (plan->is_leaf_merge) OmitUnchangedLeaves(store_, node.range, *plan);
+    if (plan->is_leaf_merge) OmitUnchangedLeaves(store_, node.range, GetInputEndStamp(node), *plan);
     plan->is_optional = job.IsOptional();
     return plan;
   }
@@ -333,7 +347,7 @@ Merge* Dispatcher::BeginPassMerge(const KeyRange& range) {
   if (!IsPassMergeDue(range)) return nullptr;
   const TreeNode& node = store_.nodes().FindLeafParent(range.lower);
   std::optional<MergePlan> plan =
-      PlanLeafMerge(store_, merger_.busy_ranges(), range, GetEndStamp(node));
+      PlanLeafMerge(store_, merger_.busy_ranges(), range, GetInputEndStamp(node));
   if (!plan) return nullptr;
   plan->end_stamp = GetEndStamp(node);
   // It may overlap this one.

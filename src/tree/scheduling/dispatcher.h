@@ -50,7 +50,10 @@ class Dispatcher {
   bool IsSwept(const TreeNode& node) const;
   // Returns the stamp below which a leaf merge of `node` would combine versions.
   Stamp GetEndStamp(const TreeNode& node) const;
-  double GetRangeDeletedBytes(const TreeNode& node, Stamp purge_stamp);
+  bool IsTombstoneMemoryLow() const;
+  // Returns the stamp below which that merge takes the slices and applies the range tombstones.
+  Stamp GetInputEndStamp(const TreeNode& node) const;
+  double GetRangeDeletedBytes(const TreeNode& node, Stamp unbuffered_stamp);
   void UpdateNodes();
   void UpdateState();
   void UpdateSchedule();

@@ -1,6 +1,7 @@
 #include "tree/scheduling/merge_planner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -21,14 +22,16 @@ std::optional<MergePlan> PlanLeafMerge(const VersionStore& store, const RangeSet
   return plan;
 }
 
-void OmitUnchangedLeaves(const VersionStore& store, const KeyRange& bounds, MergePlan& plan) {
+void OmitUnchangedLeaves(const VersionStore& store, const KeyRange& bounds,
+                         Stamp tombstone_end_stamp, MergePlan& plan) {
   KeyRange changed{bounds.upper, bounds.lower};
   const auto include = [&](const KeyRange& range) {
     changed.lower = std::min(changed.lower, range.lower);
     changed.upper = std::max(changed.upper, range.upper);
   };
-  store.tombstones().Visit(bounds, plan.end_stamp, [&](const RangeTombstone& tombstone) {
-    include(tombstone.range.Intersect(bounds));
+  store.tombstones().Visit(bounds, tombstone_end_stamp, [&](const RangeTombstone& tombstone) {
+    const KeyMask& mask = tombstone.mask;
+    include(mask ? KeyRange{mask->begin()->lower, std::prev(mask->end())->upper} : tombstone.range);
     return true;
   });
   for (const RunId id : plan.source_ids) {

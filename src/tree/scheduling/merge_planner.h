@@ -31,7 +31,9 @@ std::optional<MergePlan> PlanBufferMerge(const VersionStore& store, const RangeS
                                          const TreeNode& node);
 
 // Leaves out the leaves at both ends of `bounds` that a leaf merge would not change. Where keys
-// arrive in order, that is nearly all of them. REQUIRES: `plan.end_stamp` is set.
-void OmitUnchangedLeaves(const VersionStore& store, const KeyRange& bounds, MergePlan& plan);
+// arrive in order, that is nearly all of them. The range tombstones below `tombstone_end_stamp`
+// count as changes.
+void OmitUnchangedLeaves(const VersionStore& store, const KeyRange& bounds,
+                         Stamp tombstone_end_stamp, MergePlan& plan);
 
 }  // namespace buftree::tree

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <limits>
 #include <set>
 
 namespace buftree::tree {
@@ -34,12 +33,6 @@ double EstimateHeldBytes(const RunMap& runs, const KeyRange& range, Stamp horizo
     }
   }
   return bytes;
-}
-
-bool HasRangeTombstones(const VersionStore& store, const KeyRange& range, StampInterval stamps) {
-  return !store.tombstones().Visit(range, stamps.end, [&](const RangeTombstone& tombstone) {
-    return tombstone.stamp < stamps.first;
-  });
 }
 
 }  // namespace
@@ -79,13 +72,6 @@ bool SnapshotFreezer::ShouldFreeze(const PinGap& gap, const RangeSet& ranges) co
     for (const Generation* generation : generations.Select(range)) {
       held_bytes += EstimateHeldBytes(generation->runs, range, horizon, gap.stamps);
     }
-  }
-  // Only merges free the memory of range tombstones, which all tables share.
-  if (store_.tombstones().memory_bytes() > context_.limits.tombstone_bytes / 2 &&
-      std::ranges::any_of(ranges, [&](const KeyRange& range) {
-        return HasRangeTombstones(store_, range, gap.stamps);
-      })) {
-    held_bytes = std::numeric_limits<double>::infinity();
   }
   std::set<Stamp> end_stamps;
   for (const FrozenSnapshot* snapshot : store_.frozen_snapshots().Select(gap.range)) {

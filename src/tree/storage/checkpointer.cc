@@ -287,11 +287,26 @@ Task<> Checkpointer::CommitEdits() {
     ARROW_RETURN_NOT_OK(ForbidRetry(reserve_.Release()));
     return manifest_.Append(uncommitted.edits, checkpoint);
   };
+  // Rounds without updates change nothing else, and the log is kept until they are durable.
+  const bool changes_only_state =
+      uncommitted.edits.empty() && uncommitted.removed_extents.empty() &&
+      !checkpoint.needs_verification && store_.uncompared_ranges().IsEmpty();
+  bool is_manifest_full = false;
+  const auto commit_or_replace_state = [&](bool frees_space) -> Status {
+    const Status status = commit(frees_space);
+    is_manifest_full = IsDiskFull(status);
+    if (is_manifest_full && changes_only_state) return manifest_.ReplaceState(checkpoint.state);
+    if (!status.ok() || context_.options.commit_reserve_bytes == 0) return status;
+    const Status allocation = manifest_.AllocateStateSlots(checkpoint.state.size());
+    return IsDiskFull(allocation) ? Status::OK() : allocation;
+  };
   while (true) {
     // The next commit cannot start before this one has succeeded.
     const bool frees_space =
         !uncommitted.removed_extents.empty() || !store_.uncommitted().removed_extents.empty();
-    const Status status = co_await Offload(context_.runtime, [&] { return commit(frees_space); });
+    const Status status =
+        co_await Offload(context_.runtime, [&] { return commit_or_replace_state(frees_space); });
+    is_manifest_full_ = is_manifest_full;
     if (status.ok()) break;
     co_await context_.HandleWriteError(status);
   }

@@ -44,6 +44,7 @@ class Checkpointer {
 
   bool HasMemoryForUpdates() const;
   uint64_t GetManifestBytes() const { return manifest_bytes_; }
+  bool is_manifest_full() const { return is_manifest_full_; }
   uint64_t manifest_damage_count() const { return manifest_damage_count_; }
 
  private:
@@ -90,6 +91,7 @@ class Checkpointer {
   uint64_t satisfied_flush_count_ = 0;
   bool has_uncommitted_flush_ = false;
   uint64_t manifest_bytes_;
+  bool is_manifest_full_ = false;
   Time verification_time_;
   bool is_snapshot_requested_ = false;
   uint64_t manifest_damage_count_ = 0;

@@ -1,6 +1,7 @@
 #include "tree/storage/generations.h"
 
 #include <algorithm>
+#include <memory>
 #include <ranges>
 #include <utility>
 
@@ -29,7 +30,18 @@ RunMap ClipRuns(const RunMap& runs, const auto& ids, const KeyRange& range, Stam
 // A merge that reads an earlier generation brings its tombstones back. They would delete the later
 // records of `generation` that have stamp 0. It has those that apply to its own leaves.
 void RemoveEarlierTombstones(const Generation& generation, TombstoneList& tombstones) {
+  std::map<KeyMask, KeyMask> remaining_masks;
   for (RangeTombstone& tombstone : std::exchange(tombstones, {})) {
+    if (tombstone.mask != nullptr && tombstone.stamp < generation.end_stamp) {
+      KeyMask& mask = remaining_masks[tombstone.mask];
+      if (mask == nullptr) {
+        mask =
+            std::make_shared<const RangeSet>(tombstone.mask->Subtract(RangeSet(generation.range)));
+      }
+      tombstone.mask = mask;
+      if (!mask->IsEmpty()) tombstones.push_back(std::move(tombstone));
+      continue;
+    }
     if (tombstone.stamp >= generation.end_stamp || !tombstone.range.Overlaps(generation.range)) {
       tombstones.push_back(std::move(tombstone));
       continue;

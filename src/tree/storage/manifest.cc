@@ -21,10 +21,10 @@ constexpr const char* kDataName = "tree-data";
 
 constexpr std::array<char, 8> kMagic = {'B', 'U', 'F', 'T', 'R', 'E', 'E', 'M'};
 // Version 2 added generations, write numbers and runs that are set aside, version 3 frozen
-// snapshots, version 4 range tombstones, and version 5 edits that keep those. The records of a
-// version may follow those of earlier ones in one file.
+// snapshots, version 4 range tombstones, version 5 edits that keep those, and version 6 their
+// masks. The records of a version may follow those of earlier ones in one file.
 constexpr uint64_t kMinFormatVersion = 1;
-constexpr uint64_t kFormatVersion = 5;
+constexpr uint64_t kFormatVersion = 6;
 constexpr size_t kFrameBytes = 256 * kKiB;
 constexpr size_t kExtentsPerSnapshotRecord = 64;
 
@@ -119,16 +119,44 @@ Result<ExtentPtr> LoadExtent(const stored::Extent& input, std::shared_ptr<DataFi
   return std::make_shared<const Extent>(std::move(index), std::move(data_file), input.offset());
 }
 
-Result<TombstoneList> LoadTombstones(std::string_view packed) {
+void StoreRanges(const RangeSet& ranges, stored::KeyRanges& output) {
+  for (const KeyRange& range : ranges) {
+    stored::KeyRanges::Range& stored_range = *output.add_ranges();
+    stored_range.set_lower(range.lower);
+    stored_range.set_upper(range.upper);
+  }
+}
+
+RangeSet LoadRanges(const stored::KeyRanges& input) {
+  RangeSet ranges;
+  for (const auto& range : input.ranges()) ranges.Add(KeyRange{range.lower(), range.upper()});
+  return ranges;
+}
+
+void StoreTombstones(const TombstoneList& tombstones, stored::RunEdit& output) {
+  KeyMask mask;
+  for (const RangeTombstone& tombstone : tombstones) {
+    if (tombstone.mask == nullptr) {
+      tombstone.AppendTo(*output.mutable_added_tombstones());
+      continue;
+    }
+    if (std::exchange(mask, tombstone.mask) != tombstone.mask) {
+      StoreRanges(*mask, *output.add_masked_tombstones()->mutable_mask());
+    }
+    tombstone.AppendTo(*output.mutable_masked_tombstones()->rbegin()->mutable_tombstones());
+  }
+}
+
+// Appends to `tombstones`.
+Status LoadTombstones(std::string_view packed, const KeyMask& mask, TombstoneList& tombstones) {
   ARROW_RETURN_NOT_OK(ValidateEntries(packed));
-  TombstoneList tombstones;
   for (const Entry entry : EntryRange(packed)) {
     if (entry.kind != EntryKind::kDeleteRange) {
       return MakeCorruption(kManifestName, " has an invalid range tombstone");
     }
-    tombstones.push_back(RangeTombstone::FromEntry(entry));
+    tombstones.emplace_back(RangeTombstone::FromEntry(entry)).mask = mask;
   }
-  return tombstones;
+  return Status::OK();
 }
 
 Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& contents) {
@@ -144,10 +172,7 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
       contents.checkpoint.outdated_granule_offset = record.checkpoint().outdated_granule_offset();
     }
     if (record.checkpoint().has_uncompared()) {
-      RangeSet& ranges = contents.checkpoint.uncompared_ranges.emplace();
-      for (const auto& input : record.checkpoint().uncompared().ranges()) {
-        ranges.Add(KeyRange{input.lower(), input.upper()});
-      }
+      contents.checkpoint.uncompared_ranges = LoadRanges(record.checkpoint().uncompared());
     }
     contents.generations.Expire(contents.checkpoint.horizon);
     return Status::OK();
@@ -189,7 +214,11 @@ Status ApplyRecord(const stored::ManifestRecord& record, Manifest::Contents& con
     return MakeCorruption(kManifestName, " has overlapping extents in run ", edit.target_id);
   }
   RunEdit addition{.target_id = edit.target_id, .added_extents = added_extents};
-  ARROW_ASSIGN_OR_RAISE(addition.added_tombstones, LoadTombstones(input.added_tombstones()));
+  ARROW_RETURN_NOT_OK(LoadTombstones(input.added_tombstones(), nullptr, addition.added_tombstones));
+  for (const stored::MaskedTombstones& masked : input.masked_tombstones()) {
+    const auto mask = std::make_shared<const RangeSet>(LoadRanges(masked.mask()));
+    ARROW_RETURN_NOT_OK(LoadTombstones(masked.tombstones(), mask, addition.added_tombstones));
+  }
   ApplyEdit(addition, contents.runs);
   return Status::OK();
 }
@@ -282,9 +311,7 @@ class CommitWriter {
     for (const ExtentPtr& extent : edit.compacted_extents) {
       StoreExtent(*extent, *output.add_compacted_extents());
     }
-    for (const RangeTombstone& tombstone : edit.added_tombstones) {
-      tombstone.AppendTo(*output.mutable_added_tombstones());
-    }
+    StoreTombstones(edit.added_tombstones, output);
     for (const ExtentPtr& extent : edit.added_extents) {
       StoreExtent(*extent, *output.add_added_extents());
     }
@@ -339,12 +366,8 @@ class CommitWriter {
       record.mutable_checkpoint()->set_outdated_granule_offset(*checkpoint.outdated_granule_offset);
     }
     if (checkpoint.uncompared_ranges) {
-      stored::KeyRanges& ranges = *record.mutable_checkpoint()->mutable_uncompared();
-      for (const KeyRange& range : *checkpoint.uncompared_ranges) {
-        stored::KeyRanges::Range& output = *ranges.add_ranges();
-        output.set_lower(range.lower);
-        output.set_upper(range.upper);
-      }
+      StoreRanges(*checkpoint.uncompared_ranges,
+                  *record.mutable_checkpoint()->mutable_uncompared());
     }
     record.mutable_checkpoint()->set_horizon(checkpoint.horizon.GetMaxStamp({}));
     for (const RangeHorizon& step : checkpoint.horizon.SelectSteps()) {
@@ -405,6 +428,9 @@ Result<Manifest::Contents> Manifest::Recover() {
       return ApplyFrame(records, contents);
     };
     ARROW_ASSIGN_OR_RAISE(size_, ReadFrames(*file_, apply_frame));
+    RecordCommit(contents.checkpoint);
+    ARROW_ASSIGN_OR_RAISE(const std::optional<std::string> state, state_file_.Recover(commit_id_));
+    if (state) contents.checkpoint.state = *state;
     if (std::ranges::contains(names, kTemporaryName)) {
       ARROW_RETURN_NOT_OK(file_system_.RemoveFile(kTemporaryName));
     }
@@ -415,6 +441,10 @@ Result<Manifest::Contents> Manifest::Recover() {
   }
   ARROW_RETURN_NOT_OK(contents.data_file->FinishRecovery());
   return contents;
+}
+
+void Manifest::RecordCommit(const Checkpoint& checkpoint) {
+  commit_id_ = XXH3_64bits_withSeed(checkpoint.state.data(), checkpoint.state.size(), size_);
 }
 
 Status Manifest::Verify() const {
@@ -434,6 +464,7 @@ Status Manifest::Append(std::span<const RunEdit> edits, const Checkpoint& checkp
   CommitWriter writer(*file_, size_);
   for (const RunEdit& edit : edits) ARROW_RETURN_NOT_OK(writer.AddEdit(edit));
   ARROW_ASSIGN_OR_RAISE(size_, writer.Commit(checkpoint));
+  RecordCommit(checkpoint);
   return Status::OK();
 }
 
@@ -461,6 +492,7 @@ Status Manifest::WriteSnapshot(const RunMap& runs, const Generations& generation
   ARROW_RETURN_NOT_OK(ForbidRetry(file_system_.SyncDirectory()));
   file_ = std::move(file);
   size_ = *size;
+  RecordCommit(checkpoint);
   return Status::OK();
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "io/file_system.h"
@@ -13,6 +14,7 @@
 #include "tree/storage/generations.h"
 #include "tree/storage/run.h"
 #include "tree/storage/set_aside_runs.h"
+#include "tree/storage/state_file.h"
 
 namespace buftree::tree {
 
@@ -46,7 +48,8 @@ class Manifest {
     Checkpoint checkpoint;
   };
 
-  explicit Manifest(FileSystem& file_system) : file_system_(file_system) {}
+  explicit Manifest(FileSystem& file_system)
+      : file_system_(file_system), state_file_(file_system) {}
 
   // Reads the manifest and opens the data file, or creates both.
   Result<Contents> Recover();
@@ -60,6 +63,11 @@ class Manifest {
                        const SetAsideRuns& set_aside_runs, const FrozenSnapshots& frozen_snapshots,
                        const Checkpoint& checkpoint);
 
+  // Replaces only the state of the last checkpoint. After AllocateStateSlots, that needs no space.
+  Status ReplaceState(std::string_view state) { return state_file_.WriteState(commit_id_, state); }
+  // REQUIRES: no ReplaceState has followed the last Append or WriteSnapshot of this process.
+  Status AllocateStateSlots(size_t state_bytes) { return state_file_.AllocateSlots(state_bytes); }
+
   // Reads the file as Recover would. Returns a corruption error if it is damaged, outdated or
   // missing, which WriteSnapshot repairs, and an I/O error if the data file is missing.
   Status Verify() const;
@@ -67,9 +75,15 @@ class Manifest {
   uint64_t GetSize() const { return size_; }
 
  private:
+  // Follows each change of `size_`.
+  void RecordCommit(const Checkpoint& checkpoint);
+
   FileSystem& file_system_;
   std::shared_ptr<File> file_;
   uint64_t size_ = 0;
+  StateFile state_file_;
+  // A hash of `size_` and of the state in the manifest.
+  uint64_t commit_id_ = 0;
 };
 
 }  // namespace buftree::tree

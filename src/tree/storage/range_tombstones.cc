@@ -2,158 +2,136 @@
 
 #include <algorithm>
 #include <iterator>
-#include <ranges>
-#include <tuple>
-#include <utility>
+#include <map>
+#include <memory>
 
 namespace buftree::tree {
 namespace {
 
-bool IsBefore(const RangeTombstone& left, const RangeTombstone& right) {
-  return std::tie(left.range.lower, left.stamp) < std::tie(right.range.lower, right.stamp);
+bool AreEqual(const KeyMask& left, const KeyMask& right) {
+  return left == right || *left == *right;
 }
+
+// Visits the tombstones whose table keys overlap those of `stored_keys`.
+bool VisitMasked(const TombstoneIndex& tombstones, const RangeSet& stored_keys, Stamp end_stamp,
+                 const TombstoneIndex::Visitor& visit) {
+  if (stored_keys.IsEmpty()) return true;
+  const RangeSet table_keys = CoverTableKeys(stored_keys);
+  const KeyRange hull{table_keys.begin()->lower, std::prev(table_keys.end())->upper};
+  return tombstones.Visit(hull, end_stamp, [&](const RangeTombstone& tombstone) {
+    return !table_keys.Overlaps(tombstone.range.lower, tombstone.range.upper) || visit(tombstone);
+  });
+}
+
+bool EndVisit(const RangeTombstone& /*tombstone*/) { return false; }
 
 }  // namespace
 
-size_t ComputeMemoryBytes(const RangeTombstone& tombstone) {
-  // The rest of the two nodes, and the heap's headers.
-  constexpr size_t kOverheadBytes = 144;
-  return sizeof tombstone + kOverheadBytes + tombstone.range.lower.size() +
-         tombstone.range.upper.size() + (tombstone.bound ? tombstone.bound->upper.size() : 0);
-}
-
-void RangeTombstones::Node::Update() {
-  max_upper = &tombstone.range.upper;
-  min_stamp = tombstone.stamp;
-  for (const Node* child : {left.get(), right.get()}) {
-    if (child == nullptr) continue;
-    if (*child->max_upper > *max_upper) max_upper = child->max_upper;
-    min_stamp = std::min(min_stamp, child->min_stamp);
+size_t RangeTombstones::FindOrAddGroup(const KeyMask& mask) {
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    if (AreEqual(groups_[index].mask, mask)) return index;
   }
+  size_t mask_bytes = sizeof(Group);
+  for (const KeyRange& range : *mask) {
+    mask_bytes += sizeof range + range.lower.size() + range.upper.size();
+  }
+  groups_.push_back({mask, mask_bytes});
+  return groups_.size() - 1;
 }
 
-void RangeTombstones::InsertNode(NodePtr node, NodePtr& root) {
-  if (root == nullptr) {
-    root = std::move(node);
-  } else {
-    const bool goes_left = IsBefore(node->tombstone, root->tombstone);
-    NodePtr& child = goes_left ? root->left : root->right;
-    InsertNode(std::move(node), child);
-    if (child->priority > root->priority) {
-      NodePtr pivot = std::exchange(child, nullptr);
-      NodePtr& inner = goes_left ? pivot->right : pivot->left;
-      child = std::exchange(inner, nullptr);
-      root->Update();
-      inner = std::exchange(root, std::move(pivot));
+void RangeTombstones::EraseEmptyGroups() {
+  std::erase_if(groups_, [](const Group& group) { return group.tombstones.IsEmpty(); });
+}
+
+void RangeTombstones::AddAll(TombstoneList tombstones) {
+  // By the mask of a tombstone, and that of its earlier part or null.
+  std::map<std::pair<KeyMask, KeyMask>, size_t> group_indexes;
+  for (RangeTombstone& tombstone : tombstones) {
+    const KeyMask mask = std::exchange(tombstone.mask, nullptr);
+    if (mask == nullptr) {
+      unmasked_.Add(std::move(tombstone));
+      continue;
     }
+    KeyMask earlier_mask;
+    for (Group& group : groups_) {
+      for (const KeyRange& part : group.tombstones.ExtractStamp(tombstone.stamp)) {
+        KeyRange& range = tombstone.range;
+        range = {std::min(range.lower, part.lower), std::max(range.upper, part.upper)};
+        earlier_mask = group.mask;
+      }
+    }
+    const auto [group_index, is_new] = group_indexes.try_emplace({mask, earlier_mask});
+    if (is_new && earlier_mask != nullptr) {
+      RangeSet keys = *earlier_mask;
+      keys.Add(*mask);
+      group_index->second = FindOrAddGroup(std::make_shared<const RangeSet>(std::move(keys)));
+    } else if (is_new) {
+      group_index->second = FindOrAddGroup(mask);
+    }
+    groups_[group_index->second].tombstones.Add(std::move(tombstone));
   }
-  root->Update();
-}
-
-RangeTombstones::NodePtr RangeTombstones::JoinSubtrees(NodePtr left, NodePtr right) {
-  if (left == nullptr) return right;
-  if (right == nullptr) return left;
-  if (left->priority > right->priority) {
-    left->right = JoinSubtrees(std::move(left->right), std::move(right));
-    left->Update();
-    return left;
-  }
-  right->left = JoinSubtrees(std::move(left), std::move(right->left));
-  right->Update();
-  return right;
-}
-
-RangeTombstones::NodePtr RangeTombstones::ExtractNode(const RangeTombstone& tombstone,
-                                                      NodePtr& root) {
-  if (&root->tombstone == &tombstone) {
-    return std::exchange(root, JoinSubtrees(std::move(root->left), std::move(root->right)));
-  }
-  NodePtr node =
-      ExtractNode(tombstone, IsBefore(tombstone, root->tombstone) ? root->left : root->right);
-  root->Update();
-  return node;
-}
-
-bool RangeTombstones::VisitSubtree(const Node* root, const KeyRange& range, Stamp end_stamp,
-                                   const Visitor& visit) {
-  if (root == nullptr || root->min_stamp >= end_stamp || *root->max_upper <= range.lower) {
-    return true;
-  }
-  if (!VisitSubtree(root->left.get(), range, end_stamp, visit)) return false;
-  const RangeTombstone& tombstone = root->tombstone;
-  if (tombstone.range.lower >= range.upper) return true;
-  if (tombstone.stamp < end_stamp && tombstone.range.upper > range.lower && !visit(tombstone)) {
-    return false;
-  }
-  return VisitSubtree(root->right.get(), range, end_stamp, visit);
-}
-
-RangeTombstones::RangeTombstones(const RangeTombstones& other) {
-  for (const RangeTombstone* tombstone : other.parts_ | std::views::values) Insert(*tombstone);
-}
-
-RangeTombstones& RangeTombstones::operator=(const RangeTombstones& other) {
-  *this = RangeTombstones(other);
-  return *this;
-}
-
-void RangeTombstones::Insert(RangeTombstone tombstone) {
-  memory_bytes_ += ComputeMemoryBytes(tombstone);
-  auto node = std::make_unique<Node>(std::move(tombstone), priorities_());
-  parts_[{node->tombstone.stamp, node->tombstone.range.lower}] = &node->tombstone;
-  InsertNode(std::move(node), root_);
-}
-
-RangeTombstone RangeTombstones::Extract(const RangeTombstone& tombstone) {
-  memory_bytes_ -= ComputeMemoryBytes(tombstone);
-  parts_.erase({tombstone.stamp, tombstone.range.lower});
-  return std::move(ExtractNode(tombstone, root_)->tombstone);
-}
-
-void RangeTombstones::Add(RangeTombstone tombstone) {
-  KeyRange& range = tombstone.range;
-  if (range.IsEmpty()) return;
-  for (const auto end = parts_.upper_bound({tombstone.stamp, range.upper});
-       end != parts_.begin();) {
-    const RangeTombstone& part = *std::prev(end)->second;
-    if (part.stamp != tombstone.stamp || part.range.upper < range.lower) break;
-    const KeyRange other = Extract(part).range;
-    range = {std::min(range.lower, other.lower), std::max(range.upper, other.upper)};
-  }
-  Insert(std::move(tombstone));
+  EraseEmptyGroups();
 }
 
 void RangeTombstones::Remove(const KeyRange& range, Stamp end_stamp) {
-  std::vector<const RangeTombstone*> selected;
-  Visit(range, end_stamp, [&](const RangeTombstone& tombstone) {
-    selected.push_back(&tombstone);
-    return true;
-  });
-  for (const RangeTombstone* tombstone : selected) {
-    RangeTombstone whole = Extract(*tombstone);
-    if (whole.range.lower < range.lower) {
-      Insert({{whole.range.lower, range.lower}, whole.stamp, whole.bound});
+  unmasked_.Remove(range, end_stamp);
+  TombstoneList remainders;
+  for (Group& group : groups_) {
+    if (VisitMasked(group.tombstones, RangeSet(range).Intersect(*group.mask), end_stamp,
+                    EndVisit)) {
+      continue;
     }
-    whole.range.lower = range.upper;
-    if (!whole.range.IsEmpty()) Insert(std::move(whole));
+    // Those outside `range` get the new mask too, so that the number of masks stays small.
+    const auto mask = std::make_shared<const RangeSet>(group.mask->Subtract(RangeSet(range)));
+    VisitMasked(group.tombstones, *mask, end_stamp, [&](const RangeTombstone& tombstone) {
+      remainders.emplace_back(tombstone).mask = mask;
+      return true;
+    });
+    group.tombstones.Remove({}, end_stamp);
   }
+  EraseEmptyGroups();
+  AddAll(std::move(remainders));
 }
 
-bool RangeTombstones::Visit(const KeyRange& range, Stamp end_stamp, const Visitor& visit) const {
-  return range.IsEmpty() || VisitSubtree(root_.get(), range, end_stamp, visit);
+bool RangeTombstones::Visit(const KeyRange& range, Stamp end_stamp,
+                            const TombstoneIndex::Visitor& visit) const {
+  const auto visit_unmasked = [&](const RangeTombstone& whole) {
+    return visit({whole.range.Intersect(range), whole.stamp, whole.bound});
+  };
+  const auto visit_group = [&](const Group& group) {
+    if (!group.mask->Overlaps(range.lower, range.upper)) return true;
+    const auto mask = std::make_shared<const RangeSet>(RangeSet(range).Intersect(*group.mask));
+    return VisitMasked(group.tombstones, *mask, end_stamp, [&](const RangeTombstone& whole) {
+      return visit({whole.range, whole.stamp, whole.bound, mask});
+    });
+  };
+  return unmasked_.Visit(range, end_stamp, visit_unmasked) &&
+         std::ranges::all_of(groups_, visit_group);
 }
 
 TombstoneList RangeTombstones::Select(const KeyRange& range, Stamp end_stamp) const {
   TombstoneList selected;
-  Visit(range, end_stamp, [&](const RangeTombstone& whole) {
-    selected.push_back({whole.range.Intersect(range), whole.stamp, whole.bound});
+  Visit(range, end_stamp, [&](const RangeTombstone& part) {
+    selected.push_back(part);
     return true;
   });
   return selected;
 }
 
 bool RangeTombstones::Overlaps(const KeyRange& range, Stamp end_stamp) const {
-  return !Visit(range, end_stamp, [](const RangeTombstone&) { return false; });
+  return !Visit(range, end_stamp, EndVisit);
+}
+
+KeyMask RangeTombstones::ShareMask(const KeyMask& mask) const {
+  const auto group =
+      std::ranges::find_if(groups_, [&](const Group& other) { return AreEqual(other.mask, mask); });
+  return group != groups_.end() ? group->mask : mask;
+}
+
+size_t RangeTombstones::memory_bytes() const {
+  size_t bytes = unmasked_.memory_bytes();
+  for (const Group& group : groups_) bytes += group.mask_bytes + group.tombstones.memory_bytes();
+  return bytes;
 }
 
 }  // namespace buftree::tree

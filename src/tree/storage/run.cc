@@ -114,9 +114,7 @@ void Run::Insert(const ExtentList& extents) {
   UpdateEndBytes(first - extents_.begin(), 0, extents.size());
 }
 
-void Run::AddTombstones(TombstoneList tombstones) {
-  for (RangeTombstone& tombstone : tombstones) tombstones_.Add(std::move(tombstone));
-}
+void Run::AddTombstones(TombstoneList tombstones) { tombstones_.AddAll(std::move(tombstones)); }
 
 ExtentList ApplyEdit(const RunEdit& edit, RunMap& runs) {
   ExtentList removed;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
+#include <map>
 #include <ranges>
 #include <utility>
 
@@ -77,7 +78,16 @@ void VersionStore::AddEntries(std::string_view packed) {
 }
 
 void VersionStore::AddRangeTombstones(TombstoneList tombstones) {
-  if (!tombstones.empty()) InstallEdit({.added_tombstones = std::move(tombstones)});
+  if (tombstones.empty()) return;
+  // The edit stays in memory until the next commit, so it must not have a copy of a mask.
+  std::map<KeyMask, KeyMask> shared_masks;
+  for (RangeTombstone& tombstone : tombstones) {
+    if (tombstone.mask == nullptr) continue;
+    KeyMask& mask = shared_masks[tombstone.mask];
+    if (mask == nullptr) mask = this->tombstones().ShareMask(tombstone.mask);
+    tombstone.mask = mask;
+  }
+  InstallEdit({.added_tombstones = std::move(tombstones)});
 }
 
 void VersionStore::AdvanceHorizon(const Horizon& horizon) {
@@ -128,13 +138,17 @@ void VersionStore::SetSpareBytes(uint64_t spare_bytes) {
   if (std::exchange(has_space_for_generations_, has_space) != has_space) RecordChange();
 }
 
+Stamp VersionStore::GetCompleteStamp(const KeyRange& range) const {
+  return incomplete_ranges_.Overlaps(range.lower, range.upper) ? 0 : complete_stamp_;
+}
+
 Stamp VersionStore::GetMergeStamp(const KeyRange& range) const {
   const Stamp horizon = GetHorizon(range);
   const bool can_pass_horizon =
-      complete_stamp_ > horizon && has_space_for_generations_ &&
-      !incomplete_ranges_.Overlaps(range.lower, range.upper) &&
+      GetCompleteStamp(range) > horizon && has_space_for_generations_ &&
       generations_.GetDepth(range) < kMaxGenerationDepth &&
-      generations_.GetTombstoneBytes() < context_.limits.tombstone_bytes / 2;
+      (generations_.GetTombstoneBytes() < context_.limits.tombstone_bytes / 2 ||
+       !tombstones().Overlaps(range, complete_stamp_));
   return can_pass_horizon ? complete_stamp_ : horizon;
 }
 

@@ -81,6 +81,8 @@ class VersionStore {
   void MarkCompared(const KeyRange& range);
   void MarkUncompared(const RangeSet& ranges);
 
+  // Returns the stamp below which no further version of `range` will be added.
+  Stamp GetCompleteStamp(const KeyRange& range) const;
   // Returns the highest stamp below which a leaf merge of `range` may combine versions. That is at
   // least the horizon. A merge above it must keep its inputs, with KeepGeneration.
   Stamp GetMergeStamp(const KeyRange& range) const;
