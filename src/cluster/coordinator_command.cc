@@ -17,6 +17,7 @@
 #include "etcd/store_probe.h"
 #include "net/heartbeat_sender.h"
 #include "net/peer_version.h"
+#include "os/machine.h"
 
 namespace buftree {
 namespace {
@@ -117,6 +118,7 @@ Status RunCoordinator(CoordinatorArguments arguments) {
   arguments.coordinator.check_peer_versions = [peers] {
     return CheckPeerVersions(peers.addresses, peers.network);
   };
+  arguments.coordinator.measure_cpu_slowdown = MeasureCpuSlowdown;
 
   std::stop_source store_stop;
   Status exit_status;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 
@@ -19,6 +20,8 @@
 
 namespace buftree {
 namespace {
+
+constexpr size_t kReceiveMemoryDivisor = 8;
 
 Task<> StopRuntime(AsioRuntime& runtime, std::function<void()> on_stop,
                    std::function<Task<>()> before_stop) {
@@ -113,6 +116,9 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::Open(const std::string& ro
 
 Status ServerProcess::OpenTransport(const ServerArguments& arguments) {
   TcpOptions network = arguments.network;
+  // A network thread may hold as much again for the event loop.
+  size_t& receive_bytes = network.bulk_limits.receive_bytes;
+  receive_bytes = std::min(receive_bytes, options_.memory_bytes / kReceiveMemoryDivisor);
   if (!arguments.credentials_directory.empty()) {
     ARROW_ASSIGN_OR_RAISE(const HostCredentials credentials,
                           HostCredentials::Load(arguments.credentials_directory));

@@ -1,6 +1,8 @@
 #include "control/proposal_samples.h"
 
 #include <algorithm>
+#include <string>
+#include <utility>
 
 namespace buftree {
 
@@ -13,11 +15,17 @@ void ThinSamples(wire::Propose& proposal, bool selects_queries, int min_count) {
   const int max_count = std::max({1, min_count, kSparseSamplesPerSegment * segment_count});
   if (samples.size() <= max_count) return;
   const int stride = (samples.size() - 1) / max_count + 1;
-  int count = 0;
+  // DeleteSubrange would keep the array.
+  google::protobuf::RepeatedPtrField<std::string> kept_samples;
   for (int index = stride / 2; index < samples.size(); index += stride) {
-    samples.SwapElements(count++, index);
+    kept_samples.Add(std::move(samples[index]));
   }
-  samples.DeleteSubrange(count, samples.size() - count);
+  samples.Swap(&kept_samples);
+}
+
+size_t EstimateSampleBytes(const wire::Propose& proposal) {
+  return proposal.key_samples().SpaceUsedExcludingSelfLong() +
+         proposal.query_samples().SpaceUsedExcludingSelfLong();
 }
 
 }  // namespace buftree

@@ -12,6 +12,7 @@
 #include "control/control_client.h"
 #include "control/control_replica.h"
 #include "control/process_report.h"
+#include "control/proposal_samples.h"
 #include "control/recovery_transitions.h"
 #include "control/transitions.h"
 #include "coordinator/background_queue.h"
@@ -39,6 +40,8 @@ constexpr Duration kProbeFailureLifetime = std::chrono::seconds(2);
 // store but not each other do not depose each other continuously.
 constexpr int kDeposedTimeouts = 10;
 constexpr Duration kStoreRetryDelay = std::chrono::milliseconds(50);
+// Proposals that wait for their turn hold at most this fraction of the memory.
+constexpr size_t kQueueMemoryDivisor = 32;
 
 // Returns whether `outcome` tells a client that a batch or a change of a table is saved, or lets it
 // read one.
@@ -71,7 +74,7 @@ class CoordinatorProcess final : public Coordinator {
         inbound_prober_(rpc_, replica_, monitor_, sequencer_),
         recovery_(rpc_, state_, sequencer_, options_),
         standby_monitor_(runtime, replica_, client_, options_),
-        background_queue_(runtime),
+        background_queue_(runtime, options_.process.memory_bytes / kQueueMemoryDivisor),
         status_builder_(runtime,
                         [this] {
                           return BuildStatusDocument(state_, monitor_, sequencer_.admission(),
@@ -228,7 +231,8 @@ class CoordinatorProcess final : public Coordinator {
   }
 
   Task<Reply<wire::Propose>> ServePropose(Message<wire::Propose> request) {
-    BUFTREE_CO_RETURN_NOT_OK(co_await background_queue_.WaitForTurn(request.caller));
+    BUFTREE_CO_RETURN_NOT_OK(
+        co_await background_queue_.WaitForTurn(request.caller, EstimateSampleBytes(request.body)));
     Message<wire::Propose::Response> response;
     if (request.body.command().has_register_node()) {
       wire::RegisterNode& registration = *request.body.mutable_command()->mutable_register_node();

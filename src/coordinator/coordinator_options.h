@@ -73,6 +73,8 @@ struct CoordinatorOptions {
   uint64_t cooling_bytes_per_node = 4 * kGiB;
   // Blocks, and returns an error while another coordinator runs an incompatible release.
   std::function<Status()> check_peer_versions = [] { return Status::OK(); };
+  // Blocks briefly, and returns how many times longer work takes here than on a core of its own.
+  std::function<double()> measure_cpu_slowdown = [] { return 1.0; };
 };
 
 }  // namespace buftree

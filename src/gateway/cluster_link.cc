@@ -20,6 +20,9 @@ namespace {
 constexpr Duration kFenceInterval = std::chrono::milliseconds(500);
 // A cluster of this size has too many gateways for the coordinator to send each of them the log.
 constexpr size_t kMinRoutedNodeCount = 256;
+// A request waits this long for a slow coordinator. Another gateway would be no faster, and the
+// client would upload its batches again. The limit is for a link that loses only large frames.
+constexpr Duration kBusyTimeout = std::chrono::minutes(2);
 constexpr int kThinnedSampleCount = 256;
 
 // Only the updates of a small table need dense samples.
@@ -52,14 +55,23 @@ ClusterLink::ClusterLink(Rpc& rpc, GatewayOptions options)
 }
 
 template <typename Attempt>
-std::invoke_result_t<Attempt> ClusterLink::Retry(Attempt attempt) {
-  const Time deadline = rpc_.runtime().GetTime() + kUnavailableTimeout;
+std::invoke_result_t<Attempt> ClusterLink::Retry(Attempt attempt, Duration busy_timeout) {
+  const Time start_time = rpc_.runtime().GetTime();
+  Time deadline = start_time + kUnavailableTimeout;
   Status error;
   do {
+    const Time attempt_time = rpc_.runtime().GetTime();
+    const uint64_t report_count = answered_report_count_;
     auto result = co_await attempt();
     if (result.ok()) co_return result;
     error = arrow::ToStatus(result);
+    // Only a coordinator that answers probes holds a call until kControlStallTimeout.
+    const bool was_held = rpc_.runtime().GetTime() - attempt_time >= kControlStallTimeout;
     co_await Sleep(rpc_.runtime(), client_.GetRetryDelay());
+    const Time now = rpc_.runtime().GetTime();
+    if ((was_held || answered_report_count_ != report_count) && now - start_time < busy_timeout) {
+      deadline = now + kUnavailableTimeout;
+    }
   } while (rpc_.runtime().GetTime() < deadline);
   co_return AttachReason(ErrorReason::kGatewayCutOff,
                          MakeRefusal("the gateway cannot use the control log: ", error.message()));
@@ -135,10 +147,12 @@ void ClusterLink::ReleaseId(uint64_t id) { has_released_ids_ |= active_ids_.eras
 Task<Result<wire::Outcome>> ClusterLink::Execute(wire::Propose proposal,
                                                  std::function<bool()> is_cancelled) {
   while (true) {
-    const auto outcome = co_await Retry([&] {
-      DropUnneededSamples(state(), proposal);
-      return Propose(proposal);
-    });
+    const auto outcome = co_await Retry(
+        [&] {
+          DropUnneededSamples(state(), proposal);
+          return Propose(proposal);
+        },
+        kBusyTimeout);
     if (!outcome.ok()) {
       co_return AttachReason(GetReason(outcome.status()),
                              MakeUnknownOutcome(outcome.status().message()));
@@ -229,7 +243,10 @@ Task<> ClusterLink::SendReports() {
         prober_.ForgetFailures(node);
       }
     }
-    if (response.ok()) prober_.RecordSuspectedNodes(response->body.reporting_nodes());
+    if (response.ok()) {
+      ++answered_report_count_;
+      prober_.RecordSuspectedNodes(response->body.reporting_nodes());
+    }
     co_await Sleep(rpc_.runtime(), GetCounterInterval(state()));
   }
 }

@@ -60,9 +60,11 @@ class ClusterLink {
   template <typename Request>
   Task<Result<std::string>> FetchDocument(Request request = {});
   bool IsRegistered() const;
-  // Calls `attempt` until it succeeds, or returns a refusal after kUnavailableTimeout.
+  // Calls `attempt` until it succeeds, or returns a refusal after kUnavailableTimeout. For the
+  // first `busy_timeout`, that starts again whenever the coordinator has shown that it is only
+  // slow.
   template <typename Attempt>
-  std::invoke_result_t<Attempt> Retry(Attempt attempt);
+  std::invoke_result_t<Attempt> Retry(Attempt attempt, Duration busy_timeout = {});
   Task<Result<wire::Outcome>> Propose(wire::Propose proposal);
   Task<> FollowLog();
   Task<> Register();
@@ -80,6 +82,7 @@ class ClusterLink {
   std::set<uint64_t> active_ids_;
   bool has_released_ids_ = false;
   Time recent_state_deadline_ = Time::min();
+  uint64_t answered_report_count_ = 0;
   TaskScope scope_;
 };
 

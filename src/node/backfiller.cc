@@ -30,6 +30,9 @@ constexpr Duration kSpaceTimeout = std::chrono::seconds(5);
 constexpr Duration kSuspensionInterval = std::chrono::milliseconds(500);
 // Copies resume once this fraction of the reserve is spare, so that each attempt gets somewhere.
 constexpr uint64_t kResumeReserveDivisor = 8;
+// After a placement, all nodes complete dozens of copies at once, and the coordinator holds each
+// proposal until its entry. Every node may have its part of this many, and at least one.
+constexpr size_t kMaxClusterProposalCount = 1024;
 
 }  // namespace
 
@@ -40,6 +43,7 @@ Backfiller::Backfiller(Rpc& rpc, ControlClient& client, LocalReplica& local,
       local_(local),
       state_(local.state()),
       applier_(applier),
+      proposal_ended_(rpc.runtime()),
       scope_(rpc.runtime()) {
   for (int index = 0; index < kConcurrentCopyCount; ++index) scope_.Spawn(RunJobs());
   scope_.Spawn(UpdateSuspensions());
@@ -225,10 +229,17 @@ Task<> Backfiller::ReportCompletion(const Job& job) {
     *completion->mutable_range() = ToWire(job.range);
     completion->set_backfill_round(job.round);
     *completion->mutable_checkpoint() = version;
+    co_await proposal_ended_.WaitUntil([this] {
+      return proposal_count_ == 0 ||
+             (proposal_count_ + 1) * state_.nodes.size() <= kMaxClusterProposalCount;
+    });
+    ++proposal_count_;
     while (IsCurrent(job) && version.incarnation() == local_.incarnation()) {
       std::ignore = co_await client_.Propose(command);
       if (IsCurrent(job)) co_await Sleep(rpc_.runtime(), kRetryDelay);
     }
+    --proposal_count_;
+    proposal_ended_.NotifyAll();
   }
 }
 

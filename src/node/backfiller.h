@@ -74,6 +74,9 @@ class Backfiller {
   uint64_t backfilled_bytes_ = 0;
   // The part of `backfilled_bytes_` that is known to have left the tree's memory.
   uint64_t flushed_bytes_ = 0;
+  // The completions that are being proposed.
+  size_t proposal_count_ = 0;
+  Notifier proposal_ended_;
   TaskScope scope_;
 };
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <string>
 
@@ -44,6 +45,26 @@ uint64_t ReadMachineId(const std::filesystem::path& root_directory) {
   std::ifstream(root_directory / "etc/machine-id") >> id;
   // machine-id(5) asks programs not to publish the id itself.
   return id.size() == kIdLength ? XXH3_64bits(id.data(), id.size()) : 0;
+}
+
+double MeasureCpuSlowdown() {
+  constexpr double kMaxCpuSeconds = 0.015;
+  constexpr double kMaxElapsedSeconds = 0.3;
+  const auto read_seconds = [](clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
+  };
+  const double start_seconds = read_seconds(CLOCK_MONOTONIC);
+  const double start_cpu_seconds = read_seconds(CLOCK_THREAD_CPUTIME_ID);
+  while (true) {
+    const double cpu_seconds = read_seconds(CLOCK_THREAD_CPUTIME_ID) - start_cpu_seconds;
+    const double elapsed_seconds = read_seconds(CLOCK_MONOTONIC) - start_seconds;
+    if (cpu_seconds >= kMaxCpuSeconds || elapsed_seconds >= kMaxElapsedSeconds) {
+      // The lower bound is a time slice of the scheduler.
+      return std::max(elapsed_seconds / std::max(cpu_seconds, 0.001), 1.0);
+    }
+  }
 }
 
 void RaiseOpenFileLimit() {

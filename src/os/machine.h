@@ -16,6 +16,10 @@ uint64_t GetMemoryLimit(const std::filesystem::path& root_directory = "/");
 // Returns a hash of etc/machine-id below `root_directory`, or 0 if that file has no id.
 uint64_t ReadMachineId(const std::filesystem::path& root_directory = "/");
 
+// Returns the elapsed time per CPU time of a busy loop on the calling thread: 1 if it has a core to
+// itself, and about N if N threads share one. Takes 15 ms of CPU time, or about 300 ms if less.
+double MeasureCpuSlowdown();
+
 // Raises the soft limit on open files to the hard limit.
 void RaiseOpenFileLimit();
 

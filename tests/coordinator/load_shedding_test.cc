@@ -17,8 +17,8 @@ using std::chrono::seconds;
 
 class LoadSheddingTest : public testing::Test {
  protected:
-  Task<> RunRequest(Caller caller, std::string name) {
-    if ((co_await queue_.WaitForTurn(std::move(caller))).ok()) events_.push_back(name);
+  Task<> RunRequest(Caller caller, std::string name, size_t byte_count = 0) {
+    if ((co_await queue_.WaitForTurn(std::move(caller), byte_count)).ok()) events_.push_back(name);
   }
 
   Task<> RequestStatus() {
@@ -30,7 +30,7 @@ class LoadSheddingTest : public testing::Test {
 
   Simulator simulator_{1};
   SimulatedRuntime runtime_{simulator_};
-  BackgroundQueue queue_{runtime_};
+  BackgroundQueue queue_{runtime_, /*max_waiting_bytes=*/kMiB};
   std::vector<std::string> events_;
   int build_count_ = 0;
   int response_count_ = 0;
@@ -53,6 +53,15 @@ TEST_F(LoadSheddingTest, RequestsFollowOtherWorkAndAreDroppedWithTheirCaller) {
   }
   simulator_.RunFor(seconds(1));
   EXPECT_THAT(events_, testing::ElementsAre("report", "1", "3"));
+}
+
+TEST_F(LoadSheddingTest, OldestRequestsRunAtOnceWhenTheWaitingOnesExceedTheirMemory) {
+  for (const char* name : {"1", "2", "3", "4"}) scope_.Spawn(RunRequest({}, name, 400 * kKiB));
+  EXPECT_THAT(events_, testing::ElementsAre("1", "2"));
+  for (int count = 0; count < 10'000; ++count) scope_.Spawn(RunRequest({}, "small"));
+  EXPECT_GT(events_.size(), 9'500);
+  simulator_.RunFor(seconds(1));
+  EXPECT_EQ(events_.size(), 10'004);
 }
 
 TEST_F(LoadSheddingTest, StatusRequestsShareBuildsThatAreNewerThanThey) {

@@ -1,5 +1,7 @@
 // A table's first batches give every node an equal share of the keys that follow.
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cmath>
@@ -178,6 +180,24 @@ TEST_F(PlacementTest, ThousandNodesArePlacedFromTheFirstBatchesOfManyClients) {
   EXPECT_THAT(ChooseStripes(*striping, prefix + EncodeNumber(1000 * time_),
                             prefix + EncodeNumber(1000 * (time_ + 1300))),
               testing::Optional(testing::SizeIs(testing::Le(3))));
+}
+
+TEST_F(PlacementTest, SamplesForThousandNodesFitTheMemoryOfASmallCoordinator) {
+  // Constant under a sanitizer, which has its own allocator.
+  const auto measure_heap_bytes = [] {
+    const struct mallinfo2 heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+  };
+  options_.process.memory_bytes = 128 * kMiB;
+  AddNodes(1000, 32);
+  const uint32_t table_id = AddTable();
+  const size_t start_bytes = measure_heap_bytes();
+  for (int count = 0; count < 20; ++count) {
+    placer_.AddBatch(MakeSampledBatch(table_id, 1'000'000, 20'000), now_);
+  }
+  EXPECT_LT(measure_heap_bytes(), start_bytes + (24 * kMiB));
+  CommitBatch(MakeSampledBatch(table_id, 1'000'000, 20'000));
+  EXPECT_LT(RouteKeys(1000, [&] { return MakeZipfKey(table_id, 100); }).stored, 1.3);
 }
 
 TEST_F(PlacementTest, ThousandNodesArePlacedFromBatchesThatArriveDuringAPlacement) {

@@ -22,6 +22,7 @@ class TakeoverTest : public testing::Test {
     peer_rpc_.Serve<wire::FollowLog>([this](const auto& /*request*/) { return ServeFollowLog(); });
     CoordinatorOptions options;
     options.process.coordinator_addresses = {"standby", "peer"};
+    options.measure_cpu_slowdown = [this] { return cpu_slowdown_; };
     standby_ = Coordinator::Start(standby_runtime_, *standby_transport_, store_, options);
   }
 
@@ -49,6 +50,7 @@ class TakeoverTest : public testing::Test {
   std::unique_ptr<Transport> peer_transport_ = network_.CreateTransport(peer_runtime_, "peer");
   Rpc peer_rpc_{peer_runtime_, *peer_transport_};
   Duration response_delay_ = milliseconds(50);
+  double cpu_slowdown_ = 1;
   std::unique_ptr<Coordinator> standby_;
 };
 
@@ -80,6 +82,33 @@ TEST_F(TakeoverTest, SilenceMayLastLongerWhileTheStandbyLagsToo) {
     EXPECT_FALSE(TakesOverWithin(milliseconds(30)));
   }
   EXPECT_TRUE(TakesOverWithin(seconds(3)));
+}
+
+TEST_F(TakeoverTest, StandbyOnSaturatedCoresToleratesSecondsOfSilence) {
+  cpu_slowdown_ = 30;
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    EXPECT_FALSE(TakesOverWithin(seconds(7)));
+    peer_runtime_.Pause();
+    EXPECT_FALSE(TakesOverWithin(seconds(4)));
+    peer_runtime_.Resume();
+  }
+  EXPECT_FALSE(TakesOverWithin(seconds(7)));
+  peer_runtime_.Pause();
+  EXPECT_TRUE(TakesOverWithin(seconds(7)));
+}
+
+TEST_F(TakeoverTest, StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave) {
+  cpu_slowdown_ = 10;
+  response_delay_ = seconds(1000);
+  EXPECT_FALSE(TakesOverWithin(seconds(70)));
+  EXPECT_TRUE(TakesOverWithin(seconds(40)));
+}
+
+TEST_F(TakeoverTest, StandbyWhoseCoresHaveBecomeFreeReplacesAStalledCoordinator) {
+  cpu_slowdown_ = 100;
+  EXPECT_FALSE(TakesOverWithin(seconds(60)));
+  cpu_slowdown_ = 1;
+  EXPECT_TRUE(TakesOverWithin(seconds(15)));
 }
 
 TEST_F(TakeoverTest, PauseOfTheStandbyIsNoSilence) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <ranges>
 #include <string_view>
+#include <utility>
 
 #include "block/entry.h"
 #include "control/batch_tables.h"
@@ -43,6 +44,7 @@ std::vector<KeySample> GetKeySamples(const wire::Propose& request) {
     table_ranges.Add(GetTableRange(table_id));
   }
   std::vector<KeySample> samples;
+  samples.reserve(request.key_samples_size() + request.query_samples_size());
   for (const bool is_query : {false, true}) {
     const auto& keys = is_query ? request.query_samples() : request.key_samples();
     double weight = 0;
@@ -62,17 +64,17 @@ double SumWeights(std::span<const KeySample> samples) {
                                 std::plus());
 }
 
-std::vector<KeySample> MergeLightSamples(std::span<const KeySample> samples, double min_weight) {
-  std::vector<KeySample> kept_samples;
+void MergeLightSamples(std::vector<KeySample>& samples, double min_weight) {
+  size_t kept_count = 0;
   double credit = min_weight / 2;
-  for (const KeySample& sample : samples) {
+  for (KeySample& sample : samples) {
     credit += sample.weight;
     if (credit < min_weight) continue;
-    const double weight = std::max(min_weight, sample.weight);
-    credit -= weight;
-    kept_samples.emplace_back(sample).weight = weight;
+    sample.weight = std::max(min_weight, sample.weight);
+    credit -= sample.weight;
+    std::swap(samples[kept_count++], sample);
   }
-  return kept_samples;
+  samples.resize(kept_count);
 }
 
 uint32_t ChooseStripeCount(double load_share, size_t node_count) {

@@ -36,9 +36,9 @@ double SumWeights(std::span<const KeySample> samples);
 
 inline size_t GetMemoryBytes(const KeySample& sample) { return sizeof sample + sample.key.size(); }
 
-// Returns samples that represent `samples`, in the same order. Those lighter than `min_weight` are
-// replaced by fewer of that weight.
-std::vector<KeySample> MergeLightSamples(std::span<const KeySample> samples, double min_weight);
+// Replaces the samples that are lighter than `min_weight` by fewer of that weight, in place and in
+// the same order.
+void MergeLightSamples(std::vector<KeySample>& samples, double min_weight);
 
 // Returns the number of stripes for an interval with `load_share` of all traffic.
 uint32_t ChooseStripeCount(double load_share, size_t node_count);

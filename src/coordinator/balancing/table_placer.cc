@@ -44,6 +44,8 @@ constexpr double kMaxRetiringLoad = 2;
 constexpr size_t kMinSampleBytes = 2 * kMiB;
 constexpr size_t kSampleBytesPerNode = 48 * kKiB;
 constexpr size_t kMaxSampleBytes = 48 * kMiB;
+// They also take at most this fraction of the memory. A provisional placement copies them.
+constexpr size_t kSampleMemoryDivisor = 8;
 // At the memory limit, the number of samples is divided by about this.
 constexpr double kThinningFactor = 1.5;
 // Keeps an entry below the store's limit, however long the keys are.
@@ -68,11 +70,25 @@ bool ExpectsReplicaRemoval(const ControlState& state, uint32_t table_id) {
 
 }  // namespace
 
-void TablePlacer::SampleSet::AddSample(KeySample sample) {
+void TablePlacer::SampleSet::AddToTotals(const KeySample& sample) {
   memory_bytes += GetMemoryBytes(sample);
   total_weight += sample.weight;
   total_squared_weight += sample.weight * sample.weight;
-  elements.push_back(std::move(sample));
+}
+
+void TablePlacer::SampleSet::AddSample(KeySample sample, size_t max_bytes) {
+  // The capacity does not double beyond what the limit can fill.
+  if (const size_t count = elements.size(); count != 0 && count == elements.capacity()) {
+    elements.reserve(std::clamp(count * max_bytes / memory_bytes, count + count / 8, 2 * count) +
+                     1);
+  }
+  AddToTotals(elements.emplace_back(std::move(sample)));
+  while (memory_bytes > max_bytes) {
+    MergeLightSamples(elements,
+                      kThinningFactor * total_weight / static_cast<double>(elements.size()));
+    *this = {.elements = std::move(elements), .has_reached_memory_limit = true};
+    for (const KeySample& element : elements) AddToTotals(element);
+  }
 }
 
 void TablePlacer::AddBatch(const wire::Propose& request, Time now) {
@@ -108,7 +124,7 @@ void TablePlacer::AddTableShare(const wire::Propose& request, uint32_t table_id,
   const KeyRange table_range = GetTableRange(table_id);
   for (KeySample& sample : GetKeySamples(request)) {
     if (sample.is_query || !table_range.Contains(sample.key)) continue;
-    table.samples.AddSample(std::move(sample));
+    table.samples.AddSample(std::move(sample), GetMaxSampleBytes());
   }
   if (collections_.contains(table_id) || NeedsFinalPlacement(table) ||
       (outgrows_table && table.byte_count >= GetMinPlacedBytes())) {
@@ -123,7 +139,7 @@ void TablePlacer::AddTableShare(const wire::Propose& request, uint32_t table_id,
              !std::ranges::contains(placements_, table_id, &Placement::table_id)) {
     PlaceTable(*record, table, /*delays_commits=*/false);
   }
-  LimitMemory(table, now);
+  LimitMemory(now);
 }
 
 bool TablePlacer::NeedsFinalPlacement(const Table& table) const {
@@ -210,16 +226,14 @@ double TablePlacer::GetSufficientSampleCount() const {
       std::max(kMinSufficientSampleCount, kSufficientSamplesPerNode * state_.nodes.size()));
 }
 
-void TablePlacer::LimitMemory(Table& current_table, Time now) {
-  const size_t max_bytes =
-      kMinSampleBytes + std::min(kSampleBytesPerNode * state_.nodes.size(), kMaxSampleBytes);
-  for (SampleSet& samples = current_table.samples; samples.memory_bytes > max_bytes;) {
-    std::vector<KeySample> kept_samples =
-        MergeLightSamples(samples.elements, kThinningFactor * samples.total_weight /
-                                                static_cast<double>(samples.elements.size()));
-    samples = {.has_reached_memory_limit = true};
-    for (KeySample& sample : kept_samples) samples.AddSample(std::move(sample));
-  }
+size_t TablePlacer::GetMaxSampleBytes() const {
+  return std::min(
+      kMinSampleBytes + std::min(kSampleBytesPerNode * state_.nodes.size(), kMaxSampleBytes),
+      std::max(kMinSampleBytes, options_.process.memory_bytes / kSampleMemoryDivisor));
+}
+
+void TablePlacer::LimitMemory(Time now) {
+  const size_t max_bytes = GetMaxSampleBytes();
   size_t byte_count = 0;
   for (const Table& table : std::views::values(tables_)) {
     byte_count += sizeof table + table.samples.memory_bytes;

@@ -52,7 +52,9 @@ class TablePlacer {
     double total_squared_weight = 0;
     bool has_reached_memory_limit = false;
 
-    void AddSample(KeySample sample);
+    // Thins the samples when they exceed `max_bytes`.
+    void AddSample(KeySample sample, size_t max_bytes);
+    void AddToTotals(const KeySample& sample);
     // Returns the number of samples of equal weight that would have the same variance.
     double CountEffectiveSamples() const {
       return total_weight > 0 ? total_weight * total_weight / total_squared_weight : 0;
@@ -97,7 +99,9 @@ class TablePlacer {
   void FinishCollection(uint32_t table_id, Time now);
   uint64_t GetMinPlacedBytes() const;
   double GetSufficientSampleCount() const;
-  void LimitMemory(Table& current_table, Time now);
+  size_t GetMaxSampleBytes() const;
+  // Forgets the least recently used tables while all samples exceed GetMaxSampleBytes.
+  void LimitMemory(Time now);
 
   const ControlState& state_;
   const ProcessMonitor& monitor_;

@@ -449,8 +449,9 @@ void Sequencer::EvaluateSamples(Proposal& proposal) {
   traffic_.AddBatch(request, runtime_.GetTime());
   if (traffic_.has_severe_overload()) overload_found_.NotifyAll();
   // Clear() would keep the memory.
-  request.mutable_key_samples()->DeleteSubrange(0, request.key_samples_size());
-  request.mutable_query_samples()->DeleteSubrange(0, request.query_samples_size());
+  for (auto* samples : {request.mutable_key_samples(), request.mutable_query_samples()}) {
+    google::protobuf::RepeatedPtrField<std::string>().Swap(samples);
+  }
 }
 
 Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller caller) {

@@ -20,6 +20,14 @@ constexpr Duration kCallStallTimeout = kControlStallTimeout / 4;
 constexpr int kLagFactor = 6;
 constexpr Duration kMaxLagAllowance = kControlStallTimeout / 2;
 constexpr Duration kLagLifetime = std::chrono::seconds(5);
+// A process that mostly sleeps gets a core promptly, so its lag understates that of a busy one. The
+// timeout also grows by its own length for each thread per core beyond this many.
+constexpr double kToleratedSlowdown = 4;
+constexpr Duration kMaxCallStallTimeout = 3 * kControlStallTimeout;
+
+Duration ScaleDuration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
 
@@ -41,6 +49,16 @@ Task<> StandbyMonitor::MeasureLoopLag() {
   }
 }
 
+double StandbyMonitor::GetSlowdown() const {
+  return runtime_.GetTime() < slowdown_expiry_time_ ? slowdown_ : 1;
+}
+
+void StandbyMonitor::MeasureSlowdown() {
+  if (runtime_.GetTime() < slowdown_expiry_time_) return;
+  slowdown_ = options_.measure_cpu_slowdown();
+  slowdown_expiry_time_ = runtime_.GetTime() + kLagLifetime;
+}
+
 Duration StandbyMonitor::StaggerTimeout(Duration timeout) const {
   return timeout + timeout * options_.process.id / 4;
 }
@@ -48,8 +66,10 @@ Duration StandbyMonitor::StaggerTimeout(Duration timeout) const {
 Duration StandbyMonitor::GetSilenceTimeout(int timeout_count) const {
   const Duration lag = loop_lags_.empty() ? Duration::zero() : loop_lags_.front().first;
   // The lag of an idle machine is within the timeout.
-  const Duration allowance = std::clamp(kLagFactor * lag - options_.takeover_timeout / 2,
-                                        Duration::zero(), kMaxLagAllowance);
+  const Duration allowance = std::clamp(
+      std::max(kLagFactor * lag - options_.takeover_timeout / 2,
+               ScaleDuration(options_.takeover_timeout, GetSlowdown() - kToleratedSlowdown)),
+      Duration::zero(), kMaxLagAllowance);
   return StaggerTimeout(options_.takeover_timeout + allowance) +
          (timeout_count - 1) * options_.takeover_timeout;
 }
@@ -61,11 +81,19 @@ Task<> StandbyMonitor::FollowUntilFailure(int timeout_count, std::function<void(
   // Only calls count, each up to its timeout, so that a pause of this process is no failure.
   Duration silence_duration{};
   Duration stall_duration{};
-  while (silence_duration < GetSilenceTimeout(timeout_count)) {
+  const auto is_silent = [&] {
+    if (silence_duration < GetSilenceTimeout(timeout_count)) return false;
+    MeasureSlowdown();
+    return silence_duration >= GetSilenceTimeout(timeout_count);
+  };
+  while (!is_silent()) {
+    const double slowdown = GetSlowdown();
     const Duration call_timeout = GetSilenceTimeout(1);
+    const Duration call_stall_timeout =
+        std::min(ScaleDuration(kCallStallTimeout, slowdown), kMaxCallStallTimeout);
     const CallTimeouts timeouts = {.hedge = options_.takeover_timeout / 2,
                                    .call = call_timeout,
-                                   .stall = std::max(kCallStallTimeout, 2 * call_timeout)};
+                                   .stall = std::max(call_stall_timeout, 2 * call_timeout)};
     std::vector<std::string> peers = client_.GetCoordinators();
     std::erase(peers, options_.process.coordinator_addresses[options_.process.id]);
     const Time start_time = runtime_.GetTime();
@@ -87,14 +115,20 @@ Task<> StandbyMonitor::FollowUntilFailure(int timeout_count, std::function<void(
     const bool has_progress =
         state.cluster.index() != start_index ||
         (is_answered && (state.cluster.is_halted() || replica_.IsReceivingSnapshot()));
-    stall_duration = has_progress ? Duration::zero()
-                                  : stall_duration + std::min(elapsed_time, kCallStallTimeout);
+    // This is the CPU time that the standby would have had.
+    stall_duration =
+        has_progress ? Duration::zero()
+                     : stall_duration +
+                           ScaleDuration(std::min(elapsed_time, call_stall_timeout), 1 / slowdown);
     if (stall_duration >= stall_timeout) {
       spdlog::warn("the active coordinator has appended no entry for {} s",
                    stall_duration / std::chrono::seconds(1));
       co_return;
     }
+    if (stall_duration >= kCallStallTimeout) MeasureSlowdown();
   }
+  spdlog::info("no active coordinator has answered for {} ms",
+               silence_duration / std::chrono::milliseconds(1));
 }
 
 }  // namespace buftree

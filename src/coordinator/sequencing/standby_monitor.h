@@ -13,7 +13,8 @@
 namespace buftree {
 
 // Follows the active coordinator, and decides when a standby takes over: after silence, or after
-// kControlStallTimeout without an entry, but never because answers are slow.
+// kControlStallTimeout without an entry, but never because answers are slow. Both take longer while
+// the standby is short of CPU time, since it would be no faster. See journal/liveness.md.
 class StandbyMonitor {
  public:
   StandbyMonitor(Runtime& runtime, ControlReplica& replica, const ControlClient& client,
@@ -28,6 +29,10 @@ class StandbyMonitor {
   Duration StaggerTimeout(Duration timeout) const;
   Duration GetSilenceTimeout(int timeout_count) const;
   Task<> MeasureLoopLag();
+  // Returns 1 unless there is a recent measurement.
+  double GetSlowdown() const;
+  // Does nothing if there is one.
+  void MeasureSlowdown();
 
   Runtime& runtime_;
   ControlReplica& replica_;
@@ -35,6 +40,8 @@ class StandbyMonitor {
   const CoordinatorOptions& options_;
   // Recent delays of this process's timers, with the times at which they ended. Delays descend.
   std::deque<std::pair<Duration, Time>> loop_lags_;
+  double slowdown_ = 1;
+  Time slowdown_expiry_time_ = Time::min();
   TaskScope scope_;
 };
 

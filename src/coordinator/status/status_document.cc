@@ -107,16 +107,25 @@ std::string_view DescribeHandover(const ControlState& state, NodeId node) {
   return HasHandedOverQueries(state, node) ? "complete" : "pending";
 }
 
-Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
-                       const CoordinatorOptions& options, Time now) {
-  Json processes = Json::array();
+std::string FormatDocument(const Json& document) {
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// Appends a JSON array to `text`. As one value, it would take 4 times the memory of its text.
+void AppendProcesses(const ControlState& state, const ProcessMonitor& monitor,
+                     const CoordinatorOptions& options, Time now, std::string& text) {
+  text += '[';
+  const auto append_process = [&text](const Json& process) {
+    if (text.back() != '[') text += ',';
+    text += FormatDocument(process);
+  };
   std::optional<std::set<NodeId>> needed_holders;
   for (const auto& [id, node] : state.nodes) {
     if (node.mode() == wire::NODE_MODE_REMOVED) continue;
     const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, id);
     std::string_view name = IsKnownUp(state, monitor, id) ? "up" : "joining";
     if (state.IsDown(id)) name = "down";
-    Json& process = processes.emplace_back(DescribeProcess("node", node.process(), name, report));
+    Json process = DescribeProcess("node", node.process(), name, report);
     process["is_slow"] = monitor.GetDiskCapacity(id) < 1;
     process["capacity_percent"] = std::lround(100 * monitor.GetDiskCapacity(id));
     process["is_starved"] = state.IsStarved(id);
@@ -125,17 +134,19 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     process["is_port_closed"] = monitor.HasClosedPort(id);
     process["handover"] = DescribeHandover(state, id);
     process["mode"] = "active";
-    if (node.mode() == wire::NODE_MODE_ACTIVE) continue;
-    if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
-    process["mode"] =
-        needed_holders->contains(id) || state.directory->HasReplicas(id) || IsInHolderSet(node)
-            ? "draining"
-            : "drained";
+    if (node.mode() != wire::NODE_MODE_ACTIVE) {
+      if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
+      process["mode"] =
+          needed_holders->contains(id) || state.directory->HasReplicas(id) || IsInHolderSet(node)
+              ? "draining"
+              : "drained";
+    }
+    append_process(process);
   }
   for (const auto& [id, gateway] : state.gateways) {
     const bool is_up = gateway.is_up() && monitor.IsReporting(wire::ROLE_GATEWAY, id, now);
-    processes.push_back(DescribeProcess("gateway", gateway.process(), is_up ? "up" : "down",
-                                        monitor.FindReport(wire::ROLE_GATEWAY, id)));
+    append_process(DescribeProcess("gateway", gateway.process(), is_up ? "up" : "down",
+                                   monitor.FindReport(wire::ROLE_GATEWAY, id)));
   }
   const auto& addresses = options.process.coordinator_addresses;
   for (uint32_t id = 0; id < addresses.size(); ++id) {
@@ -146,9 +157,9 @@ Json DescribeProcesses(const ControlState& state, const ProcessMonitor& monitor,
     std::string_view name =
         monitor.IsReporting(wire::ROLE_COORDINATOR, id, now) ? "standby" : "down";
     if (id == options.process.id) name = "active";
-    processes.push_back(DescribeProcess("coordinator", process, name, report));
+    append_process(DescribeProcess("coordinator", process, name, report));
   }
-  return processes;
+  text += ']';
 }
 
 // Returns the node that is up and has applied the fewest rounds, or null if all have applied
@@ -258,11 +269,14 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"damaged_shard_count", count_shards(HasDamagedReplica)},
       {"underreplicated_segment_count",
        FindUnderreplicatedSegments(state, has_all_segments).size()},
-      {"processes", DescribeProcesses(state, monitor, options, now)},
   };
   AddTableStatus(state, monitor, document);
   AddRangeStatus(state, traffic, document);
-  std::string text = document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  std::string text = FormatDocument(document);
+  text.back() = ',';
+  text += R"("processes":)";
+  AppendProcesses(state, monitor, options, now, text);
+  text += '}';
   CountWork(Work::kStatusBytes, text.size());
   return text;
 }

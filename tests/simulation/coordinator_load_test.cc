@@ -1,0 +1,41 @@
+// What nodes and gateways may ask of the coordinator at once.
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+
+#include "simulation/placed_table_fixture.h"
+
+namespace buftree {
+namespace {
+
+class CoordinatorLoadTest : public PlacedTableFixture {};
+
+TEST_F(CoordinatorLoadTest, NodeProposesItsPartOfTheCompletedCopiesAtOnce) {
+  constexpr uint32_t kNodeCount = 128;
+  LoadTable(kNodeCount);
+  ptrdiff_t total_count = 0;
+  ptrdiff_t max_count = 0;
+  cluster_->store().SetObserver([&](const std::string& serialized) {
+    wire::ControlEntry entry;
+    ASSERT_TRUE(entry.ParseFromString(serialized));
+    const ptrdiff_t count =
+        std::ranges::count_if(entry.commands(), &wire::Command::has_complete_backfill);
+    total_count += count;
+    max_count = std::max(max_count, count);
+  });
+  // The node finds all its copies at once when it resumes.
+  GetNode(2).runtime->Pause();
+  for (uint64_t index = 0; index < 60; index += 2) {
+    ASSERT_EQ(proposer_->Propose(MakeSetReplicas(MakeRange(index, index + 1), {0, 2})),
+              Status::OK());
+  }
+  GetNode(2).runtime->Resume();
+  RunFor(std::chrono::seconds(5));
+  cluster_->store().SetObserver([](const std::string&) {});
+  EXPECT_GE(total_count, 30);
+  EXPECT_LE(max_count, 1024 / kNodeCount);
+}
+
+}  // namespace
+}  // namespace buftree
