@@ -89,3 +89,16 @@ that doubles with each term, since no run came near 10 s without an entry.
 3 of 90 pauses of a coordinator cost 1.03 to 1.07 s, and the others 0.55 s. A call that began just before the takeover
 was refused by both standbys, and then waited its whole 500 ms for the paused one. Once another peer has refused a call, a
 peer that was silent before it now has 300 ms, the time for one probe. Over 300 pauses the longest took 0.83 s, but 22% took about 0.8 s.
+
+## A standby that would be no faster
+
+"No run came near 10 s without an entry" [was wrong](bugs/slow-coordinators-depose-each-other.md) for 1,000 nodes on 32 cores, and the standby's timer lag understated the active coordinator's delays about 30-fold.
+
+| Option | Finding |
+|---|---|
+| No takeover while etcd shows new entries | A coordinator that reaches etcd but no other process would never be replaced. A killed one also leaves an entry that the standbys have not seen |
+| Timeouts that double with each term | Ends a cycle, but only after several takeovers |
+| The thread's waiting time over its running time, from `schedstat` | A thread that runs for 50 µs per wake-up shows a large ratio on a machine that is only half busy |
+| **A busy loop of 15 ms of CPU time, or 300 ms, when a timeout expires** | Measures what the standby would get as the active coordinator. It needs no message, and costs nothing while the active one answers |
+
+Only the last was built; the others are from reasoning. A coordinator on a starved machine is still replaced by one on an idle machine.

@@ -5,6 +5,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Coordinators and etcd
 
+- [Equally slow coordinators replaced each other](slow-coordinators-depose-each-other.md)
 - [One coordinator of a new release stops a running cluster](new-coordinator-stops-old-cluster.md)
 - [A term stays unfenced after random faults](unfenced-term-in-random-faults.md)
 - [A control backup that had been unreadable outranked a later one](backup-generation-restart.md)
@@ -174,6 +175,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Memory and rounds
 
+- [The active coordinator of a large cluster exceeded its memory](coordinator-exceeds-memory.md)
 - [One long aggregate was refused although its result was small](long-query-keeps-every-part.md)
 - [Filtered streams of large records took a node above its memory](streams-copy-large-records.md)
 - [Concurrent lists of tables took a gateway above its memory](replies-exceed-gateway-memory.md)
@@ -331,6 +333,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Sessions and requests
 
+- [Valid batches reached the limits of segments and of a command](slow-uploads-reach-segment-limit.md)
 - [`submit` advised a repetition that applied files twice](forgotten-session-advice.md)
 - [`submit` hung if its session had been forgotten](forgotten-session-hang.md)
 - [A gRPC `retryPolicy` applied a batch twice](grpc-retry-applies-twice.md)

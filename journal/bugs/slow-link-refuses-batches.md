@@ -11,7 +11,9 @@
   that a client tries waits, and the protocol is unchanged.
 - **A gap in that fix.** A client's concurrent uploads share one rotation, so a refused batch could return to the slow gateway, and then count as refused by two.
   The test failed once in that way, by reading. The refusal now has the reason of a gateway that is cut off, which clients avoid for a while.
-- **Limit.** With more than four gateways, all slow and some idle, a batch can still be refused until each has been tried once.
+- **More than four gateways.** If all were slow and some idle, a batch was refused until each had been tried once, because an idle gateway counted as fast. A gateway now asks 16
+  neighbors, and tells those with a recent fast write of a similar size from idle ones. Once three are slow and none is fast, it continues. The cost: a client whose first four
+  gateways are slow waits there, even if an idle one would be fast. `SlowWritePolicyTest` has both cases.
 - **Tests.** `tests/cluster/test_slow_network.py`, with all links slow and with those of one gateway.
 - **A second gap.** `test_batch_is_saved_over_slow_links` failed twice on a busy machine. By reading, a copy that had failed earlier, as during the start, marked its node until
   the next success. A slow write to that node was then refused after 10 s, without marking its gateway as slow, so the other gateway refused too. A node that is receiving

@@ -26,6 +26,10 @@ constexpr size_t kPausedShareDivisor = 8;
 constexpr Duration kEncoderTimeSlice = std::chrono::seconds(1);
 // Pauses of this length use up a batch's segments only after more than a day.
 constexpr Duration kPausedRowsTimeout = std::chrono::seconds(5);
+// The size that an upload reserves for its rows doubles with each this many segments, up to this
+// fraction of ServerContext::paused_rows. See journal/bugs/slow-uploads-reach-segment-limit.md.
+constexpr size_t kSegmentsPerDoubling = 1024;
+constexpr size_t kReservedShareDivisor = 4;
 
 }  // namespace
 
@@ -45,7 +49,7 @@ Task<> SegmentPipeline::AcquireEncoder() {
   if (HasEncoder()) co_return;
   encoder_permit_ = co_await context_.encoders.Reserve(owner_, 1);
   encoder_start_time_ = context_.runtime.GetTime();
-  paused_memory_ = {};
+  if (reserved_row_bytes_ == 0) paused_memory_ = {};
   has_cut_segment_ = false;
 }
 
@@ -88,6 +92,9 @@ Task<> SegmentPipeline::SwitchTable(uint32_t table_id, std::shared_ptr<const Tab
 Task<> SegmentPipeline::CutSegments(size_t min_bytes) {
   for (std::string* packed : {&buffered_.updates, &buffered_.queries}) {
     if (packed->size() < min_bytes) continue;
+    cut_bytes_ += packed->size();
+    reserved_row_bytes_ = 0;
+    paused_memory_ = {};
     SegmentInput input{.index = cut_count_++,
                        .table_id = table_id_,
                        .packed = std::exchange(*packed, {}),
@@ -138,27 +145,50 @@ bool SegmentPipeline::ShouldYieldEncoder() const {
 
 Task<> SegmentPipeline::YieldEncoder() {
   const size_t size = buffered_.updates.size() + buffered_.queries.size();
-  std::optional<Budget::Reservation> memory;
-  if (size <= kUnreservedPausedBytes) {
-    memory.emplace();
-  } else if (!has_cut_segment_ && size <= context_.paused_rows.capacity() / kPausedShareDivisor) {
-    memory = context_.paused_rows.TryReserve(owner_, size - kUnreservedPausedBytes);
+  if (reserved_row_bytes_ != 0) {
+    if (size > reserved_row_bytes_ || IsRowMemoryOverdue()) co_return co_await ReleaseEncoder();
+  } else {
+    std::optional<Budget::Reservation> memory;
+    if (size <= kUnreservedPausedBytes) {
+      memory.emplace();
+    } else if (!has_cut_segment_ && size <= context_.paused_rows.capacity() / kPausedShareDivisor) {
+      memory = context_.paused_rows.TryReserve(owner_, size - kUnreservedPausedBytes);
+    }
+    if (!memory) co_return co_await ReleaseEncoder();
+    paused_memory_ = std::move(*memory);
+    pause_start_time_ = context_.runtime.GetTime();
   }
-  if (!memory) co_return co_await ReleaseEncoder();
   buffered_.updates.shrink_to_fit();
   buffered_.queries.shrink_to_fit();
-  paused_memory_ = std::move(*memory);
-  pause_start_time_ = context_.runtime.GetTime();
   encoder_permit_ = {};
 }
 
-Task<> SegmentPipeline::ReleaseIdleRows() {
-  const Budget& budget = context_.paused_rows;
-  if (!paused_memory_.IsHeld() ||
-      budget.GetAvailableAmount() >= budget.capacity() / kPausedShareDivisor ||
-      context_.runtime.GetTime() - pause_start_time_ < kPausedRowsTimeout) {
+Task<> SegmentPipeline::ReserveRowMemory() {
+  if (HasEncoder() || paused_memory_.IsHeld() || cut_count_ < kSegmentsPerDoubling) co_return;
+  const size_t doubling_count = std::min(cut_count_, kMaxBatchSegments) / kSegmentsPerDoubling;
+  const size_t row_bytes = std::min({kUnreservedPausedBytes << doubling_count, segment_bytes_,
+                                     context_.paused_rows.capacity() / kReservedShareDivisor});
+  // A fast upload fills a segment in one turn.
+  if (row_bytes <= kUnreservedPausedBytes ||
+      cut_bytes_ / cut_count_ >= std::min(row_bytes, segment_bytes_ / 2)) {
     co_return;
   }
+  paused_memory_ =
+      co_await context_.paused_rows.Reserve(owner_, row_bytes - kUnreservedPausedBytes);
+  reserved_row_bytes_ = row_bytes;
+  pause_start_time_ = context_.runtime.GetTime();
+}
+
+bool SegmentPipeline::IsRowMemoryOverdue() const {
+  const Budget& budget = context_.paused_rows;
+  return paused_memory_.IsHeld() &&
+         (budget.HasWaiters() ||
+          budget.GetAvailableAmount() < budget.capacity() / kPausedShareDivisor) &&
+         context_.runtime.GetTime() - pause_start_time_ >= kPausedRowsTimeout;
+}
+
+Task<> SegmentPipeline::ReleaseIdleRows() {
+  if (!IsRowMemoryOverdue()) co_return;
   co_await AcquireEncoder();
   co_await ReleaseEncoder();
 }
@@ -166,6 +196,7 @@ Task<> SegmentPipeline::ReleaseIdleRows() {
 Task<> SegmentPipeline::ReleaseEncoder() {
   co_await CutSegments(1);
   std::ignore = std::exchange(buffered_, {});
+  reserved_row_bytes_ = 0;
   paused_memory_ = {};
   encoder_permit_ = {};
 }

@@ -44,6 +44,10 @@ class SegmentPipeline {
   // number of segments. REQUIRES: HasEncoder().
   Task<> YieldEncoder();
 
+  // Call it between messages. Once the batch has many small segments, waits until the rows of a
+  // larger one can be kept at yields. Further rows stay at the client meanwhile.
+  Task<> ReserveRowMemory();
+
   // Starts to store the rows that were kept at a yield, if that was long ago and other uploads may
   // need their memory.
   Task<> ReleaseIdleRows();
@@ -71,6 +75,7 @@ class SegmentPipeline {
 
   // Encodes rows from `begin_row` until a segment is full, and returns the next row.
   Result<int64_t> EncodeRows(const arrow::RecordBatch& rows, int64_t begin_row);
+  bool IsRowMemoryOverdue() const;
   Task<> CutSegments(size_t min_bytes);
   Task<> BuildAndStoreSegment(SegmentInput input);
 
@@ -85,6 +90,8 @@ class SegmentPipeline {
   Time encoder_start_time_;
   Budget::Reservation paused_memory_;
   Time pause_start_time_;
+  // If not 0, `paused_memory_` covers this many bytes of rows until the next segment is cut.
+  size_t reserved_row_bytes_ = 0;
   PackedOperations buffered_;
   // No query from this op_index on is in a segment yet.
   uint64_t first_buffered_query_index_ = 0;
@@ -94,6 +101,7 @@ class SegmentPipeline {
   size_t cut_count_ = 0;
   size_t built_count_ = 0;
   size_t stored_count_ = 0;
+  uint64_t cut_bytes_ = 0;
   Status store_status_;
   Notifier progress_;
 };

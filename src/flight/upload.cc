@@ -195,9 +195,8 @@ class Upload {
         co_return MakeRefusal(
             "the client sent nothing for 10 minutes; a batch ends with the "
             "commit marker and by closing the writing side");
-      } else if (pipeline_) {
-        co_await pipeline_->ReleaseIdleRows();
       }
+      if (pipeline_) co_await pipeline_->ReleaseIdleRows();
       if (HasEncoder() && context_.encoders.HasWaiters()) co_await pipeline_->YieldEncoder();
     }
     co_return Status::OK();
@@ -355,6 +354,7 @@ class Upload {
       if (pipeline_->ShouldYieldEncoder()) co_await pipeline_->YieldEncoder();
       BUFTREE_CO_RETURN_NOT_OK(HandleMetadata(message->data.app_metadata));
       message.reset();
+      if (!pending_token_) co_await pipeline_->ReserveRowMemory();
       BUFTREE_CO_ASSIGN(message, co_await ReadMessage());
     }
     if (!pending_token_) {

@@ -28,6 +28,9 @@ constexpr Duration kReserveRetryDelay = milliseconds(500);
 constexpr uint64_t kMaxStalledBytes = 256 * kKiB;
 // A segment whose fragments need more replacements is written as whole copies.
 constexpr size_t kMaxFragmentRetryCount = 2;
+// The later segments of a batch are written as copies. Their records take at most 28 bytes of the
+// commit, and those of fragments up to 64, so that kMaxBatchSegments fit in one control command.
+constexpr uint32_t kMaxFragmentedSegmentCount = 3072;
 // A node whose copies are slow repeatedly is avoided for up to 2 to the power of this, in seconds.
 constexpr int kMaxSlowness = 6;
 // A gateway prefers at least this many consecutive nodes, which bounds its connections in a large
@@ -63,7 +66,7 @@ Task<SegmentWriter::Holders> SegmentWriter::WriteFragments(wire::StoreSegment re
   // A node reserves space for tombstones by the size of its whole segments of deletes. If most
   // writes are slow, most fragments would be abandoned.
   if (copy_count < 2 || max_data_count < 2 || !(request.has_inserts() || request.holds_queries()) ||
-      mean_latency_ > kMaxHedgeTimeout / 2) {
+      mean_latency_ > kMaxHedgeTimeout / 2 || request.index() >= kMaxFragmentedSegmentCount) {
     co_return Holders();
   }
   const auto write =

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include <arrow/util/compression.h>
-#include <gtest/gtest-spi.h>
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
 #include <asio/ip/tcp.hpp>
@@ -262,28 +261,6 @@ TEST_F(UploadTest, SlowUploadsThatShareAnEncoderCutNoSmallSegments) {
     EXPECT_TRUE(GetCommittedEntries(kMessageCount + 1 + index) ==
                 GetCommittedEntries(kMessageCount));
   }
-}
-
-// Known issue: these rows exceed the 2 MiB for paused rows, and a batch has at most 20,000
-// segments.
-TEST_F(UploadTest, DozensOfSlowUploadsCutNoSmallSegments) {
-  constexpr size_t kUploadCount = 40;
-  constexpr int64_t kMessageRowCount = 150;
-  std::vector<Upload> uploads;
-  uploads.reserve(kUploadCount);
-  while (uploads.size() < kUploadCount) {
-    uploads.push_back(*BeginUpload(R"({"table": "notes"})", MakeNotes(0, 0)->schema()));
-    CheckOk(uploads.back().writer->WriteRecordBatch(*MakeNotes(0, kMessageRowCount, 1000)));
-    CheckOk(Submit({MakeNotes(0, 1)}).status());
-  }
-  size_t segment_count = 0;
-  for (const Upload& upload : uploads) {
-    CheckOk(upload.writer->WriteRecordBatch(*MakeNotes(kMessageRowCount, 1)));
-    CheckOk(WriteMarker(upload));
-    CheckOk(ReadAcknowledgement(upload).status());
-    segment_count += RunOnGateway([&] { return gateway_.committed.back().segments.size(); });
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(segment_count, kUploadCount), "segment_count");
 }
 
 TEST_F(UploadTest, PausedUploadsLeaveMemoryForTheRowsOfASlowOne) {

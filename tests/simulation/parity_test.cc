@@ -1,8 +1,11 @@
 // Segments that are stored as fragments survive the same losses as copies.
 
 #include <chrono>
+#include <string>
+#include <utility>
 #include <vector>
 
+#include "block/entry.h"
 #include "control/fragments.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/control_proposer.h"
@@ -56,6 +59,35 @@ TEST_F(ParityTest, CodeIsAsWideAsTheRunningHostsAllow) {
     WaitForRepair();
   }
   ReadTable();
+}
+
+TEST_F(ParityTest, BatchWithTheMostSegmentsIsCommitted) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = 8;
+  shape.node_memory_bytes = 16 * kMiB;
+  shape.coordinator.max_data_fragment_count = 7;
+  shape.coordinator.min_fragment_bytes = 1;
+  StartCluster(shape);
+  const auto upload_batch = [](Gateway& gateway) -> Task<Result<uint64_t>> {
+    BUFTREE_CO_ASSIGN(const UploadInfo upload,
+                      co_await gateway.BeginUpload(SimulatedClient::kTableName));
+    // As with full segments, each size and index takes several bytes.
+    constexpr uint64_t kOperationsPerSegment = 40'000;
+    const std::string key = GetTableRange(upload.table.id).lower + "key";
+    for (uint64_t index = 0; index < kMaxBatchSegments; ++index) {
+      std::string packed;
+      AppendEntry({key, std::string(200, 'x'), index * kOperationsPerSegment, EntryKind::kInsert},
+                  packed);
+      Segment segment = BuildSegment(packed, 1);
+      BUFTREE_CO_RETURN_NOT_OK(co_await gateway.StoreSegment(upload.id, std::move(segment)));
+    }
+    co_return co_await gateway.CommitBatch(
+        upload.id, {}, {.operation_count = kMaxBatchSegments * kOperationsPerSegment});
+  };
+  Process& gateway = cluster_->GetProcess(Role::kGateway, 0);
+  EXPECT_EQ(
+      cluster_->RunTask(cluster_->CallGateway<uint64_t>(gateway, upload_batch, kTimeout)).status(),
+      Status::OK());
 }
 
 TEST_F(ParityTest, SmallSegmentsAreCopied) {

@@ -37,9 +37,10 @@ constexpr Duration kUnfencedRefusalDelay = std::chrono::seconds(15);
 constexpr uint64_t kRepeatedQueryFactor = 4;
 
 // Together these keep an entry below the store's limit of 1 MiB. An entry takes no further command
-// once it has kMaxProposedBytes.
+// once it has kMaxProposedBytes, and its proposed commands together have at most kMaxCommandBytes.
+// That suffices for a batch of 20,000 segments.
 constexpr size_t kMaxProposedBytes = 192 * kKiB;
-constexpr size_t kMaxCommandBytes = 512 * kKiB;
+constexpr size_t kMaxCommandBytes = 704 * kKiB;
 constexpr int64_t kMinCheckpointIntervalBytes = 256 * kKiB;
 // What the store spends on an entry besides its contents.
 constexpr int64_t kEntryOverheadBytes = 128;
@@ -343,6 +344,7 @@ Sequencer::Proposals Sequencer::TakeProposals(bool is_fenced) {
       wire::Propose& request = (*proposal)->request;
       if (!can_issue_numbers && MayIssueNumber(request.command())) continue;
       if (awaits_fence && WaitsForFence(state_, request.command())) continue;
+      if (byte_count != 0 && byte_count + (*proposal)->command_bytes > kMaxCommandBytes) continue;
       const wire::CommitBatch* commit = FindCommit(request);
       if (commit != nullptr && !state_.outcomes.contains(request.command().client_request().id()) &&
           (are_commits_paused_ || traffic_.has_severe_overload() || placer_.DelaysCommit(*commit) ||
@@ -456,13 +458,15 @@ void Sequencer::EvaluateSamples(Proposal& proposal) {
 
 Task<Result<wire::Outcome>> Sequencer::Propose(wire::Propose request, Caller caller) {
   if (!is_active_) co_return Status::IOError("this coordinator is a standby");
-  if (request.command().ByteSizeLong() > kMaxCommandBytes) {
-    co_return MakeOutcome(Status::Invalid("the request takes ", request.command().ByteSizeLong(),
+  const size_t command_bytes = request.command().ByteSizeLong();
+  if (command_bytes > kMaxCommandBytes) {
+    co_return MakeOutcome(Status::Invalid("the request takes ", command_bytes,
                                           " bytes; the limit is ", kMaxCommandBytes));
   }
   const auto proposal =
       std::make_shared<Proposal>(std::move(request), std::move(caller),
                                  runtime_.GetTime() + kAdmissionTimeout, Notifier(runtime_));
+  proposal->command_bytes = command_bytes;
   if (const wire::CommitBatch* commit = FindCommit(proposal->request)) {
     placer_.AddBatch(proposal->request, runtime_.GetTime());
     proposal->awaits_placement = placer_.DelaysCommit(*commit);

@@ -73,6 +73,7 @@ class Sequencer {
     Caller caller;
     Time deadline;
     Notifier finished;
+    size_t command_bytes = 0;
     // Its position in the entry that is being appended.
     std::optional<int> command_index;
     std::optional<Result<wire::Outcome>> result;

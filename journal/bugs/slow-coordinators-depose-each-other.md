@@ -1,0 +1,15 @@
+# Equally slow coordinators replaced each other
+
+- **Found by** runs of 1,000 nodes on 32 saturated cores: a burst had 6 takeovers without a fault, and [another](../scale.md#1000-nodes-on-one-machine) one every 15 s.
+- **Reproduction.** 300 nodes on 7 overloaded cores had a takeover after 10 s without an entry, and then a fence of 45 s. With 100 nodes, and the coordinators and etcd on 2 cores beside
+  100 busy loops, a standby twice found the active one silent for 0.5 to 1.5 s, and then read 3 and 4 new entries from etcd. One attempt became a takeover. A run with 200 loops had none.
+- **Causes.**
+  - The 10 s without an entry were elapsed time, however little of it any coordinator could use. A standby's call also ended after 2.5 s, so it saw no entry of a coordinator whose loop lagged by more.
+  - The allowance for silence came from the standby's timers, which were about 50 ms late. A process that mostly sleeps gets a core promptly, whereas a busy one has used its share.
+    Each server has its own session, and so its own scheduling group on this kernel, which probably makes even its heartbeat thread wait.
+  - The successor then met [a flood of proposals](coordinator-exceeds-memory.md), behind which the reports of the fence waited.
+  - A gateway failed a commit after 10 s without an answer, although the coordinator answered its probes. The client then uploaded all its waiting batches again.
+- **Fix.** [A standby measures its own share of a core](../liveness.md#a-standby-that-would-be-no-faster) before it takes over. A gateway's 10 s start again while the coordinator holds its calls or answers its
+  reports, for up to 2 minutes.
+- **Cost.** A takeover takes 15 ms longer on an idle machine. With N busy threads per core it takes N − 4 takeover timeouts longer, up to the same 5 s as before.
+- **Tests.** `StandbyOnSaturatedCoresToleratesSecondsOfSilence`, `StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave`, `RequestWaitsForASlowCoordinator`.

@@ -1,0 +1,72 @@
+#include "flight/segment_pipeline.h"
+
+#include <chrono>
+#include <future>
+#include <memory>
+
+#include "flight/flight_fixture.h"
+
+namespace buftree {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A pipeline on the gateway's event loop, beside uploads that take all memory for paused rows.
+class SegmentPipelineTest : public FlightFixture {
+ protected:
+  // Other uploads give their memory only to one that waits for it.
+  static Task<> HoldRowMemory(ServerContext& context, const bool& is_stopped) {
+    Budget& budget = context.paused_rows;
+    Budget::Reservation memory = co_await budget.Reserve(0, budget.capacity());
+    while (!is_stopped) {
+      if (budget.HasWaiters()) {
+        memory = {};
+        memory = co_await budget.Reserve(0, budget.capacity());
+      }
+      co_await Sleep(context.runtime, milliseconds(1));
+    }
+  }
+
+  // Returns the number of segments. Each message is followed by a yield, as in a slow upload.
+  Task<size_t> UploadSlowly(int64_t message_count) {
+    ServerContext context(runtime_, runtime_, gateway_, kMemoryBytes);
+    bool is_stopped = false;
+    TaskScope scope(runtime_);
+    scope.Spawn(HoldRowMemory(context, is_stopped));
+    gateway_.keeps_contents = false;
+    const UploadInfo upload = *co_await gateway_.BeginUpload("notes");
+    SegmentPipeline pipeline(context, upload, *context.schemas.GetTableSchema(upload.table.schema),
+                             {});
+    const auto rows = MakeNotes(0, 1, 33 * kKiB);
+    for (int64_t count = 0; count < message_count; ++count) {
+      co_await pipeline.AcquireEncoder();
+      EXPECT_EQ(co_await pipeline.AddRows(*rows), Status::OK());
+      co_await pipeline.YieldEncoder();
+      co_await pipeline.ReserveRowMemory();
+    }
+    co_await pipeline.AcquireEncoder();
+    co_await pipeline.ReleaseEncoder();
+    EXPECT_EQ(co_await pipeline.WaitForStores(), Status::OK());
+    is_stopped = true;
+    while (context.paused_rows.GetAvailableAmount() != context.paused_rows.capacity()) {
+      co_await Sleep(runtime_, milliseconds(1));
+    }
+    // Lets the scopes release their finished tasks.
+    for (int count = 0; count < 2; ++count) co_await Sleep(runtime_, milliseconds(1));
+    co_return gateway_.uploads.at(upload.id).size();
+  }
+};
+
+TEST_F(SegmentPipelineTest, SegmentsOfALargeSlowUploadGrowWithTheirNumber) {
+  std::promise<size_t> segment_count;
+  std::future<size_t> result = segment_count.get_future();
+  const auto run = [&]() -> Task<> { segment_count.set_value(co_await UploadSlowly(1024 + 400)); };
+  auto scope = std::make_unique<TaskScope>(runtime_);
+  runtime_.Post([&] { scope->Spawn(run()); });
+  EXPECT_LE(result.get(), 1024 + 200);
+  RunOnGateway([] {});
+  RunOnGateway([&] { scope.reset(); });
+}
+
+}  // namespace
+}  // namespace buftree
