@@ -47,7 +47,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A crash hid the truncation of `tree-data`](truncation-hidden-by-crash.md)
 - [Damaged files counted as a complete copy](unnoticed-file-damage.md)
 - [A read error in the result spool ended the node](unreadable-spool.md)
-- [A damaged source of a layout change stops the results of its table](damaged-source-blocks-layout-change.md)
+- [A damaged source of a layout change stopped the results of its table](damaged-source-blocks-layout-change.md)
 - [A segment with enough fragments could not be read after two emptied disks](duplicate-fragment-ends-fetch.md)
 
 ## Deployment and status
@@ -217,6 +217,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A hot range in a shard that spans two tables was never striped](hot-range-beside-another-table.md)
 - [A whole-table range with a limit returned the wrong rows](limit-over-adjacent-stripes.md)
 - [Levelling delayed the striping that five tests waited for](levelling-delays-striping.md)
+- [One unreachable stripe refused its whole interval](unreachable-stripe-refuses-interval.md)
+- [Retries counted as traffic, and a finished flood stayed the busiest range](stale-traffic-samples.md)
 - [The levelling of queries can move the same shards back and forth](query-levelling-oscillates.md)
 - [Striping a range with records near 1 MiB aborted every gateway](striping-copy-overflows-segment.md)
 - [An urgent query of a hot key made no progress](urgent-hot-key.md)

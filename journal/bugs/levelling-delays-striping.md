@@ -26,8 +26,16 @@ The test's loop, with a sleep of 0 to 0.5 s after each batch, on a shared machin
 
 | Option | Verdict |
 |---|---|
-| **Disable levelling in the tests** | Chosen: `STRIPING_OPTIONS`, in the five tests with this loop. Their limits and assertions are unchanged |
-| Exempt nodes from levelling at a lower multiple of their share | Changes the balancing of every small cluster, and needs measurements of its own |
-| Raise the tests' limit | The number of batches would still depend on timing |
+| Disable levelling in the tests | Done first, which left the delay in the product. The five tests have levelling again |
+| Exempt nodes from levelling at a lower multiple of their share | Changes the balancing of every small cluster, and does not cover drains or moves by traffic |
+| Give the target of a move the excess of its source | The coordinator cannot tell at that time which part of a split shard will get the traffic |
+| **Count each hot shard by its keys** | Chosen: `ShardCounts` |
 
-The delay remains in the product, and is listed under [Limits](../../docs/internals/hot-ranges.md#limits).
+## Fix
+
+Three things restarted: the node's excess at a move, the attribution of old samples at a split, and the size limit of the copy, which follows the excess.
+A shard's count now supplies all three, and reports an overload by itself when it reaches the 102 MiB. Every part of a split shard inherits the count, but is
+hot only by the samples since the split, so the part that gets no more appends is not striped.
+
+- **Test.** `TrafficCountTest.MovesOfTheLastShardDoNotDelayItsStriping`: with a move, a split or both before every third batch, the striping is at most one batch later.
+- **Cost.** At most 16 map lookups per batch. A range is spread at 102 MiB, and no longer at the next doubling of the node's excess.

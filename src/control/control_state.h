@@ -144,8 +144,8 @@ struct ControlState {
   std::optional<uint64_t> GetReadyRound(uint32_t layout_id, const KeyRange& range) const;
   // Returns the layout's stored keys that cannot be queried yet.
   RangeSet GetIncompleteRanges(uint32_t layout_id) const;
-  // Returns the table keys whose queries could not be answered now. A striped interval is
-  // unreachable as a whole.
+  // Returns the keys whose queries could not be answered now: table keys, and the stored keys of
+  // single stripes. See TouchesKeys.
   RangeSet GetUnreachableKeys(uint32_t table_id) const;
 
   // The format version of the entry that is being applied. Not part of a snapshot.

@@ -35,6 +35,9 @@ Directory::Directory(const std::vector<ShardPointer>& shards)
     : cache_(std::make_shared<RoleRangeCache>()), version_(cache_->AddVersion()) {
   for (const ShardPointer& shard : shards) shards_.InsertShard(size(), shard);
   unreachable_ranges_ = std::make_shared<RangeSet>(GetShardRanges(shards_.FindUnreachableShards()));
+  for (size_t index = 0; index < size(); ++index) {
+    if (HasDamagedReplica(GetShard(index))) damaged_ranges_->Add(GetRange(index));
+  }
   backfill_start_ = shards_.FindBackfillStart();
 }
 
@@ -43,6 +46,7 @@ Directory::Directory(const Directory& earlier)
       inherited_copied_bytes_(shards_.copied_bytes()),
       edited_ranges_(earlier.edited_ranges_),
       unreachable_ranges_(earlier.unreachable_ranges_),
+      damaged_ranges_(earlier.damaged_ranges_),
       backfill_start_(earlier.backfill_start_),
       cache_(earlier.cache_),
       version_(cache_->AddVersion()) {
@@ -156,6 +160,9 @@ void Directory::UpdateRangeSets(const KeyRange& range, const wire::Shard& before
                                 const wire::Shard& after) {
   if (IsUnreachable(before) != IsUnreachable(after)) {
     SetMembership(unreachable_ranges_, range, IsUnreachable(after));
+  }
+  if (HasDamagedReplica(before) != HasDamagedReplica(after)) {
+    SetMembership(damaged_ranges_, range, HasDamagedReplica(after));
   }
   for (auto& [key, ranges] : cache_->GetSets(version_)) {
     const auto [replica_role, first_node, node_count] = key;

@@ -68,6 +68,8 @@ class Directory {
 
   // Returns the keys of tables that no node can answer queries for.
   const RangeSet& GetUnreachableRanges() const { return *unreachable_ranges_; }
+  // Returns the keys with a replica that is marked as damaged.
+  const RangeSet& GetDamagedRanges() const { return *damaged_ranges_; }
   BackfillStart GetBackfillStart() const { return backfill_start_; }
 
   Delta FindDelta(const Directory& earlier) const { return shards_.FindDelta(earlier.shards_); }
@@ -92,6 +94,7 @@ class Directory {
   std::vector<KeyRange> edited_ranges_;
   // Edits keep these current.
   std::shared_ptr<RangeSet> unreachable_ranges_;
+  std::shared_ptr<RangeSet> damaged_ranges_ = std::make_shared<RangeSet>();
   BackfillStart backfill_start_;
   std::shared_ptr<RoleRangeCache> cache_;
   uint64_t version_;

@@ -44,7 +44,8 @@ RangeSet GetQueriedRanges(const ControlState& state, const wire::BatchRecord& ba
     ranges = ranges.Subtract(layout->GetStoredRanges(range));
   }
   const RangeSet& unreachable_ranges = state.directory->GetUnreachableRanges();
-  if (state.entry_version < 3 || unreachable_ranges.IsEmpty()) return ranges;
+  const bool avoids_keys = state.entry_version >= 9 && !avoided_ranges.IsEmpty();
+  if (state.entry_version < 3 || (unreachable_ranges.IsEmpty() && !avoids_keys)) return ranges;
 
   // One range for all stripes keeps the set small, but includes stored keys that no query reads.
   // The result must not wait for those.

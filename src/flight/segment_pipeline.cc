@@ -9,6 +9,7 @@
 #include <arrow/record_batch.h>
 
 #include "flight/caller_scope.h"
+#include "round/stored_entries.h"
 
 namespace buftree {
 namespace {
@@ -118,7 +119,7 @@ Task<> SegmentPipeline::BuildAndStoreSegment(SegmentInput input) {
     const std::string packed = std::move(input.packed);
     const std::string copied_queries = std::move(input.copied_queries);
     const std::string& queries = input.encoder_permit ? copied_queries : buffered_.queries;
-    touches_unreachable_ranges = TouchesRanges(packed, upload_.unreachable_ranges);
+    touches_unreachable_ranges = TouchesKeys(packed, upload_.unreachable_ranges, *upload_.layout);
     return BuildSegment(packed, upload_.sample_count,
                         InterleavedQueries{queries, input.first_query_index});
   });

@@ -13,6 +13,7 @@
 #include "base/parse_number.h"
 #include "control/lost_snapshot.h"
 #include "control/transitions.h"
+#include "control/unreachable_keys.h"
 #include "gateway/export_divider.h"
 
 namespace buftree {
@@ -158,9 +159,7 @@ Task<Result<ExportChunk>> Exporter::ReadExport(uint64_t export_id, KeyRange rang
       co_return ExportChunk{MakeBytes(""), range};
     }
     if (rpc_.runtime().GetTime() > deadline) {
-      const bool is_cut_off =
-          chunk.status().IsIOError() &&
-          !state_.GetUnreachableKeys(pin.table_id()).Overlaps(range.lower, range.upper);
+      const bool is_cut_off = chunk.status().IsIOError() && !HasUnreachableKeys(state_, range);
       const Status error =
           MakeRefusal(is_cut_off ? kCutOffFromNodesMessage : "",
                       "no replica of an exported range can be read: ", chunk.status().message());
@@ -185,9 +184,9 @@ Task<Result<ExportChunk>> Exporter::ReadInterval(wire::ExportRecord pin, KeyRang
   const Layout::Interval interval = layout->SplitRange(range).front();
   const std::optional<uint64_t> round = state_.GetReadyRound(layout_id, interval.range);
   if (!round) {
-    const bool is_unreachable = state_.GetUnreachableKeys(pin.table_id())
-                                    .Overlaps(interval.range.lower, interval.range.upper);
-    if (is_unreachable) co_return Status::IOError("its previous replicas are down");
+    if (HasUnreachableKeys(state_, interval.range)) {
+      co_return Status::IOError("it is being copied, and its replicas are down or damaged");
+    }
     const uint32_t copy_count = state_.cluster.replication_factor();
     if (state_.ChooseNodes({}, 0).size() < copy_count) {
       co_return Status::ExecutionError("it is being copied, which needs nodes on ", copy_count,

@@ -17,6 +17,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "block/entry.h"
+#include "control/layout.h"
 #include "control/process.h"
 #include "net/transport.h"
 #include "record/segment.h"
@@ -96,8 +97,9 @@ struct UploadInfo {
   TableInfo table;
   // Of an atomic batch, after `table`.
   std::vector<TableInfo> further_tables;
-  // The caller checks every operation against these with TouchesRanges.
+  // The caller checks every operation against these with TouchesKeys.
   RangeSet unreachable_ranges;
+  std::shared_ptr<const Layout> layout = std::make_shared<Layout>();
   // The number of key samples to take per segment.
   size_t sample_count = 0;
   // The packed size at which to cut segments, so that they suit the nodes' memory.

@@ -5,6 +5,7 @@
 
 #include <xxhash.h>
 
+#include "control/unreachable_keys.h"
 #include "round/stored_entries.h"
 
 namespace buftree {
@@ -33,9 +34,9 @@ std::vector<LayoutCopier::Job> LayoutCopier::ListJobs() const {
     const uint32_t layout_id = change.striping().id();
     const auto round = state_.GetReadyRound(layout_id - 1, FromWire(change.striping().range()));
     if (!round) continue;
-    for (const KeyRange& range : FromWire(change.uncopied_ranges())) {
+    const RangeSet ranges = FromWire(change.uncopied_ranges());
+    for (const KeyRange& range : ranges.Subtract(FindUnreadableRanges(state_, ranges))) {
       for (const size_t index : state_.directory->FindShards(range)) {
-        if (!state_.directory->GetShard(index).has_query_node()) continue;
         jobs.push_back({layout_id,
                         {change.first_stamp(), *round},
                         state_.directory->GetRange(index).Intersect(range),

@@ -8,6 +8,7 @@
 #include "control/unreachable_keys.h"
 #include "record/segment.h"
 #include "round/segment_fetch.h"
+#include "round/stored_entries.h"
 
 namespace buftree {
 namespace {
@@ -25,7 +26,8 @@ QueryChecker::QueryChecker(Rpc& rpc, ClusterLink& link)
 Task<> QueryChecker::CheckPeriodically() {
   while (true) {
     co_await Sleep(rpc_.runtime(), kCheckInterval);
-    if (state_.directory->GetUnreachableRanges().IsEmpty()) {
+    if (state_.directory->GetUnreachableRanges().IsEmpty() &&
+        state_.directory->GetDamagedRanges().IsEmpty()) {
       checked_keys_.clear();
       continue;
     }
@@ -76,6 +78,7 @@ Task<> QueryChecker::CheckBatches(std::vector<uint64_t> sequences, RangeSet unre
 }
 
 Task<Result<bool>> QueryChecker::ReadsAnyKey(wire::BatchRecord batch, RangeSet keys) {
+  const std::shared_ptr<const Layout> layout = state_.GetLayout(batch.layout_id());
   for (int index = 0; index < batch.segments_size(); ++index) {
     if (!batch.segments(index).holds_queries()) continue;
     BUFTREE_CO_ASSIGN(const Bytes contents,
@@ -85,7 +88,7 @@ Task<Result<bool>> QueryChecker::ReadsAnyKey(wire::BatchRecord batch, RangeSet k
                       co_await Offload(rpc_.runtime(), [&]() -> Result<bool> {
                         std::string packed;
                         ARROW_RETURN_NOT_OK(DecodeSegment(ViewBytes(contents), 0, packed));
-                        return TouchesRanges(packed, keys);
+                        return TouchesKeys(packed, keys, *layout);
                       }));
     if (touches_keys) co_return true;
   }

@@ -80,6 +80,7 @@ Task<Result<UploadInfo>> Uploader::BeginUpload(std::vector<TableInfo> tables, Ba
   const ControlState& state = link_.state();
   info.segment_bytes = GetSegmentBytes();
   info.sample_count = kSamplesPerSegment;
+  info.layout = state.GetLayout();
   for (const TableInfo& table : tables) {
     for (const KeyRange& range : state.GetUnreachableKeys(table.id)) {
       info.unreachable_ranges.Add(range);

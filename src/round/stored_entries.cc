@@ -11,6 +11,7 @@
 
 #include "block/entry.h"
 #include "control/directory.h"
+#include "record/segment.h"
 
 namespace buftree {
 namespace {
@@ -80,7 +81,37 @@ KeyMask BuildTableMask(uint32_t table_id, const Layout& layout, const RangeSet& 
   return std::make_shared<const RangeSet>(std::move(keys));
 }
 
+bool TouchesStripes(const Entry& entry, const RangeSet& keys, const Layout& layout) {
+  if (!HasKeyRange(entry.kind)) {
+    return layout.FindStriping(entry.key) != nullptr &&
+           keys.Contains(layout.GetStoredKey(entry.key));
+  }
+  const auto overlaps_keys = [&](const KeyRange& range) {
+    return keys.Overlaps(range.lower, range.upper);
+  };
+  const std::vector<Layout::Interval> intervals =
+      layout.SplitRange({std::string(entry.key), std::string(GetUpperKey(entry))});
+  return std::ranges::any_of(intervals, [&](const Layout::Interval& interval) {
+    const auto& [range, striping] = interval;
+    if (striping == nullptr || !overlaps_keys(GetStripeArea(*striping))) return false;
+    const auto stripes =
+        intervals.size() == 1 ? ChooseStripes(*striping, range.lower, range.upper) : std::nullopt;
+    return !stripes || std::ranges::any_of(*stripes, [&](uint32_t stripe) {
+      return overlaps_keys(GetStoredRange(*striping, stripe, range));
+    });
+  });
+}
+
 }  // namespace
+
+bool TouchesKeys(std::string_view packed, const RangeSet& keys, const Layout& layout) {
+  if (keys.IsEmpty()) return false;
+  if (TouchesRanges(packed, keys)) return true;
+  for (const Entry entry : EntryRange(packed)) {
+    if (TouchesStripes(entry, keys, layout)) return true;
+  }
+  return false;
+}
 
 std::string ConvertToStoredKeys(std::string packed, const Layout& layout) {
   if (packed.empty()) return packed;

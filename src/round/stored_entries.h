@@ -30,6 +30,10 @@ std::vector<KeyRange> ResolveRangeQuery(const KeyRange& stored_range, const Layo
 std::vector<RangeTombstone> ResolveRangeTombstones(std::string_view updates, const Layout& layout,
                                                    const RangeSet& assigned_ranges);
 
+// Returns whether an entry of `packed`, which has table keys, touches `keys`: table keys, or stored
+// keys of the stripes to which ConvertToStoredKeys sends it.
+bool TouchesKeys(std::string_view packed, const RangeSet& keys, const Layout& layout);
+
 // Appends the entries of `packed` to `output`, with table keys.
 void AppendWithTableKeys(std::string_view packed, std::string& output);
 std::string ConvertToTableKeys(std::string packed);

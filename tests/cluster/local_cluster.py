@@ -24,9 +24,6 @@ MIB = 1 << 20
 TIMEOUT_SECONDS = int(os.environ.get("BUFTREE_TEST_TIMEOUT_SECONDS", "300"))
 # For a test of measurements that a takeover resets. It delays the cluster's start by as long.
 NO_TAKEOVER_OPTION = "--takeover-timeout=10s"
-# For a test that appends to a table until it is striped. A takeover resets the traffic counts, and
-# a move that levels stored bytes splits the last shard, which restarts that shard's count.
-STRIPING_OPTIONS = (NO_TAKEOVER_OPTION, "--min-move-bytes=1GiB")
 
 with_and_without_routing = pytest.mark.parametrize("routing", ["direct", "routed"])
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from local_cluster import STRIPING_OPTIONS
+from local_cluster import NO_TAKEOVER_OPTION
 from model import read_export
 from plain_flight import PlainClient
 
@@ -99,7 +99,7 @@ def test_pins_and_down_nodes_are_named_and_the_purge_completes_without_them(priv
 
 
 def test_striped_records_are_purged_in_both_layouts(private_cluster):
-    private_cluster.start(4, *STRIPING_OPTIONS, "--node-timeout=1h", "--history-retention=1s")
+    private_cluster.start(4, NO_TAKEOVER_OPTION, "--node-timeout=1h", "--history-retention=1s")
     generator = random.Random(1)
     secrets: list[bytes] = []
     with buftree.connect(private_cluster.directory) as client:

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import STRIPING_OPTIONS, with_and_without_routing
+from local_cluster import NO_TAKEOVER_OPTION, with_and_without_routing
 from model import Model, Operation, Row, assert_rows_equal, convert_to_rows, read_export
 from payments import create_model, create_operation, generate_operations
 from plain_flight import FLIGHT_ERRORS, PlainClient, encode_json, read_results
@@ -341,7 +341,7 @@ def test_plain_flight(cluster, client, table):
 
 
 def test_windows_of_a_striped_merchant_survive_a_failover(private_cluster):
-    private_cluster.start(4, *STRIPING_OPTIONS, "--node-timeout=5s")
+    private_cluster.start(4, NO_TAKEOVER_OPTION, "--node-timeout=5s")
     generator = np.random.default_rng(1)
     parts: list[pa.Table] = []
     with buftree.connect(private_cluster.directory) as client:

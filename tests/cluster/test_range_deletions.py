@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import STRIPING_OPTIONS, wait_until, with_and_without_routing
+from local_cluster import NO_TAKEOVER_OPTION, wait_until, with_and_without_routing
 from model import CheckedTable, Model, Operation, assert_rows_equal, read_export
 from payments import create_model, create_operation, generate_operations, write_schema_file
 from plain_flight import PlainClient
@@ -195,8 +195,8 @@ def test_memory_of_range_deletions_returns_beside_ten_exports(private_cluster):
 
 
 def test_striped_range_returns_its_space_after_a_crash(private_cluster):
-    # No range is striped while a node is down.
-    private_cluster.start(4, *STRIPING_OPTIONS, "--node-timeout=1h", "--history-retention=1s")
+    # A takeover resets the traffic counts, and no range is striped while a node is down.
+    private_cluster.start(4, NO_TAKEOVER_OPTION, "--node-timeout=1h", "--history-retention=1s")
     generator = np.random.default_rng(1)
     schema = pa.schema({"id": pa.int64(), "day": pa.int64(), "data": pa.binary(100)})
     row_count = 0

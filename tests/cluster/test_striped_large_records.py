@@ -1,7 +1,7 @@
 """The copy of a striped range may end a full segment with a record of the largest size."""
 
 import pyarrow as pa
-from local_cluster import MIB, STRIPING_OPTIONS
+from local_cluster import MIB, NO_TAKEOVER_OPTION
 from model import read_export
 
 import buftree
@@ -13,8 +13,8 @@ _MAX_ROW_COUNT = 3_000_000
 
 def test_range_with_records_of_the_largest_size_is_striped(private_cluster):
     # With this much memory, segments have the largest size.
-    # No range is striped while a node is down.
-    private_cluster.start(4, "--memory", "512MiB", *STRIPING_OPTIONS, "--node-timeout=1h")
+    # A takeover resets the traffic counts, and no range is striped while a node is down.
+    private_cluster.start(4, "--memory", "512MiB", NO_TAKEOVER_OPTION, "--node-timeout=1h")
     # Packed, each of the first seven is one byte short of a chunk of the copy.
     record_sizes = [MIB - 27] * 7 + [MIB]
     with buftree.connect(private_cluster.directory) as client:

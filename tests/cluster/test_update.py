@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import STRIPING_OPTIONS, with_and_without_routing
+from local_cluster import NO_TAKEOVER_OPTION, with_and_without_routing
 from model import CheckedTable, Model, Operation, assert_rows_equal, read_export
 from payments import create_model, create_operation, generate_operations, write_schema_file
 from plain_flight import PlainClient
@@ -208,8 +208,8 @@ def test_repetition_with_other_columns_is_invalid(client, table):
 
 
 def test_update_reaches_records_that_are_being_copied_into_stripes(private_cluster):
-    # No range is striped while a node is down.
-    private_cluster.start(4, *STRIPING_OPTIONS, "--node-timeout=1h", "--history-retention=1s")
+    # A takeover resets the traffic counts, and no range is striped while a node is down.
+    private_cluster.start(4, NO_TAKEOVER_OPTION, "--node-timeout=1h", "--history-retention=1s")
     generator = np.random.default_rng(1)
     schema = pa.schema({"id": pa.int64(), "label": pa.int64(), "data": pa.binary(100)})
     chunks = []

@@ -229,26 +229,10 @@ TEST_F(FullDiskTest, DropFreesTheLogOfItsTable) {
 
 INSTANTIATE_TEST_SUITE_P(Backlogs, FullDiskTest, testing::Bool());
 
-// With two hosts nothing is striped, but the attempts of a refused batch make its range hot.
-TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsSavedOnlyAfterAScattering) {
-  StartOnSmallDisks(12, 24 * kMiB);
-  ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
-  RunFor(seconds(20));
-  const Batch batch = MakeLargeInserts(10'000, 18'000);
-  const size_t shard_count = GetStatus()["shard_count"];
-  ASSERT_FALSE(Submit(batch));
-  for (int try_count = 0; !Submit(batch); ++try_count, RunFor(seconds(10))) {
-    ASSERT_LT(try_count, 10);
-    ASSERT_GT(GetMinAvailableBytes(), 0);
-  }
-  EXPECT_GT(GetStatus()["shard_count"], shard_count);
-  ExpectService();
-  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
-}
-
-// Nothing is spread, so keys after all others go to the nodes of the last shard.
+// With two hosts nothing is striped, so keys after all others go to the nodes of the last shard.
+// The attempts of a batch count as traffic only once, so they do not get that shard scattered.
 TEST_F(DiskSpaceTest, BatchThatExceedsOneDiskIsRefused) {
-  StartOnSmallDisks(12, 24 * kMiB, HotRangePolicy::kNone);
+  StartOnSmallDisks(12, 24 * kMiB);
   ASSERT_TRUE(Submit(MakeLargeInserts(0, 4000)));
   RunFor(seconds(20));
   const Batch batch = MakeLargeInserts(10'000, 18'000);

@@ -55,25 +55,7 @@ class AvailabilityIssueTest : public PlacedTableFixture {
     return {cluster_->GetProcess(Role::kGateway, 0).address,
             cluster_->GetProcess(Role::kGateway, 1).address};
   }
-
-  bool ReceivesResults(Duration timeout) {
-    cluster_->Spawn(client_->FetchResults());
-    return cluster_->simulator().RunUntil([&] { return !client_->HasOutstandingResults(); },
-                                          timeout);
-  }
 };
-
-// See journal/bugs/damaged-source-blocks-layout-change.md.
-TEST_F(AvailabilityIssueTest, DamagedSourceOfALayoutChangeDelaysNoQueryOfOtherKeys) {
-  LoadTable(6);
-  MoveRange(MakeRange(1000, kKeyCount), {4, 5});
-  for (const uint32_t id : {4, 5}) GetNode(id).disk.FailReads("tree-data");
-  ASSERT_TRUE(Submit(MakeBatch(kLookup, 0, 100)));
-  ASSERT_TRUE(ReceivesResults(seconds(5)));
-  ASSERT_EQ(proposer_->ChangeLayout(MakeRange(1000, kKeyCount), 2, {0, 1, 2, 3}), Status::OK());
-  ASSERT_TRUE(Submit(MakeBatch(kLookup, 0, 100)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ReceivesResults(seconds(50))), "ReceivesResults");
-}
 
 TEST_F(AvailabilityIssueTest, TakeoverServesWhenOneOfTwoHostsIsReplaced) {
   StartClusterWithBatch(2, /*replication_factor=*/2);
@@ -111,19 +93,6 @@ TEST_F(AvailabilityIssueTest, QueriesOfOtherKeysAreAcceptedWhileTheHoldersOfABat
   cluster_->network().Heal();
   WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Submit(MakeBatch(kLookup, 1000, 1010))), "Submit");
-}
-
-TEST_F(AvailabilityIssueTest, KeysOfAReachableStripeAreAcceptedWhileAnotherStripeIsDown) {
-  LoadTable(6);
-  ChangeLayoutAndSettle(MakeRange(1000, kKeyCount), 2, {2, 3, 4, 5});
-  for (const uint32_t host : {4, 5}) KillNodes(host);
-  WaitForStatus([](const Json& status) { return status["unreachable_shard_count"] > 0; });
-  ASSERT_TRUE(Submit(MakeInserts(0, 1)));
-  int saved_count = 0;
-  for (uint64_t index = 1000; index < kKeyCount; index += 50) {
-    saved_count += Submit(MakeInserts(index, index + 1)) ? 1 : 0;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(saved_count, 0), "saved_count");
 }
 
 TEST_F(AvailabilityIssueTest, OldNodeIsNotAdmittedWhileAReplacementWithItsMachineIdIsDown) {

@@ -16,6 +16,7 @@
 #include "control/layout.h"
 #include "gateway/aggregate_events.h"
 #include "record/key_codec.h"
+#include "round/stored_entries.h"
 
 namespace buftree {
 namespace {
@@ -97,7 +98,8 @@ Task<Status> StoreOperations(Gateway& gateway, const UploadInfo& upload, uint32_
       if (packed.empty() || (packed.size() < upload.segment_bytes && index + 1 < end_index)) {
         continue;
       }
-      summary.touches_unreachable_ranges |= TouchesRanges(packed, upload.unreachable_ranges);
+      summary.touches_unreachable_ranges |=
+          TouchesKeys(packed, upload.unreachable_ranges, *upload.layout);
       Segment segment =
           BuildSegment(std::exchange(packed, {}), upload.sample_count, InterleavedQueries{queries});
       segment.table_id = table_id;

@@ -1,6 +1,8 @@
 // A result waits for an unreachable range only if its queries read that range.
 
 #include <chrono>
+#include <string>
+#include <vector>
 
 #include "simulation/placed_table_fixture.h"
 
@@ -84,6 +86,37 @@ TEST_F(UnreachableRangeTest, UnreachableStripeDelaysOnlyTheBatchesOfItsInterval)
   StartAllProcesses();
   RunFor(seconds(20));
   EXPECT_TRUE(history_.results.contains(blocked_sequence));
+}
+
+TEST_F(UnreachableRangeTest, KeysOfAReachableStripeAreServedWhileAnotherStripeIsDown) {
+  ChangeLayoutAndSettle(MakeRange(1000, kKeyCount), 2, {2, 3, 4, 5});
+  const wire::Striping striping = proposer_->state().GetLayout()->stripings()[0];
+  const auto is_reachable = [&](uint64_t index) {
+    return ChooseStripe(striping, MakeRange(index, index).lower) == 0;
+  };
+  Batch lookups;
+  for (uint64_t index = 1000; index < kKeyCount; ++index) {
+    if (is_reachable(index)) lookups.append_range(MakeBatch(kLookup, index, index + 1));
+  }
+  const std::vector gateway_addresses = {cluster_->GetProcess(Role::kGateway, 0).address,
+                                         cluster_->GetProcess(Role::kGateway, 1).address};
+  cluster_->network().Partition(gateway_addresses, {GetNode(5).address});
+  ASSERT_TRUE(Submit(lookups));
+  cluster_->network().Heal();
+  KillLastNodes();
+  FetchResults();
+
+  for (uint64_t index = 1000; index < kKeyCount; index += 50) {
+    EXPECT_EQ(Submit(MakeInserts(index, index + 1)), is_reachable(index));
+    const std::string key = WorkloadGenerator::MakeKey(index);
+    EXPECT_EQ(Submit({{.type = Operation::Type::kRange, .key = key, .end_key = key + "z"}}),
+              is_reachable(index));
+    client_->set_selection({.has_aggregates = index % 100 == 0});
+    FetchResults();
+  }
+  EXPECT_FALSE(Submit({{.type = Operation::Type::kRange, .key = "", .end_key = "z"}}));
+  StartAllProcesses();
+  ReadTable();
 }
 
 TEST_F(UnreachableRangeTest, FormerShardOfAnUnsettledStripingDelaysOnlyItsReaders) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "base/runtime.h"
 #include "control/calls.pb.h"
 #include "control/commands.pb.h"
 #include "coordinator/balancing/replica_chooser.h"
@@ -24,6 +25,7 @@ struct KeySample {
   uint32_t batch_number = 0;
   // Increases with the time of arrival.
   double position = 0;
+  Time time{};
 };
 
 // Returns the samples of a batch that is proposed, with table keys.

@@ -17,10 +17,8 @@ using std::chrono::milliseconds;
 constexpr Duration kNonSevereInterval = milliseconds(2000);
 // Every move costs every process several commands. The other overloads are reported again.
 constexpr int kMaxMovesPerInterval = 16;
-// A few batches for one range pass in seconds, but a striping lasts a whole cooling period and is
-// copied twice. So a range must have given its node, and a node must have in excess, these
-// fractions of cooling_bytes_per_node. The overload is reported again when its excess has doubled.
-constexpr double kHotRangeDivisor = 40;
+// Other shards move off a node whose excess is this fraction of cooling_bytes_per_node. The
+// overload is reported again when its excess has doubled.
 constexpr double kMovedExcessDivisor = 64;
 // A range with more than this multiple of a node's share is severe. If that has lasted for
 // kLastingBatchCount batches, the range is spread at a smaller fraction.
@@ -57,6 +55,13 @@ uint64_t GetMaxCopyBytes(const ControlState& state, uint64_t byte_limit) {
   if (!state.HasDiskSpace(0)) return 0;
   const uint64_t space_bytes = state.cluster.insert_limit_bytes() - state.cluster.committed_bytes();
   return std::min(byte_limit, space_bytes / kCopySpaceDivisor);
+}
+
+// A change could not copy damaged keys, and would hold the horizon until they are repaired.
+bool HasDamagedKeys(const ControlState& state, const KeyRange& range) {
+  const RangeSet& damaged_ranges = state.directory->GetDamagedRanges();
+  return !damaged_ranges.IsEmpty() &&
+         !damaged_ranges.Intersect(state.GetLayout()->GetStoredRanges(range)).IsEmpty();
 }
 
 }  // namespace
@@ -158,7 +163,8 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
   const auto max_bytes = static_cast<double>(GetMaxCopyBytes(
       state_, (is_mild ? kMaxMildCopyRounds : kMaxCopyRounds) * options_.round_bytes_per_node));
   const double byte_limit = std::min(kCopyBytesPerExcessByte * overload.excess, max_bytes);
-  bool stripes = PrefersStriping(hot_range) && CanChangeLayout();
+  bool stripes =
+      PrefersStriping(hot_range) && CanChangeLayout() && !HasDamagedKeys(state_, hot_range.range);
   if (stripes) {
     const auto limited =
         co_await LimitRange(hot_range.stored_range, static_cast<uint64_t>(byte_limit));
@@ -203,6 +209,7 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
   const std::vector<NodeId> source_nodes = GetLastingNodes(
       state_.directory->GetShard(state_.directory->FindShard(hot_range.stored_range.lower)));
   co_await sequencer_.ProposeAll(std::move(commands));
+  traffic_.ResetShardCounts(hot_range.stored_range);
   for (const NodeId node : source_nodes) {
     traffic_.AdjustLevel(node, std::min(1 - traffic_.GetLevel(node), 0.0));
   }
@@ -240,7 +247,7 @@ std::optional<wire::Striping> TrafficBalancer::ChooseColdStriping(bool is_horizo
     const wire::LayoutChange* change = state_.FindLayoutChange(striping.id());
     const bool is_eligible = change == nullptr || (includes_unsettled && state_.IsReady(*change) &&
                                                    striping.stripe_count() > 1);
-    if (is_eligible &&
+    if (is_eligible && !HasDamagedKeys(state_, FromWire(striping.range())) &&
         (coldest == nullptr || get_traffic_rank(striping) < get_traffic_rank(*coldest))) {
       coldest = &striping;
     }

@@ -1,9 +1,12 @@
 #include "coordinator/balancing/traffic_monitor.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cmath>
 #include <utility>
+
+#include <xxhash.h>
 
 namespace buftree {
 namespace {
@@ -26,6 +29,18 @@ constexpr double kColdLoad = 0.25;
 constexpr size_t kMinSampleBytes = 256 * kKiB;
 constexpr size_t kSampleBytesPerNode = 4 * kKiB;
 constexpr size_t kMaxSeenIds = 8192;
+// A shard is counted in the batches of which it has this fraction, which bounds the work per batch.
+constexpr double kMinCountedFraction = 1.0 / 16;
+
+// A batch that is refused and submitted again has a new request id each time.
+uint64_t HashBatchId(const wire::ClientRequest& request) {
+  const wire::CommitBatch& commit = request.commit_batch();
+  const std::string& session = commit.id().session();
+  if (session.empty()) return request.id();
+  const std::array<uint64_t, 2> numbers = {commit.id().counter(), commit.digest()};
+  return XXH3_64bits_withSeed(numbers.data(), sizeof numbers,
+                              XXH3_64bits(session.data(), session.size()));
+}
 
 }  // namespace
 
@@ -36,7 +51,7 @@ std::vector<NodeId> GetLoadedNodes(const wire::Shard& shard, const KeySample& sa
 }
 
 void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
-  const uint64_t id = request.command().client_request().id();
+  const uint64_t id = HashBatchId(request.command().client_request());
   if (!seen_ids_.insert(id).second) return;
   seen_order_.push_back(id);
   if (seen_order_.size() > kMaxSeenIds) {
@@ -58,14 +73,19 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
   const std::shared_ptr<const Layout> layout = state_.GetLayout();
   const Directory& directory = *state_.directory;
   std::map<NodeId, double> weights;
+  std::map<size_t, ShardSamples> samples_by_shard;
+  const double min_counted_weight = kMinCountedFraction * SumWeights(samples);
   double position = position_;
   for (size_t index = 0; index < samples.size(); ++index) {
     KeySample& sample = samples[index];
     sample.batch_number = batch_count_;
     sample.position = position;
-    const wire::Shard& shard =
-        directory.GetShard(directory.FindShard(layout->GetStoredKey(sample.key)));
-    for (const NodeId node : GetLoadedNodes(shard, sample)) {
+    sample.time = now;
+    const size_t shard_index = directory.FindShard(layout->GetStoredKey(sample.key));
+    ShardSamples& shard_samples = samples_by_shard[shard_index];
+    shard_samples.weight += sample.weight;
+    shard_samples.count += index % stride == 0 ? 1 : 0;
+    for (const NodeId node : GetLoadedNodes(directory.GetShard(shard_index), sample)) {
       weights[node] += sample.weight;
       position += sample.weight;
     }
@@ -80,8 +100,12 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
     sample_bytes_ -= GetMemoryBytes(samples_.front());
 
   for (const auto& [node, weight] : weights) AddWeight(node, weight, position, now);
-  position_ = position;
+  const double start_position = std::exchange(position_, position);
   ++batch_count_;
+  for (const auto& [index, shard_samples] : samples_by_shard) {
+    if (shard_samples.weight < min_counted_weight) continue;
+    CountShard(index, shard_samples, start_position, now);
+  }
   for (const auto& [node, weight] : weights) {
     has_severe_overload_ |= IsOverloaded(nodes_.at(node)) && IsSevere(node);
   }
@@ -91,13 +115,18 @@ void TrafficMonitor::AddBatch(const wire::Propose& request, Time now) {
   }
 }
 
+double TrafficMonitor::GetDrain(double tolerated_share, double total_weight,
+                                Duration duration) const {
+  const double idle_drain = kMinRoundsPerSecond *
+                            static_cast<double>(options_.round_bytes_per_node) *
+                            std::chrono::duration<double>(duration).count();
+  return std::max(tolerated_share * total_weight, idle_drain);
+}
+
 void TrafficMonitor::AddWeight(NodeId id, double weight, double end_position, Time now) {
   Node& node = nodes_[id];
   const double tolerated_share = kToleratedLevel * GetFairShare(id);
-  const double idle_drain = kMinRoundsPerSecond *
-                            static_cast<double>(options_.round_bytes_per_node) *
-                            std::chrono::duration<double>(now - node.time).count();
-  node.excess -= std::max(tolerated_share * (position_ - node.position), idle_drain);
+  node.excess -= GetDrain(tolerated_share, position_ - node.position, now - node.time);
   if (node.excess <= 0) {
     node.excess = 0;
     node.threshold_factor = 1;
@@ -109,6 +138,48 @@ void TrafficMonitor::AddWeight(NodeId id, double weight, double end_position, Ti
       weight * std::exp((position_ - end_position) / 2 / GetDecayLength());
   node.position = end_position;
   node.time = now;
+}
+
+void TrafficMonitor::CountShard(size_t index, ShardSamples samples, double start_position,
+                                Time now) {
+  const KeyRange range = state_.directory->GetRange(index);
+  const std::vector<NodeId> nodes = GetLastingNodes(state_.directory->GetShard(index));
+  double excess = 0;
+  for (const NodeId node : nodes) excess = std::max(excess, nodes_[node].excess);
+  if (excess == 0) {
+    shard_counts_.RemoveRange(range);
+    return;
+  }
+  const double fair_share = GetFairShare(nodes.front());
+  const double hot_share = kHotLoad * fair_share;
+  ShardCount& count = shard_counts_.GetOrInheritCount(range, start_position);
+  count.excess -= GetDrain(hot_share, start_position - count.position, now - count.time);
+  if (count.excess <= 0) {
+    count = {.onset_position = start_position, .bounds_position = start_position};
+  }
+  count.excess += samples.weight - hot_share * (position_ - start_position);
+  count.weight += samples.weight;
+  count.own_weight += samples.weight;
+  count.own_sample_count += samples.count;
+  count.position = position_;
+  count.time = now;
+
+  const double min_weight = std::max(
+      static_cast<double>(options_.cooling_bytes_per_node) / kHotRangeDivisor, GetMinExcess());
+  const double fair_weight = fair_share * (position_ - count.onset_position);
+  excess = std::max(excess, count.weight - kToleratedLevel * fair_weight);
+  // Every part of a split shard inherits the count, but the traffic may go on in only one.
+  const bool is_hot = count.own_sample_count >= kMinHotSamples &&
+                      count.own_weight >= hot_share * (position_ - count.bounds_position);
+  const bool is_severe = count.weight > kSevereLevel * fair_weight ||
+                         std::ranges::any_of(nodes, [this](NodeId id) { return IsSevere(id); });
+  if (count.weight < count.threshold_factor * min_weight || excess <= GetMinExcess() || !is_hot ||
+      !is_severe) {
+    return;
+  }
+  while (count.weight >= count.threshold_factor * min_weight) count.threshold_factor *= 2;
+  shard_overloads_.push_back({nodes.front(), excess, count.onset_position, true});
+  has_severe_overload_ = true;
 }
 
 void TrafficMonitor::SetCapacities(const NodeLoads& loads) {
@@ -146,9 +217,12 @@ void TrafficMonitor::AdjustLevel(NodeId id, double change) {
   node.excess = 0;
 }
 
+double TrafficMonitor::GetMinExcess() const {
+  return kThresholdRounds * static_cast<double>(options_.round_bytes_per_node);
+}
+
 bool TrafficMonitor::IsOverloaded(const Node& node) const {
-  return node.excess > node.threshold_factor * kThresholdRounds *
-                           static_cast<double>(options_.round_bytes_per_node);
+  return node.excess > node.threshold_factor * GetMinExcess();
 }
 
 bool TrafficMonitor::ExceedsLevel(NodeId id, double level) const {
@@ -169,7 +243,10 @@ std::set<NodeId> TrafficMonitor::FindNodesWithHotRanges(Time now) const {
 
 std::vector<TrafficMonitor::Overload> TrafficMonitor::TakeOverloads(bool includes_non_severe) {
   has_severe_overload_ = false;
-  std::vector<Overload> overloads;
+  shard_counts_.RemoveCounts([this](const ShardCount& count) {
+    return count.excess <= kHotLoad * (position_ - count.position) / total_capacity_;
+  });
+  std::vector<Overload> overloads = std::exchange(shard_overloads_, {});
   for (auto& [id, node] : nodes_) {
     if (!IsOverloaded(node) || (!includes_non_severe && !IsSevere(id))) continue;
     overloads.push_back({id, node.excess, node.onset_position, IsSevere(id)});

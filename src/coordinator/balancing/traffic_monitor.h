@@ -11,9 +11,17 @@
 #include "control/control_state.h"
 #include "coordinator/balancing/key_samples.h"
 #include "coordinator/balancing/node_loads.h"
+#include "coordinator/balancing/shard_counts.h"
 #include "coordinator/coordinator_options.h"
 
 namespace buftree {
+
+// A node's busiest shard is hot at this fraction of the node's fair share, and others at all of it.
+constexpr double kHotLoad = 0.5;
+constexpr size_t kMinHotSamples = 16;
+// A few batches for one range pass in seconds, but a striping lasts a whole cooling period and is
+// copied twice. So a range must have given a node this fraction of cooling_bytes_per_node.
+constexpr double kHotRangeDivisor = 40;
 
 // Returns the lasting replicas of `shard` that `sample` loads.
 std::vector<NodeId> GetLoadedNodes(const wire::Shard& shard, const KeySample& sample);
@@ -23,7 +31,8 @@ std::vector<NodeId> GetLoadedNodes(const wire::Shard& shard, const KeySample& sa
 //
 // A node's excess is the cumulative sum of its traffic above its fair share, which never falls
 // below 0. A large overload reaches the threshold within one batch, a small one after many, and
-// sampling noise never does.
+// sampling noise never does. A hot shard also has a count of its own, because a move gives its
+// traffic to a node without that excess.
 class TrafficMonitor {
  public:
   struct Overload {
@@ -38,7 +47,7 @@ class TrafficMonitor {
   TrafficMonitor(const ControlState& state, const CoordinatorOptions& options)
       : state_(state), options_(options) {}
 
-  // Ignores a batch that it has seen recently.
+  // Ignores a batch that it has seen recently, also in another attempt of its session.
   void AddBatch(const wire::Propose& request, Time now);
   void SetCapacities(const NodeLoads& loads);
 
@@ -49,6 +58,10 @@ class TrafficMonitor {
   double GetFairShare(NodeId node) const;
   // Returns the node's recent traffic over its fair share.
   double GetLevel(NodeId node) const;
+
+  const ShardCounts& shard_counts() const { return shard_counts_; }
+  // Ends the counts of a range that has been spread.
+  void ResetShardCounts(const KeyRange& stored_range) { shard_counts_.RemoveRange(stored_range); }
 
   bool has_severe_overload() const { return has_severe_overload_; }
   std::set<NodeId> FindNodesWithHotRanges(Time now) const;
@@ -74,7 +87,18 @@ class TrafficMonitor {
     Time time{};
   };
 
+  // One batch's samples in one shard.
+  struct ShardSamples {
+    double weight = 0;
+    size_t count = 0;
+  };
+
+  // Returns the excess that drains in `duration`, while the traffic of all nodes is `total_weight`.
+  double GetDrain(double tolerated_share, double total_weight, Duration duration) const;
   void AddWeight(NodeId id, double weight, double end_position, Time now);
+  // Follows the batch that began at `start_position`.
+  void CountShard(size_t index, ShardSamples samples, double start_position, Time now);
+  double GetMinExcess() const;
   bool IsOverloaded(const Node& node) const;
   // Returns whether the node's traffic since its excess began is above `level` times its share.
   bool ExceedsLevel(NodeId id, double level) const;
@@ -92,6 +116,9 @@ class TrafficMonitor {
   size_t sample_bytes_ = 0;
   std::set<uint64_t> seen_ids_;
   std::deque<uint64_t> seen_order_;
+  ShardCounts shard_counts_;
+  // Those that the shards' counts have found.
+  std::vector<Overload> shard_overloads_;
   bool has_severe_overload_ = false;
 
   double period_position_ = 0;

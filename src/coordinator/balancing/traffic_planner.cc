@@ -12,9 +12,6 @@
 namespace buftree {
 namespace {
 
-// A node's busiest shard is hot at this fraction of the node's fair share, and others at all of it.
-constexpr double kHotLoad = 0.5;
-constexpr size_t kMinHotSamples = 16;
 constexpr double kOldestFraction = 0.25;
 // A range is moving if this fraction of its newer samples lies beyond all the older ones.
 constexpr double kMovingFraction = 0.08;
@@ -128,34 +125,54 @@ std::vector<HotRange> TrafficPlanner::FindHotRanges(
 
   struct ShardTraffic {
     const RoutedSample* member = nullptr;
+    const ShardCount* count = nullptr;
+    double onset = 0;
     double weight = 0;
     double oldest_weight = 0;
   };
   std::map<size_t, ShardTraffic> traffic_by_shard;
-  double max_weight = 0;
   for (const RoutedSample* routed : node_samples->second) {
     const KeySample& sample = *routed->sample;
-    if (sample.position < onset) continue;
-    ShardTraffic& traffic = traffic_by_shard[routed->shard_index];
+    const auto [entry, is_new] = traffic_by_shard.try_emplace(routed->shard_index);
+    ShardTraffic& traffic = entry->second;
+    if (is_new) {
+      const ShardCount* count = traffic.count =
+          monitor_.shard_counts().FindCount(state_.directory->GetRange(routed->shard_index));
+      // After a split, the earlier samples of appends lie in the part that gets no more.
+      const bool was_split = count != nullptr && count->bounds_position > count->onset_position;
+      traffic.onset = was_split ? std::max(onset, count->bounds_position) : onset;
+    }
+    if (sample.position < traffic.onset) continue;
     traffic.member = routed;
     traffic.weight += sample.weight;
-    max_weight = std::max(max_weight, traffic.weight);
     if (sample.position <= onset + kOldestFraction * total_weight) {
       traffic.oldest_weight += sample.weight;
     }
   }
+  std::erase_if(traffic_by_shard, [](const auto& entry) { return entry.second.member == nullptr; });
+  const auto get_load = [&](const ShardTraffic& traffic) {
+    return traffic.weight / (fair_share * (monitor_.position() - traffic.onset));
+  };
+  double max_load = 0;
+  for (const ShardTraffic& traffic : std::views::values(traffic_by_shard)) {
+    max_load = std::max(max_load, get_load(traffic));
+  }
   std::vector<HotRange> hot_ranges;
   for (const ShardTraffic& traffic : std::views::values(traffic_by_shard)) {
-    const double min_load = traffic.weight == max_weight ? kHotLoad : 1;
-    if (traffic.weight < min_load * fair_share * total_weight) continue;
-    std::optional<HotRange> hot_range = DescribeHotRange(*traffic.member, onset, fair_share);
+    const double load = get_load(traffic);
+    if (load < std::min(std::max(max_load, kHotLoad), 1.0)) continue;
+    std::optional<HotRange> hot_range =
+        DescribeHotRange(*traffic.member, traffic.onset, fair_share);
     if (!hot_range) continue;
-    hot_range->node_load = traffic.weight / (fair_share * total_weight);
+    hot_range->node_load = load;
     // The traffic from the overload's onset to the first sample is taken to be like that of the
     // oldest samples.
     hot_range->node_weight = traffic.weight + traffic.oldest_weight *
                                                   (onset - overload.onset_position) /
                                                   (kOldestFraction * total_weight);
+    if (traffic.count != nullptr) {
+      hot_range->node_weight = std::max(hot_range->node_weight, traffic.count->weight);
+    }
     hot_ranges.push_back(*std::move(hot_range));
   }
   return hot_ranges;

@@ -24,9 +24,9 @@ struct HotRange {
   std::vector<KeySample> samples;
   // The fraction of all traffic.
   double load_share = 0;
-  // What its shard has given the overloaded node since the overload began, in packed bytes.
+  // What its shard has given the overloaded node or its earlier replicas, in packed bytes.
   double node_weight = 0;
-  // The same over the node's fair share.
+  // Its shard's traffic since the overload began, over the node's fair share.
   double node_load = 0;
   // The number of batches with samples in it, and the most that one of them has given it.
   size_t batch_count = 0;

@@ -1,6 +1,7 @@
 #include "coordinator/status/range_status.h"
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 #include <functional>
 #include <map>
@@ -20,6 +21,7 @@ using Json = nlohmann::ordered_json;
 constexpr size_t kBusiestRangeCount = 8;
 // Bounds the time of one document. A range with 1% of the traffic has about 40 of these samples.
 constexpr size_t kMaxSampleCount = 4096;
+constexpr Duration kMaxSampleAge = std::chrono::seconds(30);
 
 // The sampled traffic of one striping, or of one table's part of a shard.
 struct RangeTraffic {
@@ -60,7 +62,7 @@ Json DescribeHotRanges(const ControlState& state, const TrafficMonitor& traffic)
   return ranges | std::views::values | std::ranges::to<Json::array_t>();
 }
 
-Json DescribeBusiestRanges(const ControlState& state, const TrafficMonitor& traffic) {
+Json DescribeBusiestRanges(const ControlState& state, const TrafficMonitor& traffic, Time now) {
   const std::shared_ptr<const Layout> layout = state.GetLayout();
   const Directory& directory = *state.directory;
   // By the ids of the table and the striping, and the shard's index.
@@ -68,6 +70,7 @@ Json DescribeBusiestRanges(const ControlState& state, const TrafficMonitor& traf
   double total_weight = 0;
   for (const KeySample& sample :
        traffic.samples() | std::views::reverse | std::views::take(kMaxSampleCount)) {
+    if (now - sample.time > kMaxSampleAge) break;
     const wire::TableRecord* table = state.FindTable(GetTableId(sample.key));
     if (table == nullptr) continue;
     const wire::Striping* striping = layout->FindStriping(sample.key);
@@ -99,9 +102,10 @@ Json DescribeBusiestRanges(const ControlState& state, const TrafficMonitor& traf
 
 }  // namespace
 
-void AddRangeStatus(const ControlState& state, const TrafficMonitor& traffic, Json& document) {
+void AddRangeStatus(const ControlState& state, const TrafficMonitor& traffic, Time now,
+                    Json& document) {
   document["hot_ranges"] = DescribeHotRanges(state, traffic);
-  document["busiest_ranges"] = DescribeBusiestRanges(state, traffic);
+  document["busiest_ranges"] = DescribeBusiestRanges(state, traffic, now);
 }
 
 }  // namespace buftree

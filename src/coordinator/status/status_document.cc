@@ -271,7 +271,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
        FindUnderreplicatedSegments(state, has_all_segments).size()},
   };
   AddTableStatus(state, monitor, document);
-  AddRangeStatus(state, traffic, document);
+  AddRangeStatus(state, traffic, now, document);
   std::string text = FormatDocument(document);
   text.back() = ',';
   text += R"("processes":)";
