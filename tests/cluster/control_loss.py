@@ -71,18 +71,13 @@ def lose_etcd_under_load(client: buftree.Client, lose_etcd: Callable[[], None]) 
         )
         try:
             wait_until(lambda: load.acknowledged_count >= 15 or writer.done(), lambda: load)
-            status = client.get_status()
-            wait_until(
-                lambda: client.get_status()["control_backup_index"] >= status["control_log_index"],
-                client.get_status,
-            )
             assert not writer.done(), writer.result()
             lose_etcd()
             with pytest.raises((buftree.UnknownOutcomeError, buftree.RefusedError)):
                 writer.result()
         finally:
             load.is_stopped.set()
-    return range(status["sequence"], load.submitted_count + 1)
+    return range(load.acknowledged_count, load.submitted_count + 1)
 
 
 def check_recovered_table(
