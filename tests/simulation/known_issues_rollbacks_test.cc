@@ -162,6 +162,20 @@ TEST_F(RollbackIssueTest, RollbackOfEveryDiskIsNoticed) {
   ExpectExportWithoutBatch(client_->last_sequence());
 }
 
+// See journal/acknowledged-backup.md.
+TEST_F(RollbackIssueTest, RecoveryKeepsABatchThatWasAcknowledgedWhileOneOfTwoHostsFailed) {
+  StartClusterWithBatch(2);
+  client_->set_commit_delay(milliseconds(400));
+  cluster_->simulator().Schedule(milliseconds(300), [this] { KillNodes(1); });
+  ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+  CutAllPower();
+  cluster_->store().contents() = {};
+  GetNode(0).disk.Wipe();
+  StartWithoutNodes({});
+  const uint64_t sequence = Recover(/*allows_missing_hosts=*/false).recovery().complete_sequence();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sequence, client_->last_sequence()), "last_sequence");
+}
+
 TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
   StartClusterWithBatch(2);
   CutAllPower();
