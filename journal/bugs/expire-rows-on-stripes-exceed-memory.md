@@ -6,6 +6,8 @@
 - **Cause.** `TombstoneAdmission` admits up to 1,000 rows beyond the nodes' reports, but `ResolveRangeTombstones` stored one tombstone for each row and stored key range of the node.
 - **Fix.** A row with several pieces on a node is one tombstone in table keys, with a *mask*: the node's stored keys of that table. Tombstones with equal masks share one, in memory, in
   a reader's copy and in each edit of the manifest. A drop or a merge changes the mask instead of cutting each tombstone.
+- **Result.** 6 nodes of 128 MiB with 76 shards and one striping took 6,000 `expire` and 6,000 wide `delete_range` rows with a peak of 81 MiB, and exported the right records after all were killed.
+  0.9.0 refused the second batch of 1,000. One run each, on a loaded machine; the table with 80 stripings was not built again.
 - **Rejected.**
   - Refusing a batch by its rows times the key ranges: it would refuse a valid batch forever, and the coordinator knows only the number of rows, not their keys.
   - One tombstone over the hull of a node's ranges: every start and move drops the keys between them, which cuts it again. A wide `delete_range` has no hull across stripes either.

@@ -27,5 +27,9 @@ replica, or if it is no longer stalled and another replica's disk is full.
 **Open.** If the node has the last running replica of some keys, or their other replicas' disks are full too, results wait until the keys have been
 [copied to a disk with space](node-without-checkpoints-stops-commits.md), or else for space.
 
+**An attempt for that case.** In `QueriesAreAnsweredWhileAllDisksAreFull`, ranges without memory return to the buffer with the long key that they have reached, which causes the second wait. A build returned them
+with their own keys instead. With 3 full disks, 10 such ranges were answered before and after, and 20, 45, 450, 2,000 and 10,000 by neither build in 120 s. At 20 and 45, the second wait was gone, but the stream was then suspended
+and reached the first one. So each wait needs its own way to do without the disk. The general one is to discard the stream's queries and rows, and to repeat them when space returns. That would free the other streams, but not answer this one, and was not built.
+
 **Tests.** `FullDiskResultsTest` has one test for each wait, which fails without the report of that wait, and the expected failure
 `QueriesAreAnsweredWhileAllDisksAreFull`. `FullDiskExclusionTest` has the coordinator's conditions.

@@ -37,3 +37,10 @@ Only another replica can reveal such a leaf, and it cannot tell which of the two
 - **Limit.** Nothing can detect it if no other replica is left, if two replicas are outdated alike, or for keys that a version 0.3.x has copied from the outdated
   replica. Keys outside the remaining old extents are compared since [a later fix](outdated-block-after-a-merge.md).
 - **Tests.** `test_differing_replicas_are_not_served_until_one_is_removed` and `test_export_of_differing_replicas_fails`.
+
+## The current file after the migration of an outdated one (open)
+
+The migration stores the checksums of whichever file it finds. If that was the outdated one, the current file counts as damaged when it is put back; `CurrentFileIsReadAfterTheMigrationOfAnOutdatedOne` shows it.
+The tree cannot tell that from `OutdatedFileWithTheSameIndexIsRefusedAfterTheMigration`, in which the files come in the other order: both start from the same manifest, and see one file with valid blocks and then another.
+Storing the checksums only after the comparison of replicas would accept the second file in both cases. If the other replica is then lost, the keys are released without a comparison, so this would turn
+a refusal, which a refill repairs, into a wrong answer. It was not built.

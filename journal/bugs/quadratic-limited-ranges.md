@@ -50,3 +50,18 @@
   `TreePropertyTest.MatchesModelWhenRangesWithoutMemoryAlternateWithDeletes` checks the answers.
 - **Left.** Queries arrive in portions, and the passes for each portion cross the tombstones again, so the cost per range still grows slowly with the table.
   That is from reading the code. `tests/cluster/test_known_issues_ranges.py` allows a factor of 2 between the first two rows, and failed in two of three runs.
+
+## What remains
+
+The same case with more ranges, as the nodes' CPU time per range with `--memory 64MiB`. The machine had a load average of 100 to 500.
+
+| Build | 20,000 | 100,000 | 400,000 | 500,000 | 1,600,000 |
+|---|---|---|---|---|---|
+| 0.9.0, one run | 14 µs | 25 µs | 26 µs | | 17 µs |
+| 0.10.0, three simultaneous runs | | 25, 29 and 33 µs | | 51, 51 and 50 µs | |
+
+So the time is far from quadratic up to 80 times the smallest size: slower passes let larger portions gather. But it varies by a factor of 2, and a version of the test that compared 100,000 with
+500,000 ranges failed in one of those three runs. It therefore stays an expected failure.
+
+Keeping the `DeletedSpan` for later portions would remove the repeated work. It was not built, because it needs three further rules on which the answers depend: the span ends at the stamp of any update that
+arrives meanwhile, spans of consecutive portions and leaf-parents are joined, and ranges with memory skip too.

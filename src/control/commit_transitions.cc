@@ -69,8 +69,8 @@ Status CheckBatch(const ControlState& state, const wire::CommitBatch& command) {
   if (command.exceeds_tombstone_memory()) {
     return MakeRefusal(
         "a node has no memory for further rows with op 'delete_range' or 'expire' until it has "
-        "merged the earlier ones, which waits for --history-retention and for older pins; retry "
-        "later, run `buftree purge`, or use op 'delete'");
+        "merged the earlier ones, which waits for its next checkpoint; retry later, or use op "
+        "'delete'");
   }
   if (command.has_queries() && state.open_sequences.size() >= GetMaxOpenResults(state)) {
     return MakeRefusal(GetMaxOpenResults(state),
