@@ -13,6 +13,8 @@
   - One tombstone over the hull of a node's ranges: every start and move drops the keys between them, which cuts it again. A wide `delete_range` has no hull across stripes either.
   - Keeping only the highest bound of a batch's `expire` rows: wrong for the queries and updates between them.
   - Sharing the ranges only in the tree: one leaf-parent can span all of them, so each reader would expand them again.
+- **Regression.** In the first version, the mask of a layout without stripings also had the stripes of the next change, if that was in the same round's directory. The tombstone then deleted
+  the copies of later records, which have stamp 0. The simulator's seeds 5005 and 600011 found that, before any release had it. The test is `MaskOmitsTheStripesOfALaterLayout`.
 - **Cost.** `tree-manifest` has version 6. While such tombstones exist, a reader searches the mask for each version, and sweeps the wide `delete_range` rows once per stripe. Speed was not measured.
 - **Tests.** `test_nodes_with_many_key_ranges_take_15000_expire_rows`, `MemoryDoesNotGrowWithTheRangesOfAMask`, `MasksMatchAModelAfterRandomEdits`, and the seeds of
   `FrozenSnapshotPropertyTest` from 12 on.

@@ -75,7 +75,11 @@ bool AddRangeQuery(const Entry& query, std::span<const wire::Striping> stripings
 // Returns the stored keys that `layout` gives a table among `assigned_ranges`.
 KeyMask BuildTableMask(uint32_t table_id, const Layout& layout, const RangeSet& assigned_ranges) {
   RangeSet keys;
-  for (const KeyRange& area : {GetTableRange(table_id), GetStripeArea(table_id, 0, UINT32_MAX)}) {
+  std::vector<KeyRange> areas = {GetTableRange(table_id)};
+  // Without stripings, ResolveRangeQuery would return the stripes of a later layout, whose copies
+  // have stamp 0 and must not be deleted.
+  if (!layout.stripings().empty()) areas.push_back(GetStripeArea(table_id, 0, UINT32_MAX));
+  for (const KeyRange& area : areas) {
     for (const KeyRange& piece : ResolveRangeQuery(area, layout, assigned_ranges)) keys.Add(piece);
   }
   return std::make_shared<const RangeSet>(std::move(keys));
