@@ -164,6 +164,37 @@ TEST_F(TreeUrgentTest, CostlyRequestNeedsATimeoutThatPaysForIt) {
   EXPECT_THAT(harness_.answered_rounds, ElementsAre(5, 4));
 }
 
+// The requests are admitted while their records are in memory.
+TEST_F(TreeUrgentTest, QueueThatAFlushMakesCostlyIsLeftToTheSweep) {
+  constexpr uint64_t kRequestCount = 200;
+  constexpr uint64_t kRowCount = 2000;
+  harness_.WriteRecords(kRecordCount, kRecordCount + kRowCount, 100);
+  harness_.takes_results = false;
+  BufferTree& tree = harness_.tree();
+  const std::string value = EncodeRangeValue({kEndKey, kNoLimit});
+  for (uint64_t id = 1; id <= kRequestCount; ++id) {
+    std::string packed;
+    AppendEntry({MakeKey(kRecordCount), value, harness_.next_stamp++, EntryKind::kRange}, packed);
+    ASSERT_TRUE(tree.AddUrgentQueries({id, id, /*stream_id=*/7}, packed));
+  }
+  harness_.Checkpoint("flushed");
+  uint64_t answered_count = 0;
+  uint64_t row_count = 0;
+  const auto count_rows = [&](const ResultChunk& chunk) {
+    for ([[maybe_unused]] const Entry entry : EntryRange(chunk.packed)) ++row_count;
+  };
+  harness_.WaitUntil([&] {
+    while (const auto chunk = tree.TakeResults()) count_rows(*chunk);
+    while (const auto results = tree.TakeUrgentResults()) {
+      count_rows(results->rows);
+      answered_count += results->answered_id ? 1 : 0;
+    }
+    return !tree.GetOldestUnansweredRound();
+  });
+  EXPECT_EQ(row_count, kRequestCount * kRowCount);
+  EXPECT_LT(answered_count, kRequestCount / 2);
+}
+
 TEST_F(TreeUrgentTest, ManyRequestsKeepToTheirShareAndAdmitCheaperOnes) {
   // The sweep is left idle, so all reads are urgent ones.
   constexpr int kSecondCount = 100;

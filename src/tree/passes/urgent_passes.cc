@@ -314,9 +314,11 @@ std::pair<std::string, KeyRange> UrgentPasses::TakePassQueries(Job& job) const {
 
 Task<> UrgentPasses::RunPass(std::shared_ptr<Job> job) {
   const Time start_time = context_.runtime.GetTime();
-  const bool has_overrun = job->is_paced
-                               ? start_time >= job->due_time
-                               : job->spent_cost > (2 * job->estimated_cost) + kOverrunTolerance;
+  // A debt shows that the queued jobs cost more than was estimated, as after a flush of their keys.
+  const Seconds wait = GetTokens() < Seconds::zero() ? start_time - job->arrival_time : Duration();
+  const bool has_overrun = job->is_paced ? start_time >= job->due_time
+                                         : std::max(wait, job->spent_cost) >
+                                               (2 * job->estimated_cost) + kOverrunTolerance;
   if (has_overrun && GetTokens() <= kBucketCapacity / 2) co_return LeaveToSweep(job);
   const auto [packed, range] = TakePassQueries(*job);
   if (packed.empty()) co_return LeaveToSweep(job);
