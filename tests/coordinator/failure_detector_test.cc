@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -55,7 +56,9 @@ class FailureDetectorTest : public testing::TestWithParam<uint32_t> {
       for (const auto& [node, record] : state_.nodes) {
         if (!silent_nodes.contains(node)) detector_.RecordReport(wire::ROLE_NODE, node);
       }
-      for (const NodeId node : detector_.DetectFailures(now_).nodes) {
+      const FailureDetector::Failures failures = detector_.DetectFailures(now_);
+      for (const uint32_t id : failures.gateways) state_.gateways[id].set_is_up(false);
+      for (const NodeId node : failures.nodes) {
         state_.nodes[node].set_state(wire::NODE_STATE_DOWN);
         down_times[node] = elapsed;
       }
@@ -72,6 +75,22 @@ TEST_P(FailureDetectorTest, SilentHostIsDownAfterTheNodeTimeout) {
   const auto down_times = RunFor(seconds(10), GetNodesOfHosts(1));
   EXPECT_EQ(down_times.size(), 4);
   for (const auto& [node, time] : down_times) EXPECT_EQ(time, kNodeTimeout + kStep) << node;
+}
+
+// All three gateways are silent. Host 1 has a node that is down and others that are up.
+TEST_P(FailureDetectorTest, GatewayOfALostHostExpiresWithItsNodes) {
+  for (const auto& [id, host] : {std::pair(0, "0"), {1, "1"}, {2, "without nodes"}}) {
+    state_.gateways[id].set_is_up(true);
+    state_.gateways[id].mutable_process()->set_host(host);
+  }
+  std::set<NodeId> silent_nodes = GetNodesOfHosts(1);
+  silent_nodes.insert(1 + GetHostCount());
+  RunFor(kNodeTimeout + (2 * kStep), silent_nodes);
+  EXPECT_FALSE(state_.gateways[0].is_up());
+  RunFor(8 * kNodeTimeout, silent_nodes);
+  for (const uint32_t id : {1, 2}) EXPECT_TRUE(state_.gateways[id].is_up()) << id;
+  RunFor(kNodeTimeout, silent_nodes);
+  for (const uint32_t id : {1, 2}) EXPECT_FALSE(state_.gateways[id].is_up()) << id;
 }
 
 TEST_P(FailureDetectorTest, StarvedNodeIsDownAfterTenNodeTimeouts) {

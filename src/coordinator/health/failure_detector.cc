@@ -37,6 +37,17 @@ size_t CountHosts(const ControlState& state) {
   return hosts.size();
 }
 
+// Returns whether `host` has nodes that have not been removed, and all of them are down.
+bool IsHostDown(const ControlState& state, std::string_view host) {
+  bool has_nodes = false;
+  for (const wire::NodeRecord& record : std::views::values(state.nodes)) {
+    if (record.process().host() != host || record.mode() == wire::NODE_MODE_REMOVED) continue;
+    if (record.state() != wire::NODE_STATE_DOWN) return false;
+    has_nodes = true;
+  }
+  return has_nodes;
+}
+
 }  // namespace
 
 void FailureDetector::StartTerm(Time now) {
@@ -77,8 +88,11 @@ FailureDetector::Failures FailureDetector::DetectFailures(Time now) {
     std::erase_if(failures.nodes, [&](NodeId node) { return GetHost(state_, node) != host; });
   }
   for (const auto& [id, record] : state_.gateways) {
-    if (record.is_up() && AddSilence(gateways_, id, record.incarnation(), step).silence_duration >
-                              kGatewayTimeouts * node_timeout_) {
+    if (!record.is_up()) continue;
+    const Duration silence = AddSilence(gateways_, id, record.incarnation(), step).silence_duration;
+    // Until it expires, the nodes answer the queries of its streams and spool their rows.
+    if (silence > kGatewayTimeouts * node_timeout_ ||
+        (silence > GetNodeTimeout() && IsHostDown(state_, record.process().host()))) {
       failures.gateways.push_back(id);
     }
   }
