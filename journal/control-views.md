@@ -32,7 +32,7 @@ the active coordinator for them when a client subscribes. That is one more call,
 | Risk | Answer |
 |---|---|
 | A holder drops a record, and deletes its segment | It drops it by the coordinator's own rule, `IsBatchLive`, from the same fields. Its deletions still wait for the backup |
-| A relay lacks a record, and sends an empty slice | The record stays while any of its subscriptions has a retained round. Otherwise the subscription was removed, or replaced by one that is routed again |
+| A relay lacks a record, and sends an empty slice | The record stays while any of its subscriptions has a retained round, or, [since 0.10.0](bugs/repeated-batches-fill-the-views.md), one that a node has yet to apply. Otherwise the subscription was removed, or replaced by one that is routed again |
 | A transition changes a record without the encoder's notice | Nodes, gateways, exports and layouts are compared on every entry. The simulator compares two views with the whole state throughout each scenario |
 | A takeover | Standbys encode the same entries, so followers continue without a snapshot |
 | A recovery | It skips indexes, which resets the encoder. Followers restart, as before |

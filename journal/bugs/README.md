@@ -197,12 +197,16 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [One table's pin can use up the layout changes of all tables (open)](pin-uses-all-layout-changes.md)
 - [A large index, or a scan beside running passes, exceeds the tree's memory (open)](tree-exceeds-its-memory.md)
 - [Repeated queries stopped the rounds of a routed cluster](repeated-queries-stall-rounds.md)
+- [After a node was declared down, every process kept all open batches](repeated-batches-fill-the-views.md)
+- [Aggregates of many windows repeated their whole batch](window-aggregates-repeat-their-batch.md)
+- [A queue of small batches held the answered round back for two minutes](urgent-queue-after-a-flush.md)
 
 ## Network partitions and lost nodes
 
 - [A batch was acknowledged although its holders had left](commit-with-departed-holders.md)
 - [One gateway without coordinators failed submissions and hung results](cut-off-gateway.md)
 - [Dead segments in the active log file had a batch refused](dead-segments-refuse-a-batch.md)
+- [The nodes worked for the streams of a lost gateway for 30 s](lost-gateway-stalls-the-sweep.md)
 - [Clients kept using a gateway that was cut off from the nodes](gateway-cut-off-from-nodes.md)
 - [Results hung if no member of a routing group reached the gateway](group-without-a-route-to-a-gateway.md)
 - [Levelling moved data to nodes that no gateway reached](levelling-to-unreachable-nodes.md)

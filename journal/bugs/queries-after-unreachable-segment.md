@@ -22,3 +22,18 @@
   wait for the report of a holder that has just registered or got new segments. Queries that were acknowledged before a lost query segment
   was reported still wait, until its holder starts or its subscription ends.
 - **Tests.** `UnreachableRangeTest.QueriesAreRefusedWhileTheRunningHolderLacks*`, `test_queries_beside_an_empty_holder_are_refused_or_answered`.
+
+## Why other tables still wait
+
+This is an argument from the code; none of these was built.
+
+| Option | Obstacle |
+|---|---|
+| Refuse only the queries of that table | The others would be acknowledged and get no result, since their round follows the blocked one. That was the first symptom |
+| Do not plan the segment while its holders are down | It is planned in the entry of its commit, while they are up |
+| Apply later rounds' queries ahead of the blocked one | They need the later updates of their own table, which are in those rounds too. So the round must be passed, not overtaken |
+| Skip the segment, and plan it again when a holder returns | Possible, because trees take updates in any stamp order. See below |
+
+Skipping makes false what one number per node now proves: that all updates below its round's `end_stamp` are in its tree. Merges purge tombstones by that stamp, exports and backfills
+read at it, layout changes settle by it, and a restart or a recovery checks its disk against it. Each would need a stamp per table, in checkpoints too. A mistake in one brings back deleted records,
+whereas the present cost is a refusal, and only while more hosts are down than the replication factor tolerates. Queries of the same table would also need the segment's keys in the control state.

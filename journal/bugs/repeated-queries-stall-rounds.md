@@ -21,5 +21,24 @@ The same check then saw a round stand still for 50 s, and for 16 s in a repetiti
 The suspected cause is a second kind of reader that never asks: a node skips the queries of the rounds before its registration. `QuerySliceTest.QueriesDoNotWaitForANodeThatHasRestarted` showed that
 the segment was kept for such a node. That node is now no reader, and the test passes.
 
-**No run has confirmed that this caused the stops, or that they have ended.** A segment is still kept until its timeout for a node that registers after the load, for a group whose only reader has restarted,
-and for queries that were cancelled.
+## The class
+
+A segment was still kept until its timeout for a node that registered after the load, for a group whose only reader had restarted, for cancelled queries, and for a dropped table.
+The readers were listed once, at the load, by rules that copied only some of the receiver's. Each read by such a reader also restarted its timeout, so the waits added up.
+
+Now receiver and source share `IsItemNeeded`, and a source whose memory is full checks each reader against the current control state. It releases an item at once unless a node that is up, has a slice, and
+has not registered since may still ask. Whatever the reason, that also holds once [all nodes have applied the round](repeated-batches-fill-the-views.md).
+
+Tests: `QuerySliceTest.LoadDoesNotWaitFor*`, `SliceStoreTest.LoadDoesNotWaitForReadersThatHaveAppliedTheRound`.
+
+## The cause of the long stops
+
+Another independent test showed that they need no queries. It restarted five of ten nodes of 48 MiB in the middle of a round of 16 MiB per node, which then stayed open for 109, 28, 33 and 22 s.
+A restarted holder loaded its segments again for all nodes, also for those that had their slices. Each time its memory was full, it waited 5 s for them.
+
+- A holder's loads for the rounds before its registration count only the nodes that ask as readers. That may decode a segment of those rounds once per node.
+- A node whose request waits keeps no other item of that round in memory. This covers every other way of having had a slice, such as from the other holder.
+
+Test: `SliceStoreTest.LoadDoesNotWaitForReadersThatWaitForOtherItems`. In one run of the same script, on a busy machine, the longest rounds took 3, 11, 11 and 10 s, and all nodes were idle for 0, 5, 4 and 0 s of that.
+
+**One timeout can remain.** Its reader was not identified. By the code, it is one that has its slice and calls that holder no more, or one that died while it read a repeated load. No request or control entry shows either while the round is open.

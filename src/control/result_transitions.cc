@@ -218,6 +218,11 @@ Status Subscribe(ControlState& state, const wire::Subscribe& command) {
   if (state.entry_version >= 7) ARROW_RETURN_NOT_OK(AddPushdown(state, command));
   for (const uint64_t sequence : std::set(command.sequences().begin(), command.sequences().end())) {
     wire::BatchRecord& batch = state.batches.at(sequence);
+    // The client has been waiting for repeated queries since it subscribed.
+    const wire::Subscription* previous =
+        command.has_operations() ? state.FindSubscription(sequence, command.stream_id()) : nullptr;
+    const uint64_t creation_time =
+        previous != nullptr ? previous->creation_time() : state.cluster.time();
     EraseSubscriptions(state, batch, [&](const wire::Subscription& subscription) {
       return IsReplaced(state, subscription, command);
     });
@@ -226,7 +231,8 @@ Status Subscribe(ControlState& state, const wire::Subscribe& command) {
     subscription.set_stream_id(command.stream_id());
     subscription.set_owner(command.owner());
     if (state.entry_version < 7) subscription.set_pushdown(command.pushdown());
-    if (state.entry_version >= 3) subscription.set_creation_time(state.cluster.time());
+    if (state.entry_version >= 3) subscription.set_creation_time(creation_time);
+    if (command.has_operations()) *subscription.mutable_operations() = command.operations();
     state.usage.AddBatch(batch);
     CountWork(Work::kScannedSegments, batch.subscriptions_size());
     subscription.set_pending_set(state.range_pool.AddSet(GetQueriedRanges(state, batch)));

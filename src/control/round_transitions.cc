@@ -35,6 +35,19 @@ bool IsSmallAndUrgent(const wire::BatchRecord& batch) {
   return batch.has_urgency() && CountQueryBytes(batch) <= kMaxSmallQueryBytes;
 }
 
+// Returns the highest end_op_index of a segment that has queries of `subscription`.
+uint64_t FindLastSegmentEnd(const wire::BatchRecord& batch,
+                            const wire::Subscription& subscription) {
+  uint64_t last_end = UINT64_MAX;
+  if (!subscription.has_operations()) return last_end;
+  for (const wire::SegmentRecord& segment : batch.segments()) {
+    if (segment.holds_queries() && segment.end_op_index() >= subscription.operations().end()) {
+      last_end = std::min(last_end, segment.end_op_index());
+    }
+  }
+  return last_end;
+}
+
 // Tells which pending keys can be queried now. Many subscriptions have the same answer.
 class QueryRouting {
  public:
@@ -178,9 +191,15 @@ class RoundPlanner {
       subscription.set_pending_set(sets->second.second);
       subscription.set_next_segment_index(0);
     }
+    const uint64_t last_end = FindLastSegmentEnd(batch, subscription);
     for (int index = static_cast<int>(subscription.next_segment_index());
          index < batch.segments_size(); ++index) {
-      if (!batch.segments(index).holds_queries()) continue;
+      const wire::SegmentRecord& segment = batch.segments(index);
+      if (!segment.holds_queries() || segment.end_op_index() > last_end ||
+          (subscription.has_operations() &&
+           segment.end_op_index() <= subscription.operations().begin())) {
+        continue;
+      }
       wire::RoundItem* item = AddItem(batch, index);
       if (item == nullptr) return;
       item->set_stream_id(subscription.stream_id());
@@ -274,6 +293,8 @@ void RecordProgress(ControlState& state, const wire::RecordProgress& progress) {
   cluster.set_time(previous_time + progress.elapsed_time());
   cluster.set_closed_round(std::max(cluster.closed_round(), progress.closed_round()));
   cluster.set_answered_round(progress.answered_round());
+  cluster.set_applied_query_round(
+      std::max(cluster.applied_query_round(), progress.applied_query_round()));
   cluster.set_insert_limit_bytes(progress.insert_limit_bytes());
   cluster.set_paces_inserts(progress.paces_inserts());
   // Entries before version 6 lack both fields, so their segments have no fragments.

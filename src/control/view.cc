@@ -86,6 +86,14 @@ void ApplyDirectoryDelta(ControlState& view, wire::ViewEntry::DirectoryDelta& in
   view.directory = std::make_shared<Directory>(*view.directory, delta);
 }
 
+void AppendSequences(const Round& round, std::vector<uint64_t>& sequences) {
+  for (const wire::RoundItem& item : round.plan.items()) {
+    if (sequences.empty() || sequences.back() != item.sequence()) {
+      sequences.push_back(item.sequence());
+    }
+  }
+}
+
 // Adds the sequence numbers that the truncated rounds named to `sequences`.
 void ApplyRounds(ControlState& view, wire::ViewEntry& entry, std::vector<uint64_t>& sequences) {
   for (wire::ViewEntry::Round& round : *entry.mutable_rounds()) {
@@ -98,11 +106,7 @@ void ApplyRounds(ControlState& view, wire::ViewEntry& entry, std::vector<uint64_
   if (entry.has_directory()) ApplyDirectoryDelta(view, *entry.mutable_directory());
   for (; !view.rounds.empty() && view.rounds.front()->plan.number() <= view.cluster.durable_round();
        view.rounds.pop_front()) {
-    for (const wire::RoundItem& item : view.rounds.front()->plan.items()) {
-      if (sequences.empty() || sequences.back() != item.sequence()) {
-        sequences.push_back(item.sequence());
-      }
-    }
+    AppendSequences(*view.rounds.front(), sequences);
   }
 }
 
@@ -110,7 +114,12 @@ void ApplyRounds(ControlState& view, wire::ViewEntry& entry, std::vector<uint64_
 
 bool IsInRounds(const ControlState& state, const wire::BatchRecord& batch) {
   const auto is_retained = [&](uint64_t round) { return round > state.cluster.durable_round(); };
-  return std::ranges::any_of(batch.subscriptions(), is_retained, &wire::Subscription::last_round) ||
+  // A node that replays a round skips its queries.
+  const auto is_unapplied = [&](uint64_t round) {
+    return is_retained(round) && round > state.cluster.applied_query_round();
+  };
+  return std::ranges::any_of(batch.subscriptions(), is_unapplied,
+                             &wire::Subscription::last_round) ||
          std::ranges::any_of(std::views::reverse(batch.segments()), is_retained,
                              &wire::SegmentRecord::round);
 }
@@ -149,6 +158,7 @@ wire::BatchRecord MakeViewRecord(const wire::BatchRecord& batch) {
     copy.set_last_round(subscription.last_round());
     copy.set_is_complete(subscription.is_complete());
     copy.set_pushdown(subscription.pushdown());
+    if (subscription.has_operations()) *copy.mutable_operations() = subscription.operations();
   }
   return record;
 }
@@ -192,11 +202,16 @@ Status ApplyViewEntry(ControlState& view, const wire::Follower& follower, std::s
                           " belongs to another log");
   }
   CountWork(Work::kAppliedCommands, parsed.batches_size() + parsed.result_changes_size());
+  const uint64_t previous_query_round = view.cluster.applied_query_round();
   ApplyRecords(view, parsed);
   if (follower.role() == wire::ROLE_GATEWAY) ApplySessions(view, parsed);
   // The batches that may have left the view.
   std::vector<uint64_t> sequences;
   ApplyRounds(view, parsed, sequences);
+  for (uint64_t number = view.cluster.applied_query_round();
+       number > std::max(previous_query_round, view.cluster.durable_round()); --number) {
+    AppendSequences(*view.FindRound(number), sequences);
+  }
   for (wire::BatchRecord& batch : *parsed.mutable_batches()) {
     const uint64_t sequence = sequences.emplace_back(batch.sequence());
     view.sequences_by_upload[batch.upload_id()] = sequence;

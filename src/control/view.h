@@ -10,14 +10,14 @@
 
 // Only coordinators apply commands. A node or gateway, a *follower*, has a *view*: a ControlState
 // without sessions, history, outcomes and usage, and with only the batches that
-//   - a retained round names,
+//   - have updates in a retained round, or queries in a round that some node has yet to apply,
 //   - have a segment on that node, or a subscription of that gateway.
 // Of their indexes it has only sequences_by_upload. A gateway also has the positions of the
 // sessions that were used in the last minute, as a hint. See journal/control-views.md.
 
 namespace buftree {
 
-// Returns whether a retained round may name `batch`, so that every view has it.
+// Returns whether a node may need `batch` for a round, so that every view has it.
 bool IsInRounds(const ControlState& state, const wire::BatchRecord& batch);
 // Returns whether `follower` holds a segment of `batch`, or serves one of its streams.
 bool IsOwnBatch(const ControlState& state, const wire::BatchRecord& batch,

@@ -95,7 +95,8 @@ class ResultStream {
     });
   }
 
-  // Sends the final aggregates that `events` provide, and repeats the batches that still lack some.
+  // Sends the final aggregates that `events` provide, and repeats the queries that still lack
+  // theirs.
   Task<Status> SendAggregates(ResultEvents& events) {
     BUFTREE_CO_RETURN_NOT_OK(
         co_await RunWithHeartbeats([&] { return AddAggregateEvents(*combiner_, events); }));
@@ -110,12 +111,14 @@ class ResultStream {
       rows.push_back(MakeBytes(std::move(packed)));
       BUFTREE_CO_RETURN_NOT_OK(co_await SendRows(rows, std::move(memory)));
     }
-    BUFTREE_CO_ASSIGN(const std::vector<uint64_t> incomplete_sequences,
+    BUFTREE_CO_ASSIGN(const std::vector<QueryRepetition> repetitions,
                       FinishAggregateEvents(*combiner_, events));
-    for (const uint64_t sequence : incomplete_sequences) {
-      spdlog::info("repeating the queries of sequence {} to complete their aggregates", sequence);
-      const Status status = co_await context_.CallGateway(&Gateway::SubscribeToResults, stream_id_,
-                                                          std::vector{sequence});
+    for (const QueryRepetition& queries : repetitions) {
+      const uint64_t sequence = queries.sequence;
+      spdlog::info("repeating the queries of sequence {} in [{}, {}) to complete their aggregates",
+                   sequence, queries.begin_index, queries.end_index);
+      const Status status =
+          co_await context_.CallGateway(&Gateway::RepeatQueries, stream_id_, queries);
       if (status.ok()) continue;
       if (!status.IsInvalid()) co_return status;
       events.expired_sequences.push_back(sequence);

@@ -59,15 +59,20 @@ Status AddAggregateEvents(PartialCombiner& combiner, ResultEvents& events) {
   return Status::OK();
 }
 
-Result<std::vector<uint64_t>> FinishAggregateEvents(PartialCombiner& combiner,
-                                                    ResultEvents& events) {
-  std::vector<uint64_t> incomplete_sequences;
+Result<std::vector<QueryRepetition>> FinishAggregateEvents(PartialCombiner& combiner,
+                                                           ResultEvents& events) {
+  std::vector<QueryRepetition> repetitions;
   for (const uint64_t sequence : std::exchange(events.completed_sequences, {})) {
     ARROW_ASSIGN_OR_RAISE(const bool is_complete, combiner.FinishBatch(sequence));
-    (is_complete ? events.completed_sequences : incomplete_sequences).push_back(sequence);
+    if (is_complete) {
+      events.completed_sequences.push_back(sequence);
+    } else {
+      const auto [begin_index, end_index] = combiner.GetPassInterval(sequence);
+      repetitions.push_back({sequence, begin_index, end_index});
+    }
   }
   for (const uint64_t sequence : events.expired_sequences) combiner.CloseBatch(sequence);
-  return incomplete_sequences;
+  return repetitions;
 }
 
 }  // namespace buftree

@@ -14,8 +14,8 @@ namespace buftree {
 // Replaces the rows of `events` by the final aggregates among them, and ends the completed batches.
 Status AddAggregateEvents(PartialCombiner& combiner, ResultEvents& events);
 
-// Returns the batches that must be subscribed again, and removes them from the completed ones.
-Result<std::vector<uint64_t>> FinishAggregateEvents(PartialCombiner& combiner,
-                                                    ResultEvents& events);
+// Returns the queries that must run again, and removes their batches from the completed ones.
+Result<std::vector<QueryRepetition>> FinishAggregateEvents(PartialCombiner& combiner,
+                                                           ResultEvents& events);
 
 }  // namespace buftree

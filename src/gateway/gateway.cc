@@ -208,6 +208,13 @@ class GatewayProcess final : public Gateway {
     return router_.Subscribe(stream_id, RemoveDuplicates(std::move(sequences)));
   }
 
+  Task<Status> RepeatQueries(uint64_t stream_id, QueryRepetition queries) override {
+    wire::OperationInterval operations;
+    operations.set_begin(queries.begin_index);
+    operations.set_end(queries.end_index);
+    return router_.Subscribe(stream_id, {queries.sequence}, std::move(operations));
+  }
+
   Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout) override {
     BUFTREE_CO_ASSIGN(ResultEvents events, co_await router_.ReadResults(stream_id, timeout));
     for (const uint64_t sequence : events.completed_sequences) {

@@ -130,6 +130,13 @@ struct BatchStamps {
   uint64_t operation_count = 0;
 };
 
+// The queries of a batch with an op_index in [begin_index, end_index).
+struct QueryRepetition {
+  uint64_t sequence = 0;
+  uint64_t begin_index = 0;
+  uint64_t end_index = 0;
+};
+
 // Lets another gateway continue a result stream. Valid only for a reader that has kept every row
 // that the stream has returned for `sequences`.
 struct StreamHandover {
@@ -278,6 +285,8 @@ class Gateway {
   virtual Task<> SetPushdown(uint64_t stream_id, std::string pushdown) = 0;
   // Has the results of `sequences` computed and sent to the stream. All or nothing.
   virtual Task<Status> SubscribeToResults(uint64_t stream_id, std::vector<uint64_t> sequences) = 0;
+  // Runs some queries of a batch that the stream has completed again. It then completes once more.
+  virtual Task<Status> RepeatQueries(uint64_t stream_id, QueryRepetition queries) = 0;
   // Returns as soon as there is an event other than rows, or enough rows for a message, and at the
   // latest after `timeout`. One call at a time.
   virtual Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout) = 0;

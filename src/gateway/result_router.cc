@@ -155,7 +155,8 @@ void ResultRouter::SetPushdown(uint64_t stream_id, std::string pushdown) {
   streams_.at(stream_id)->pushdown = std::move(pushdown);
 }
 
-Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences) {
+Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences,
+                                     std::optional<wire::OperationInterval> operations) {
   if (!sequences.empty() && std::ranges::max(sequences) > link_.state().cluster.last_sequence()) {
     BUFTREE_CO_RETURN_NOT_OK(co_await link_.Refresh());
   }
@@ -177,12 +178,15 @@ Task<Status> ResultRouter::Subscribe(uint64_t stream_id, std::vector<uint64_t> s
   command.set_owner(stream->owner);
   command.set_pushdown(stream->pushdown);
   command.mutable_sequences()->Assign(sequences.begin(), sequences.end());
+  if (operations) *command.mutable_operations() = *operations;
   BUFTREE_CO_RETURN_NOT_OK(CheckSubscribe(open, command));
   std::vector<uint64_t> earlier_sequences;
   // Rows may arrive before the outcome does.
   for (const uint64_t sequence : sequences) {
     const wire::BatchRecord& batch = *open.FindBatch(sequence);
     stream->events.subscribed.push_back({sequence, batch.first_stamp(), batch.operation_count()});
+    // The client may have subscribed again, and the reader would take that completion for this one.
+    if (operations) std::erase(stream->events.completed_sequences, sequence);
     if (stream->open_sequences.erase(sequence) == 1) earlier_sequences.push_back(sequence);
   }
   stream->pending_sequences.insert_range(sequences);

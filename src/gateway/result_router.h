@@ -30,7 +30,8 @@ class ResultRouter {
                                                     std::optional<StreamHandover> handover);
   Task<> HandOverStreams();
   void SetPushdown(uint64_t stream_id, std::string pushdown);
-  Task<Status> Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences);
+  Task<Status> Subscribe(uint64_t stream_id, std::vector<uint64_t> sequences,
+                         std::optional<wire::OperationInterval> operations = std::nullopt);
   Task<Result<ResultEvents>> ReadResults(uint64_t stream_id, Duration timeout);
   void CloseStream(uint64_t stream_id);
 

@@ -11,7 +11,6 @@
 
 #include "base/error_reason.h"
 #include "base/work_counters.h"
-#include "control/batch_tables.h"
 #include "round/entry_transfer.h"
 #include "round/relay_choice.h"
 #include "round/stored_entries.h"
@@ -29,12 +28,28 @@ constexpr int kMaxRelayFailureCount = 3;
 constexpr int kMinBlockedFailureCount = 20;
 constexpr Duration kTreeWarningInterval = std::chrono::seconds(5);
 constexpr size_t kMaxCreditDivisor = 4;
+// The backlog delays queries by this fraction of the result deadline. Any further wait, as that of
+// repeated queries, is no sign of too many updates.
+constexpr int kMaxQueryAgeDivisor = 10;
 
-// Cuts queries down to a set of keys, in portions. A range query becomes one query per piece.
+// The stamps in [begin, end).
+struct QueryStamps {
+  Stamp begin = 0;
+  Stamp end = UINT64_MAX;
+};
+
+QueryStamps GetQueryStamps(const wire::BatchRecord& batch, const wire::Subscription& subscription) {
+  if (!subscription.has_operations()) return {};
+  return {batch.first_stamp() + subscription.operations().begin(),
+          batch.first_stamp() + subscription.operations().end()};
+}
+
+// Cuts the queries with `stamps` down to a set of keys, in portions. A range query becomes one
+// query per piece.
 class QueryClipper {
  public:
-  QueryClipper(std::string_view packed, const Layout& layout)
-      : remaining_(packed), layout_(layout) {}
+  QueryClipper(std::string_view packed, const Layout& layout, QueryStamps stamps)
+      : remaining_(packed), layout_(layout), stamps_(stamps) {}
 
   bool IsFinished() const { return remaining_.empty(); }
 
@@ -49,7 +64,8 @@ class QueryClipper {
     };
     while (!remaining_.empty()) {
       const Entry query = ReadEntry(remaining_.data());
-      if (query.kind == EntryKind::kRange && !IsUncut(query, ranges)) {
+      const bool is_selected = stamps_.begin <= query.stamp && query.stamp < stamps_.end;
+      if (is_selected && query.kind == EntryKind::kRange && !IsUncut(query, ranges)) {
         const RangeValue value = DecodeRangeValue(query.value);
         const KeyRange range{std::string(query.key), std::string(value.upper)};
         for (const KeyRange& piece : ResolveRangeQuery(range, layout_, ranges)) {
@@ -65,7 +81,7 @@ class QueryClipper {
           next_lower_ = piece.upper;
         }
         next_lower_.clear();
-      } else if (ranges.Contains(query.key) && !append_entry(query)) {
+      } else if (is_selected && ranges.Contains(query.key) && !append_entry(query)) {
         return output;
       }
       remaining_.remove_prefix(GetPackedSize(query));
@@ -85,6 +101,7 @@ class QueryClipper {
 
   std::string_view remaining_;
   const Layout& layout_;
+  const QueryStamps stamps_;
   // The pieces of the first remaining query that lie below this key have been returned.
   std::string next_lower_;
 };
@@ -202,21 +219,16 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
 }
 
 bool RoundApplier::IsAwaited(const Round& round, const wire::RoundItem& item) const {
-  const wire::Subscription* subscription =
-      state_.FindSubscription(item.sequence(), item.stream_id());
   // The registration has had the queries of earlier rounds repeated.
-  return round.plan.number() > local_.registered_round() && subscription != nullptr &&
-         !subscription->is_complete();
+  if (round.plan.number() <= local_.registered_round()) return false;
+  // The view would lack the batch if the coordinator had wrongly counted this round as applied.
+  return IsItemAwaited(state_, item) ||
+         (round.plan.number() <= state_.cluster.applied_query_round() &&
+          !state_.IsDown(local_.id()));
 }
 
 bool RoundApplier::IsNeeded(const Round& round, const wire::RoundItem& item) const {
-  if (!HoldsQueries(item)) {
-    const wire::BatchRecord* batch = state_.FindBatch(item.sequence());
-    if (batch == nullptr) return true;
-    const wire::SegmentRecord& segment = batch->segments(static_cast<int>(item.segment_index()));
-    return state_.FindTable(GetSegmentTableId(*batch, segment)) != nullptr;
-  }
-  return IsAwaited(round, item) && state_.CanReadQueries(*state_.FindBatch(item.sequence()));
+  return IsItemNeeded(state_, item) && (!HoldsQueries(item) || IsAwaited(round, item));
 }
 
 void RoundApplier::RecordSkippedItems(Progress& progress) {
@@ -229,11 +241,24 @@ void RoundApplier::RecordSkippedItems(Progress& progress) {
   }
 }
 
+void RoundApplier::SetRoundAge(const Round& round) {
+  uint64_t commit_time = state_.cluster.time();
+  for (const wire::RoundItem& item : round.plan.items()) {
+    // Other items wait for every node, also for one that has none of their keys.
+    if (!HoldsQueries(item) || item.is_urgent() || !IsNeeded(round, item)) continue;
+    commit_time = std::min(commit_time, state_.FindBatch(item.sequence())->commit_time());
+  }
+  const Duration deadline = local_.result_deadline();
+  const Duration age = std::min(Duration(state_.cluster.time() - commit_time), deadline);
+  if (age > deadline / kMaxQueryAgeDivisor) local_.tree().SetRoundAge(round.plan.number(), age);
+}
+
 Task<> RoundApplier::ApplyRound(const Round& round) {
   Progress progress{.round = round, .ranges = SliceRanges(round, {local_.id()})};
   progress.missing_part_counts.assign(round.plan.items_size(), 1);
   progress_ = &progress;
   auditor_.RecordRound(round);
+  SetRoundAge(round);
   CreateFetchers(progress);
   co_await RunWorkers(progress);
   progress.has_all_updates = true;
@@ -465,7 +490,10 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
   if (!IsNeeded(round, item)) co_return;
   const wire::BatchRecord& batch = *state_.FindBatch(item.sequence());
   const auto layout = state_.GetLayout(batch.layout_id());
-  AddPushdown(*state_.FindSubscription(item.sequence(), item.stream_id()));
+  const wire::Subscription& subscription =
+      *state_.FindSubscription(item.sequence(), item.stream_id());
+  const QueryStamps stamps = GetQueryStamps(batch, subscription);
+  AddPushdown(subscription);
   // Queries that are repeated, or have waited for a copy, are due sooner.
   const Duration sweep_deadline = local_.result_deadline();
   const Duration own_deadline(batch.urgency().result_deadline());
@@ -477,7 +505,7 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
   if (item.is_urgent() && own_deadline < sweep_deadline && !IsCancelled() &&
       !progress.divided_item_indexes.contains(part.item_index) &&
       !throttle_.ExceedsQuota(item.stream_id())) {
-    QueryClipper clipper(ViewBytes(part.packed), *layout);
+    QueryClipper clipper(ViewBytes(part.packed), *layout, stamps);
     const std::string queries =
         clipper.ClipQueries(GetAnswerableRanges(progress, item), local_.memory().credit_bytes);
     const UrgentRequest request{.id = GetItemId(round.plan.number(), part.item_index),
@@ -490,7 +518,7 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
       co_return;
     }
   }
-  for (QueryClipper clipper(ViewBytes(part.packed), *layout); !clipper.IsFinished();) {
+  for (QueryClipper clipper(ViewBytes(part.packed), *layout, stamps); !clipper.IsFinished();) {
     if (!local_.tree().CanAddQueries()) {
       co_await WaitForTree(&BufferTree::CanAddQueries, "the sweep");
       if (!IsNeeded(round, item)) co_return;
@@ -500,8 +528,9 @@ Task<> RoundApplier::AddQueries(Progress& progress, SlicePart part) {
         clipper.ClipQueries(GetAnswerableRanges(progress, item), local_.memory().credit_bytes);
     if (queries.empty()) continue;
     throttle_.RecordQueries(item.stream_id(), queries);
+    const Duration max_age = sweep_deadline / (item.is_urgent() ? 1 : kMaxQueryAgeDivisor);
     local_.tree().AddQueries(round.plan.number(), item.stream_id(), queries,
-                             sweep_deadline - timeout);
+                             std::min(sweep_deadline - timeout, max_age));
   }
   --progress.missing_part_counts[part.item_index];
 }

@@ -74,6 +74,7 @@ class RoundApplier {
   // Keeps what may be the last copy of some keys in `ranges`, which are about to be dropped.
   // `replica_ranges` are this node's keys from then on.
   Task<> SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_ranges);
+  void SetRoundAge(const Round& round);
   Task<> ApplyRound(const Round& round);
   void CreateFetchers(Progress& progress);
   // Fetches from all sources, as many at once as the memory allows.

@@ -204,6 +204,18 @@ size_t PartialCombiner::PartialQuery::CountBytes() const {
   return kOverheadBytes + entries.size() + (cell_windows.size() * sizeof(CellWindow));
 }
 
+void PartialCombiner::Batch::BeginPass(uint64_t begin, uint64_t unanswered_count) {
+  is_answered.resize(operation_count);
+  begin_index = begin;
+  while (begin_index < operation_count && is_answered[begin_index]) ++begin_index;
+  requested_count = 0;
+  for (end_index = begin_index; end_index < operation_count && requested_count < unanswered_count;
+       ++end_index) {
+    requested_count += is_answered[end_index] ? 0 : 1;
+  }
+  has_evictions = false;
+}
+
 void PartialCombiner::AddUsedBytes(ptrdiff_t byte_count) {
   used_bytes_ += byte_count;
   memory_.used_bytes += byte_count;
@@ -246,7 +258,9 @@ std::pair<PartialCombiner::Batch*, uint64_t> PartialCombiner::FindQuery(Stamp st
 
 PartialCombiner::PartialQuery* PartialCombiner::GetPartialQuery(Stamp stamp) {
   const auto [batch, op_index] = FindQuery(stamp);
-  if (batch == nullptr || op_index >= batch->evicted_index) return nullptr;
+  if (batch == nullptr || op_index < batch->begin_index || op_index >= batch->end_index) {
+    return nullptr;
+  }
   const auto [entry, is_new] = batch->partial_queries.try_emplace(op_index);
   if (is_new) {
     AddUsedBytes(kOverheadBytes);
@@ -378,7 +392,8 @@ Status PartialCombiner::EvictQueries() {
       if (query.GetPartBytes() > query.trimmed_bytes * 9 / 8) {
         TrimQuery(query);
       } else if (partial_query_count_ > 1) {
-        batch.evicted_index = op_index;
+        batch.end_index = op_index;
+        batch.has_evictions = true;
         DiscardQuery(batch, op_index);
       } else if (used_bytes_ <= memory_.limit_bytes) {
         return MakeRefusal("other result streams use the gateway's memory for partial aggregates");
@@ -398,6 +413,11 @@ void PartialCombiner::EndBatch(uint64_t sequence, ExpectedQueries expected) {
   if (entry == batches_.end()) return;
   Batch& batch = entry->second;
   batch.expected_count = expected.count;
+  if (batch.has_evictions) {
+    const auto first = batch.is_answered.begin();
+    batch.kept_count = std::count(first + static_cast<ptrdiff_t>(batch.begin_index),
+                                  first + static_cast<ptrdiff_t>(batch.end_index), false);
+  }
   if (batch.partial_queries.empty()) return;
   EndedBatch& ended = ended_batches_.emplace_back(entry, std::move(expected));
   std::vector<QueryBounds> queries;
@@ -476,17 +496,36 @@ Result<bool> PartialCombiner::FinishBatch(uint64_t sequence) {
   if (entry == batches_.end()) return true;
   Batch& batch = entry->second;
   const bool lacks_parts = std::exchange(batch.lacks_parts, false);
-  if (std::exchange(batch.evicted_index, UINT64_MAX) != UINT64_MAX) return false;
-  if (!lacks_parts && batch.answered_count >= batch.expected_count) {
+  const bool has_all_results = batch.expected_count != 0
+                                   ? batch.answered_count >= batch.expected_count
+                                   : !lacks_parts && batch.end_index == batch.operation_count;
+  if (has_all_results) {
     batches_.erase(entry);
     return true;
   }
+  // A pass asks for somewhat more than has fitted, so that it fills the memory. It shrinks
+  // gradually, because other batches may have taken the memory only for a while.
+  const uint64_t next_count =
+      batch.has_evictions ? 1 + std::max(batch.kept_count * 5 / 4, batch.requested_count / 4)
+                          : 2 * batch.requested_count;
+  if (!lacks_parts && batch.end_index < batch.operation_count) {
+    batch.BeginPass(batch.end_index, next_count);
+    return false;
+  }
+  // A query without any entry may be in any earlier pass.
+  batch.BeginPass(lacks_parts ? batch.begin_index : 0,
+                  lacks_parts ? next_count : batch.operation_count);
   if (std::exchange(batch.previous_answered_count, batch.answered_count) != batch.answered_count) {
     batch.stalled_pass_count = 0;
   }
   if (++batch.stalled_pass_count < kMaxStalledPassCount) return false;
   return MakeRefusal("the nodes have answered some queries of sequence ", sequence,
                      " incompletely or not at all, ", kMaxStalledPassCount, " times in a row");
+}
+
+std::pair<uint64_t, uint64_t> PartialCombiner::GetPassInterval(uint64_t sequence) {
+  const Batch& batch = FindBatch(sequence)->second;
+  return {batch.begin_index, batch.end_index};
 }
 
 }  // namespace buftree

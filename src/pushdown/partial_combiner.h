@@ -67,10 +67,12 @@ class PartialCombiner {
   // overflows, or if a row exceeds kMaxAggregateRowBytes. No result is returned twice.
   Status TakeResults(size_t byte_limit, std::string& output);
 
-  // Closes an ended batch. Returns false instead if it must be subscribed again: a query has no
+  // Closes an ended batch. Returns false instead if it needs another *pass*: a query has no
   // entries, has no exact cover of its keys by disjoint intervals, or was evicted from memory.
-  // Returns a refusal if several such repetitions have added no result. REQUIRES: !HasResults().
+  // Returns a refusal if several such passes have added no result. REQUIRES: !HasResults().
   Result<bool> FinishBatch(uint64_t sequence);
+  // Returns the begin and end of the op_index values whose queries that pass must run.
+  std::pair<uint64_t, uint64_t> GetPassInterval(uint64_t sequence);
 
  private:
   // What has arrived for a query that has several parts.
@@ -88,13 +90,21 @@ class PartialCombiner {
   };
 
   struct Batch {
+    void BeginPass(uint64_t begin, uint64_t unanswered_count);
+
     uint64_t sequence = 0;
     uint64_t operation_count = 0;
     // By op_index.
     std::vector<bool> is_answered;
     std::map<uint64_t, PartialQuery> partial_queries;
-    // The queries from this op_index on have been evicted.
-    uint64_t evicted_index = UINT64_MAX;
+    // The current pass keeps the parts of the queries in [begin_index, end_index). An eviction
+    // lowers `end_index`. Earlier passes have answered the queries before them.
+    uint64_t begin_index = 0;
+    uint64_t end_index = operation_count;
+    // The operations without a result in that interval: when the pass began, and when it ended.
+    uint64_t requested_count = operation_count;
+    uint64_t kept_count = 0;
+    bool has_evictions = false;
     uint64_t answered_count = 0;
     // ExpectedQueries::count.
     uint64_t expected_count = 0;
@@ -119,7 +129,7 @@ class PartialCombiner {
   BatchMap::iterator FindBatch(uint64_t sequence);
   // Returns null and 0 unless the stamp belongs to an unanswered query of an open batch.
   std::pair<Batch*, uint64_t> FindQuery(Stamp stamp);
-  // Returns null if the query is answered, evicted or unknown.
+  // Returns null if the query is answered, unknown, or not in the current pass.
   PartialQuery* GetPartialQuery(Stamp stamp);
   Status AddEntry(const Entry& entry, std::string& output);
   void AddSharedCells(std::string_view value);

@@ -122,6 +122,24 @@ void SliceCache::RecordRequest(Destination reader, uint64_t round) {
   }
 }
 
+void SliceCache::AddWaitingRequest(Destination reader,
+                                   std::weak_ptr<const WaitingRequest> request) {
+  auto& requests = readers_[reader].waiting_requests;
+  std::erase_if(requests, [](const auto& other) { return other.expired(); });
+  requests.push_back(std::move(request));
+}
+
+bool SliceCache::Reader::WaitsForOtherItems(const Key& key) const {
+  bool is_waiting = false;
+  for (const auto& pointer : waiting_requests) {
+    const std::shared_ptr<const WaitingRequest> request = pointer.lock();
+    if (request == nullptr || request->round != key.round) continue;
+    if (std::ranges::contains(request->item_indexes, key.item_index)) return false;
+    is_waiting = true;
+  }
+  return is_waiting;
+}
+
 bool SliceCache::HasPassed(Destination reader, uint64_t round) const {
   const auto entry = readers_.find(reader);
   return entry != readers_.end() && entry->second.round > round;
@@ -173,6 +191,10 @@ SliceCache::Items::iterator SliceCache::CutItem(Items::iterator position) {
 }
 
 bool SliceCache::IsAbandoned(const Key& key, const Item& item) {
+  const std::shared_ptr<const Round> round = state_.FindRound(key.round);
+  if (round == nullptr) return true;
+  const wire::RoundItem& round_item = round->plan.items(static_cast<int>(key.item_index));
+  if (!IsItemNeeded(state_, round_item)) return true;
   const Time now = runtime_.GetTime();
   const bool can_close = key.round <= state_.cluster.closed_round() ||
                          (item.is_scheduled && HaveOtherReplicas(state_, item.readers));
@@ -180,8 +202,9 @@ bool SliceCache::IsAbandoned(const Key& key, const Item& item) {
   if (!item.is_scheduled) return now - item.use_time >= min_timeout;
   bool is_abandoned = true;
   for (const Destination destination : item.readers) {
-    if (!HasUpNode(state_, destination)) continue;
+    if (!MayFetchItem(state_, *round, round_item, destination)) continue;
     Reader& reader = readers_[destination];
+    if (reader.WaitsForOtherItems(key)) continue;
     if (!reader.blocking_time) reader.blocking_time = now;
     is_abandoned &=
         now - *reader.blocking_time >=

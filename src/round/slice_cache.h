@@ -20,7 +20,9 @@ namespace buftree {
 //
 // When it is full, it first cuts items down to the slices of the destinations that lag. If that is
 // not enough, new loads wait: evicting what a destination is about to ask for would turn overload
-// into more work. Only a destination that has stopped loses its slices, which can be loaded again.
+// into more work. A destination loses its slices at once if the control state or its request
+// shows that it will not ask for them, and after a timeout if it has stopped. They can be loaded
+// again.
 class SliceCache {
  public:
   using Entries = std::shared_ptr<const SortedEntries>;
@@ -35,6 +37,12 @@ class SliceCache {
     Destination scope;
 
     auto operator<=>(const Key&) const = default;
+  };
+
+  // A request of one node that waits, because none of its items is ready.
+  struct WaitingRequest {
+    uint64_t round = 0;
+    std::vector<uint32_t> item_indexes;
   };
 
   SliceCache(const Runtime& runtime, const ControlState& state)
@@ -55,6 +63,9 @@ class SliceCache {
   void RecordRead(uint64_t round, uint32_t item_index, Destination reader, bool is_last);
   // Records that `reader` needs no round before `round`.
   void RecordRequest(Destination reader, uint64_t round);
+  // While `request` exists, `reader` keeps no other item of that round in memory. It has had them
+  // from another source or before a restart, or cannot ask for them until it has this response.
+  void AddWaitingRequest(Destination reader, std::weak_ptr<const WaitingRequest> request);
   // Returns whether `reader` is known to be beyond `round`.
   bool HasPassed(Destination reader, uint64_t round) const;
 
@@ -78,6 +89,8 @@ class SliceCache {
   using Items = std::map<Key, Item>;
 
   struct Reader {
+    bool WaitsForOtherItems(const Key& key) const;
+
     uint64_t round = 0;
     // When it first asked for `round`, and how long that was after its previous round.
     std::optional<Time> round_time;
@@ -86,6 +99,7 @@ class SliceCache {
     uint64_t planned_round = 0;
     // Since when loads have been waiting for it, without a read.
     std::optional<Time> blocking_time;
+    std::vector<std::weak_ptr<const WaitingRequest>> waiting_requests;
   };
 
   void InsertItem(const Key& key, Item item);

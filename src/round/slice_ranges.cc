@@ -1,7 +1,10 @@
 #include "round/slice_ranges.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
+#include "control/batch_tables.h"
 
 namespace buftree {
 
@@ -12,6 +15,40 @@ bool HasUpNode(const ControlState& state, Destination destination) {
     if (state.IsUp(node->first)) return true;
   }
   return false;
+}
+
+bool IsItemAwaited(const ControlState& state, const wire::RoundItem& item) {
+  const wire::Subscription* subscription =
+      state.FindSubscription(item.sequence(), item.stream_id());
+  return subscription != nullptr && !subscription->is_complete();
+}
+
+bool IsItemNeeded(const ControlState& state, const wire::RoundItem& item) {
+  const wire::BatchRecord* batch = state.FindBatch(item.sequence());
+  if (HoldsQueries(item)) return IsItemAwaited(state, item) && state.CanReadQueries(*batch);
+  if (batch == nullptr) return true;
+  const wire::SegmentRecord& segment = batch->segments(static_cast<int>(item.segment_index()));
+  return state.FindTable(GetSegmentTableId(*batch, segment)) != nullptr;
+}
+
+bool MayFetchItem(const ControlState& state, const Round& round, const wire::RoundItem& item,
+                  Destination destination) {
+  const uint64_t number = round.plan.number();
+  const auto may_fetch = [&](const auto& entry) {
+    const wire::NodeRecord& node = entry.second;
+    // A node skips the queries of the rounds before its registration.
+    return node.state() == wire::NODE_STATE_UP &&
+           (number <= node.registered_round() ? !HoldsQueries(item)
+                                              : number > state.cluster.applied_query_round());
+  };
+  const std::ranges::subrange members(
+      state.nodes.lower_bound(destination.node),
+      state.nodes.upper_bound(destination.node + (destination.node_count - 1)));
+  // One of the members has a slice, so most calls need no keys.
+  return std::ranges::all_of(members, may_fetch) ||
+         std::ranges::any_of(members, [&](const auto& entry) {
+           return may_fetch(entry) && !SliceRanges(round, {entry.first}).GetRanges(item).IsEmpty();
+         });
 }
 
 const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire::RoundItem& item) {

@@ -31,6 +31,18 @@ bool HasUpNode(const ControlState& state, Destination destination);
 
 inline bool HoldsQueries(const wire::RoundItem& item) { return item.stream_id() != 0; }
 
+// Returns whether the queries of `item` have a subscription that is not complete.
+bool IsItemAwaited(const ControlState& state, const wire::RoundItem& item);
+
+// Returns false if every node skips `item`. Sources keep an item until its readers have asked for
+// it, so a node may have no further reason for skipping one than this and MayFetchItem have.
+bool IsItemNeeded(const ControlState& state, const wire::RoundItem& item);
+
+// Returns whether a node of `destination` that is up may still ask for a needed `item` of `round`.
+// REQUIRES: `destination` has a slice of the item.
+bool MayFetchItem(const ControlState& state, const Round& round, const wire::RoundItem& item,
+                  Destination destination);
+
 // Returns the segment of `item`, or null if it is no longer live.
 const wire::SegmentRecord* FindLiveSegment(const ControlState& state, const wire::RoundItem& item);
 

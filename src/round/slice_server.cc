@@ -201,7 +201,12 @@ Status SliceServer::FindSources(Fetch& fetch) {
           !std::ranges::contains(segment->holders(), options_.node)) {
         continue;
       }
-      if (!is_current) is_current = store.IsCurrent(round, shared_scope);
+      // A holder that has restarted does not know who has had its slices of the earlier rounds.
+      if (!is_current) {
+        const wire::NodeRecord* node = state_.FindNode(options_.node);
+        is_current = (fetch.is_relayed || node == nullptr || number > node->registered_round()) &&
+                     store.IsCurrent(round, shared_scope);
+      }
       const NodeId holder = ListHolders(state_, round, *segment).front();
       // From the second member on, a substitute relay loads for the whole group. A load per member
       // would multiply the calls to the holders by the group's size.
@@ -240,6 +245,13 @@ Task<Status> SliceServer::WaitForSources(const Fetch& fetch) {
   const std::vector<SliceSource>& sources = fetch.sources;
   Notifier& changed = *fetch.waiter.changed;
   const Time end_time = runtime_.GetTime() + kFetchPollInterval;
+  std::shared_ptr<SliceCache::WaitingRequest> waiting_request;
+  // A relay divides its group's items among several calls, which do not wait for each other.
+  if (fetch.destination.node_count == 1 && std::ranges::none_of(sources, IsReady)) {
+    waiting_request = std::make_shared<SliceCache::WaitingRequest>(fetch.request.round());
+    waiting_request->item_indexes.assign_range(fetch.request.item_indexes());
+    fetch.store.cache().AddWaitingRequest(fetch.destination, waiting_request);
+  }
   while (std::ranges::none_of(sources, IsReady)) {
     // Errors of later items are reported once they are the first.
     if (const std::optional<Status>& status = sources.front().load->status) co_return *status;
@@ -250,6 +262,7 @@ Task<Status> SliceServer::WaitForSources(const Fetch& fetch) {
     if (timeout <= Duration::zero() || fetch.waiter.caller.HasLeft()) co_return Status::OK();
     co_await changed.Wait(fetch.is_relayed ? timeout : std::min(timeout, kDiskCheckInterval));
   }
+  waiting_request.reset();
 
   const auto is_complete = [&] {
     size_t ready_bytes = 0;

@@ -158,6 +158,8 @@ class BufferTreeImpl final : public BufferTree {
     queries_.AddQueries(round, stream_id, packed, age);
   }
 
+  void SetRoundAge(uint64_t round, Duration age) override { queries_.SetRoundAge(round, age); }
+
   bool AddUrgentQueries(const UrgentRequest& request, std::string_view packed) override {
     return urgent_passes_.AddQueries(request, packed);
   }

@@ -279,11 +279,15 @@ class BufferTree {
 
   // Copies packed kLookup, kRange and kRangePiece entries, in any order. Each is answered with the
   // versions below its own stamp. A range with a limit may return extra rows, but never omits one
-  // of its first `limit` rows. `age` is how much of the result deadline has passed, for a repeated
-  // query. REQUIRES: CanAddQueries(); the size limit of AddUpdates; every update below the queries'
-  // stamps has been added; `round` is at least that of earlier calls.
+  // of its first `limit` rows. `age` is how much of the result deadline has passed. REQUIRES:
+  // CanAddQueries(); the size limit of AddUpdates; every update below the queries' stamps has been
+  // added; `round` is at least that of earlier calls.
   virtual void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed,
                           Duration age = {}) = 0;
+  // Records that a result, of which `age` of the deadline has passed, waits for `round` on every
+  // node. The sweep then pauses only as far as that allows, until it has answered the round.
+  // REQUIRES: `round` is at least that of earlier calls.
+  virtual void SetRoundAge(uint64_t round, Duration age) = 0;
 
   // Takes queries as AddQueries does, and answers them by sparse passes of their own. Returns
   // false, and takes nothing, if those would exceed their share of the disk. A request that meets

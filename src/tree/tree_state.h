@@ -48,6 +48,9 @@ struct SweepState {
 struct QueryProgress {
   Time arrival_time;
   double remaining_fraction;
+  // Since when a result has been waiting for their round or a later one. It shortens the pauses,
+  // but limits no updates: that result is late because its queries were repeated.
+  Time round_start_time = Time::max();
 };
 
 // Everything on which the scheduler decides.

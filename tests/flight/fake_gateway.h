@@ -124,6 +124,10 @@ class FakeGateway final : public Gateway {
     co_return Status::OK();
   }
 
+  Task<Status> RepeatQueries(uint64_t stream_id, QueryRepetition queries) override {
+    return SubscribeToResults(stream_id, {queries.sequence});
+  }
+
   Task<Result<ResultEvents>> ReadResults(uint64_t, Duration timeout) override {
     const auto has_events = [&] { return !subscribed.empty() && !result_events.empty(); };
     if (!co_await changed.WaitUntil(has_events, timeout)) co_return ResultEvents();

@@ -1,9 +1,12 @@
 #include "round/slice_store.h"
 
+#include <algorithm>
 #include <chrono>
 #include <format>
+#include <functional>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim_runtime/simulator.h"
@@ -96,15 +99,62 @@ TEST_F(SliceStoreTest, LoadsWaitForSlowReadersAndStartOldestRoundFirst) {
   EXPECT_TRUE(HasSlice(2, 0));
 }
 
+// They have had their slices from the other holder.
+TEST_F(SliceStoreTest, LoadDoesNotWaitForReadersThatHaveAppliedTheRound) {
+  for (const uint64_t round : {1, 2, 3}) StartLoad(round);
+  simulator_.RunFor(100ms);
+  ASSERT_THAT(loaded_rounds_, ElementsAre(1, 2));
+  state_.cluster.set_applied_query_round(1);
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2, 3));
+}
+
+// They have had the cached item from the other holder, and the round is still open.
+TEST_F(SliceStoreTest, LoadDoesNotWaitForReadersThatWaitForOtherItems) {
+  for (const uint64_t round : {1, 2, 3}) StartLoad(round);
+  const auto request = std::make_shared<SliceCache::WaitingRequest>(1, std::vector{0U, 1U});
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    store_.cache().AddWaitingRequest({node}, request);
+  }
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2));
+  request->item_indexes = {1};
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2, 3));
+  EXPECT_TRUE(HasSlice(2, 0));
+}
+
+// An open bug; see journal/bugs/repeated-queries-stall-rounds.md. The other nodes have had their
+// slices from the other holder.
+TEST_F(SliceStoreTest, LoadDoesNotWaitForAReaderThatCallsNoMore) {
+  for (const uint64_t round : {1, 2, 3}) StartLoad(round);
+  ReadSlices(1, 1);
+  simulator_.RunFor(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loaded_rounds_.size(), 3), "loaded_rounds_");
+}
+
 // The item of round 1 has queries for the nodes 0 and 1.
 class QuerySliceTest : public SliceStoreTest {
  protected:
+  // Returns whether a load that needs the memory of the queries starts before any timeout.
+  bool AdmitsLoadAfter(const std::function<void()>& change_state) {
+    LoadQueries();
+    for (const uint64_t round : {2, 3}) StartLoad(round);
+    simulator_.RunFor(100ms);
+    EXPECT_THAT(loaded_rounds_, ElementsAre(1, 2));
+    change_state();
+    simulator_.RunFor(100ms);
+    return std::ranges::contains(loaded_rounds_, 3);
+  }
+
   void LoadQueries() {
+    state_.batches[1].add_subscriptions()->set_stream_id(1);
     for (NodeId node = 0; node < kNodeCount; ++node) {
       state_.directory->EditShards({GetKey(node), GetKey(node + 1)},
                                    [node](wire::Shard& shard) { shard.set_query_node(node); });
     }
     const auto round = std::make_shared<Round>(*state_.rounds.front());
+    round->plan.mutable_items(0)->set_sequence(1);
     round->plan.mutable_items(0)->set_stream_id(1);
     round->plan.mutable_items(0)->set_range_set(
         round->range_pool.AddSet(RangeSet({GetKey(0), GetKey(2)})));
@@ -128,6 +178,29 @@ TEST_F(QuerySliceTest, QueriesOfSomeKeysWaitOnlyForTheirNodes) {
   EXPECT_TRUE(HasSlice(1, 1));
   ReadSlices(1, 2);
   EXPECT_FALSE(HasSlice(1, kNodeCount - 1));
+}
+
+TEST_F(QuerySliceTest, LoadWaitsForReadersThatWillAsk) {
+  EXPECT_FALSE(AdmitsLoadAfter([&] { state_.nodes[0].set_registered_round(1); }));
+}
+
+TEST_F(QuerySliceTest, LoadDoesNotWaitForNodesThatRegisterLater) {
+  EXPECT_TRUE(AdmitsLoadAfter([&] {
+    for (const NodeId node : {0, 1}) state_.nodes[node].set_registered_round(1);
+  }));
+}
+
+// The other members of the group are up, but have none of the keys.
+TEST_F(QuerySliceTest, LoadDoesNotWaitForAGroupWhoseReadersAreGone) {
+  state_.cluster.set_group_size(3);
+  EXPECT_TRUE(AdmitsLoadAfter([&] {
+    state_.nodes[0].set_registered_round(1);
+    state_.nodes[1].set_state(wire::NODE_STATE_DOWN);
+  }));
+}
+
+TEST_F(QuerySliceTest, LoadDoesNotWaitForCancelledQueries) {
+  EXPECT_TRUE(AdmitsLoadAfter([&] { state_.batches[1].clear_subscriptions(); }));
 }
 
 // A node that has no slice of round 1 asks for the later rounds first.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <vector>
 
 #include "simulation/cluster_fixture.h"
@@ -10,6 +11,20 @@ namespace buftree {
 namespace {
 
 using std::chrono::seconds;
+
+// Returns once the results of the batches in [first_sequence, last_sequence] are complete, and
+// confirms none.
+Task<Result<bool>> ReadResults(Gateway& gateway, uint64_t first_sequence, uint64_t last_sequence) {
+  BUFTREE_CO_ASSIGN(const TableInfo table, co_await gateway.GetResultTable(first_sequence));
+  BUFTREE_CO_ASSIGN(const uint64_t stream_id, co_await gateway.OpenResultStream(table.id, 0));
+  const std::vector sequences(std::from_range, std::views::iota(first_sequence, last_sequence + 1));
+  BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(stream_id, sequences));
+  for (size_t count = 0; count < sequences.size();) {
+    BUFTREE_CO_ASSIGN(const auto events, co_await gateway.ReadResults(stream_id, seconds(1)));
+    count += events.completed_sequences.size();
+  }
+  co_return true;
+}
 
 class ControlViewTest : public ClusterFixture {
  protected:
@@ -22,10 +37,12 @@ class ControlViewTest : public ClusterFixture {
     uint64_t batch_count = 0;
   };
 
-  void StartLargeCluster(uint32_t group_size) {
+  void StartLargeCluster(uint32_t group_size,
+                         Duration repair_delay = MakeShape().coordinator.repair_delay) {
     ClusterShape shape = MakeShape();
     shape.node_count = shape.host_count = kNodeCount;
     shape.coordinator.group_size = group_size;
+    shape.coordinator.repair_delay = repair_delay;
     StartCluster(shape);
     ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
   }
@@ -41,6 +58,10 @@ class ControlViewTest : public ClusterFixture {
   Sizes MeasureSizes() {
     WaitForStatus(
         [](const Json& status) { return status["durable_round"] == status["planned_round"]; });
+    return MeasureCurrentSizes();
+  }
+
+  Sizes MeasureCurrentSizes() {
     RunFor(seconds(2));
     const Json status = GetStatus();
     Sizes sizes{status["control_state_bytes"], status["control_view_bytes"]};
@@ -68,6 +89,29 @@ TEST_F(ControlViewTest, NodesKeepOnlyTheirShareOfOpenBatches) {
   FetchResults();
   EXPECT_EQ(history_.results.size(), open_count);
   EXPECT_EQ(MeasureSizes().batch_count, 0);
+}
+
+// No round is truncated while the node is down.
+TEST_F(ControlViewTest, BatchesThatAreRepeatedForALostNodeLeaveTheViews) {
+  constexpr uint64_t kOpenCount = 400;
+  StartLargeCluster(6, /*repair_delay=*/kTimeout);
+  AddOpenBatches(kOpenCount);
+  const Sizes before = MeasureSizes();
+  cluster_->KillProcess(GetNode(0));
+  const uint64_t last_sequence = client_->last_sequence();
+  const auto call = [&](Gateway& gateway) {
+    return ReadResults(gateway, last_sequence - kOpenCount + 1, last_sequence);
+  };
+  Process& gateway = cluster_->GetProcess(Role::kGateway, 0);
+  ASSERT_EQ(cluster_->RunTask(cluster_->CallGateway<bool>(gateway, call, kTimeout)).status(),
+            Status::OK());
+  // The lost node's segments have new holders.
+  EXPECT_LT(MeasureCurrentSizes().batch_count, before.batch_count * 3 / 2);
+  const Json status = GetStatus();
+  EXPECT_EQ(CountNodes(status, "down"), 1);
+  EXPECT_LT(status["durable_round"], status["planned_round"]);
+  FetchResults();
+  EXPECT_EQ(history_.results.size(), kOpenCount);
 }
 
 // Each follower gets a snapshot with its own batches, and keeps their segments.

@@ -63,8 +63,9 @@ size_t CountFirstTableOperations(const SimulatedClient::Batch& batch) {
   return std::ranges::count(batch, "", &Operation::further_table);
 }
 
-// Replaces the rows of `events` by final aggregates. Returns the batches to subscribe again.
-Result<std::vector<uint64_t>> CombineAggregates(PartialCombiner& combiner, ResultEvents& events) {
+// Replaces the rows of `events` by final aggregates. Returns the queries to repeat.
+Result<std::vector<QueryRepetition>> CombineAggregates(PartialCombiner& combiner,
+                                                       ResultEvents& events) {
   ARROW_RETURN_NOT_OK(AddAggregateEvents(combiner, events));
   while (combiner.HasResults()) {
     std::string rows;
@@ -352,14 +353,15 @@ Task<Result<ResultEvents>> SimulatedClient::ReadEvents(Gateway& gateway, uint64_
                                                        PartialCombiner* combiner) {
   BUFTREE_CO_ASSIGN(ResultEvents events, co_await gateway.ReadResults(stream_id, seconds(1)));
   if (combiner == nullptr) co_return events;
-  const Result<std::vector<uint64_t>> sequences = CombineAggregates(*combiner, events);
-  if (!sequences.ok()) {
-    history_.violations.push_back(sequences.status().message());
-    co_return sequences.status();
+  for (const Bytes& rows : events.rows) aggregate_input_bytes_ += rows->size();
+  const Result<std::vector<QueryRepetition>> repetitions = CombineAggregates(*combiner, events);
+  if (!repetitions.ok()) {
+    history_.violations.push_back(repetitions.status().message());
+    co_return repetitions.status();
   }
-  repeated_batch_count_ += sequences->size();
-  if (!sequences->empty()) {
-    BUFTREE_CO_RETURN_NOT_OK(co_await gateway.SubscribeToResults(stream_id, *sequences));
+  repeated_batch_count_ += repetitions->size();
+  for (const QueryRepetition& queries : *repetitions) {
+    BUFTREE_CO_RETURN_NOT_OK(co_await gateway.RepeatQueries(stream_id, queries));
   }
   co_return events;
 }

@@ -53,6 +53,8 @@ class SimulatedClient {
   void set_selection(Selection selection) { selection_ = selection; }
   // The batches that were subscribed again to complete their aggregates.
   uint64_t repeated_batch_count() const { return repeated_batch_count_; }
+  // The size of the entries that nodes have delivered for aggregates.
+  uint64_t aggregate_input_bytes() const { return aggregate_input_bytes_; }
 
   // Keeps each later upload open for this long after its last segment is stored.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
@@ -95,6 +97,7 @@ class SimulatedClient {
   Duration commit_delay_{};
   Selection selection_;
   uint64_t repeated_batch_count_ = 0;
+  uint64_t aggregate_input_bytes_ = 0;
   uint64_t next_counter_ = 0;
   // Those of the last SubmitBatches, and the counter of the first.
   std::vector<Batch> submitted_batches_;

@@ -166,6 +166,19 @@ TEST(SchedulerTest, LateQueriesLowerTheLimitBeforeACycleIsLate) {
   EXPECT_NEAR(PlanJobs(state).sweep_limit, 128e3, 1);
 }
 
+TEST(SchedulerTest, RepeatedQueriesEndThePausesAndDoNotLowerTheLimit) {
+  TreeState state = MakeState();
+  SetCycle(state, 60);
+  const Time now = state.sweep.pass_end_time;
+  state.batches = {{now, 0.5}};
+  const Schedule before = PlanJobs(state);
+  EXPECT_GT(before.pass_time, now);
+  state.batches.front().round_start_time = now - seconds(90);
+  const Schedule after = PlanJobs(state);
+  EXPECT_LE(after.pass_time, now);
+  EXPECT_EQ(after.sweep_limit, before.sweep_limit);
+}
+
 TEST(SchedulerTest, MergeDebtLowersTheLimitBeforeACycleIsLate) {
   TreeState state = MakeState();
   SetCycle(state, 95);

@@ -311,6 +311,13 @@ wire::RecordProgress ProcessMonitor::ComputeProgress() const {
   wire::RecordProgress progress;
   progress.set_closed_round(std::max(state_.cluster.closed_round(), ComputeClosedRound()));
   progress.set_durable_round(ComputeDurableRound());
+  uint64_t applied_query_round = state_.cluster.planned_round();
+  for (const auto& [node, record] : state_.nodes) {
+    if (record.state() == wire::NODE_STATE_DOWN) continue;
+    applied_query_round =
+        std::min(applied_query_round, std::max(GetAppliedRound(node), record.registered_round()));
+  }
+  progress.set_applied_query_round(applied_query_round);
   progress.set_result_retention(options_.result_retention.count());
   progress.set_history_retention(options_.history_retention.count());
   progress.set_max_data_fragment_count(options_.max_data_fragment_count);

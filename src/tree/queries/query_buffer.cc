@@ -70,6 +70,15 @@ void QueryBuffer::AddQueries(uint64_t round, uint64_t stream_id, std::string_vie
   context_.NotifyChange();
 }
 
+void QueryBuffer::SetRoundAge(uint64_t round, Duration age) {
+  const Time now = context_.runtime.GetTime();
+  const uint64_t oldest_round = GetOldestRound().value_or(round);
+  std::erase_if(round_start_times_, [&](const auto& entry) {
+    return entry.first < oldest_round || entry.second >= now - age;
+  });
+  round_start_times_.try_emplace(round, now - age);
+}
+
 void QueryBuffer::ReturnQueries(std::string_view packed, Time arrival_time, RangeSet dropped_ranges,
                                 bool is_blocked) {
   if (packed.empty()) return;
@@ -260,13 +269,19 @@ double QueryBuffer::EstimateArrivalRate() const {
 
 std::vector<QueryProgress> QueryBuffer::ListProgress() const {
   std::vector<QueryProgress> list;
-  VisitUnsealedQueries(
-      [&](const UnsealedQueries& queries) { list.push_back({queries.arrival_time, 1}); });
+  const auto get_start_time = [this](uint64_t round) {
+    const auto entry = round_start_times_.lower_bound(round);
+    return entry != round_start_times_.end() ? entry->second : Time::max();
+  };
+  VisitUnsealedQueries([&](const UnsealedQueries& queries) {
+    list.push_back({queries.arrival_time, 1, get_start_time(queries.min_round)});
+  });
   for (const QueryRun& item : runs_) {
     if (!FindNextKey(item, {})) continue;
     for (const QueryArrivals::Arrival& arrival : item.arrivals.list()) {
       const uint64_t bytes = item.run.Summarize(arrival.remaining_ranges).bytes;
-      list.push_back({arrival.time, static_cast<double>(bytes) / item.initial_bytes});
+      list.push_back({arrival.time, static_cast<double>(bytes) / item.initial_bytes,
+                      get_start_time(arrival.min_round)});
     }
   }
   return list;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -44,6 +45,8 @@ class QueryBuffer {
 
   // Takes kLookup and kRange entries.
   void AddQueries(uint64_t round, uint64_t stream_id, std::string_view packed, Duration age);
+  // See BufferTree.
+  void SetRoundAge(uint64_t round, Duration age);
 
   // Takes back stored queries that a sweep could not finish. `dropped_ranges` applies to them.
   // Blocked queries are not offered again while their keys are in `blocked_ranges`.
@@ -132,6 +135,8 @@ class QueryBuffer {
   // The moving average at `rate_time_`.
   double arrival_rate_ = 0;
   Time rate_time_{0};
+  // By round: since when a result has been waiting for it. The times ascend.
+  std::map<uint64_t, Time> round_start_times_;
   StallTimer return_timer_{context_.runtime};
 
   UnsealedQueries unsealed_;

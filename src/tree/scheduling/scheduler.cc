@@ -270,11 +270,12 @@ Pace ComputePace(const TreeState& state) {
     cycle /= passed_fraction;
   }
   Pace pace{.pause = kMaxPauseFactor * sweep.pass_duration};
-  for (const auto& [arrival_time, remaining_fraction] : state.batches) {
+  for (const auto& [arrival_time, remaining_fraction, round_start_time] : state.batches) {
     const Seconds work = cycle * remaining_fraction;
     const Seconds delay = sweep.pass_end_time - arrival_time + work;
-    const Seconds slack =
-        (state.result_deadline * kPacedDeadlineFraction) - delay - (kWorkMargin * work);
+    const Seconds earlier_wait = arrival_time - std::min(arrival_time, round_start_time);
+    const Seconds slack = (state.result_deadline * kPacedDeadlineFraction) - earlier_wait - delay -
+                          (kWorkMargin * work);
     pace.pause = std::min(
         pace.pause, work > sweep.pass_duration ? slack * (sweep.pass_duration / work) : slack);
     pace.result_delay = std::max(pace.result_delay, delay);
