@@ -21,3 +21,11 @@ One run each, on a machine with a load average above 200:
 |---|---|---|
 | 100,000 | 2 | 5.0 |
 | 800,000 | 19 | 75 |
+
+## What remains
+
+Eight times the windows still take 15 times the CPU time, instead of 30 to 100. That is on the nodes: a pass has memory for some thousands of open windows, puts the others back, and a further pass reads their records again.
+In a profile of the larger batch, its first pass took 14 of 36 s, and no function over a tenth of the time.
+
+A window needs no memory between its two ends if its aggregates are differences of running totals. That holds for counts and sums, but only of windows that see the same versions, and not for the other functions. It was not built.
+`WindowIssueTest` is the expected failure.
