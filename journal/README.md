@@ -19,6 +19,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Results that wait only for what they need](urgent-results.md)
 - [Pacing commits, and dividing queries](commit-pacing.md)
 - [Holding the peak under overload](overload.md)
+- [Results near the peak](results-near-the-peak.md)
 - [Result delivery](result-delivery.md)
 - [Reading spooled results back](spool-reads.md)
 - [Building the segments of one upload in parallel](parallel-segments.md)

@@ -12,4 +12,4 @@
 - **Not fixed.** A gateway that is lost without its host's nodes, and not started again, still takes 10 node timeouts. A shorter timeout for all would end the streams of starved gateways.
 - **Tests.** `FailureDetectorTest.GatewayOfALostHostExpiresWithItsNodes`, `SchedulerTest.RepeatedQueriesEndThePausesAndDoNotLowerTheLimit`.
 
-In one run on the same busy machine, the longest delay was then 77 s. The three changes were not measured apart.
+In one run on the same busy machine, the longest delay was then 77 s. On idle cores, [three runs](../results-near-the-peak.md#runs) had 73 to 83 s, against 73 to 124 s before. The three changes were not measured apart.
