@@ -11,5 +11,8 @@
   - A gateway failed a commit after 10 s without an answer, although the coordinator answered its probes. The client then uploaded all its waiting batches again.
 - **Fix.** [A standby measures its own share of a core](../liveness.md#a-standby-that-would-be-no-faster) before it takes over. A gateway's 10 s start again while the coordinator holds its calls or answers its
   reports, for up to 2 minutes.
-- **Cost.** A takeover takes 15 ms longer on an idle machine. With N busy threads per core it takes N − 4 takeover timeouts longer, up to the same 5 s as before.
-- **Tests.** `StandbyOnSaturatedCoresToleratesSecondsOfSilence`, `StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave`, `RequestWaitsForASlowCoordinator`.
+- **Two gaps in that fix.** An independent test at load averages of 230 to 330 found a killed coordinator replaced after 1.5 to 6.9 s, against 0.8 to 1.0 s before. The further time is now one call
+  to the active coordinator alone, which a refused connection ends. And by reading, a coordinator that had appended nothing for 10 s started a new term itself, as it must after a suspension.
+  It now does so only if its heartbeat thread has stood still for 5 s.
+- **Cost.** A takeover takes 15 ms longer on an idle machine, unless the process has ended. With N busy threads per core, a paused coordinator is replaced N − 4 takeover timeouts later, up to the same 5 s as before. At a load average of 300, the next acknowledgement came 1.9 to 8.4 s after a pause.
+- **Tests.** `StandbyOnSaturatedCores*`, `StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave`, `OnlyASuspendedCoordinatorStartsANewTermAfterALongDelay`, `RequestWaitsForASlowCoordinator`.

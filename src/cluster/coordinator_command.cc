@@ -119,6 +119,9 @@ Status RunCoordinator(CoordinatorArguments arguments) {
     return CheckPeerVersions(peers.addresses, peers.network);
   };
   arguments.coordinator.measure_cpu_slowdown = MeasureCpuSlowdown;
+  arguments.coordinator.was_suspended_within = [&heartbeat_sender](Duration duration) {
+    return heartbeat_sender->WasSuspendedWithin(duration);
+  };
 
   std::stop_source store_stop;
   Status exit_status;

@@ -75,6 +75,8 @@ struct CoordinatorOptions {
   std::function<Status()> check_peer_versions = [] { return Status::OK(); };
   // Blocks briefly, and returns how many times longer work takes here than on a core of its own.
   std::function<double()> measure_cpu_slowdown = [] { return 1.0; };
+  // Returns false if the process is known to have run throughout the last `duration`.
+  std::function<bool(Duration duration)> was_suspended_within = [](Duration) { return true; };
 };
 
 }  // namespace buftree

@@ -26,7 +26,16 @@ Result<std::unique_ptr<HeartbeatSender>> HeartbeatSender::Start(TcpOptions optio
   return sender;
 }
 
+bool HeartbeatSender::WasSuspendedWithin(Duration duration) const {
+  const Time now = runtime_.GetTime();
+  // The thread may not have run since the suspension.
+  return now - send_time_.load() >= kMinSuspension || resume_time_.load() >= now - duration;
+}
+
 void HeartbeatSender::SendHeartbeats() {
+  const Time now = runtime_.GetTime();
+  if (now - send_time_.load() >= kMinSuspension) resume_time_ = now;
+  send_time_ = now;
   for (const std::string& peer : peers_) transport_->Send(peer, heartbeat_);
   runtime_.Schedule(interval_, [this] { SendHeartbeats(); });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <memory>
 #include <string>
 #include <thread>
@@ -23,6 +25,12 @@ class HeartbeatSender {
   HeartbeatSender& operator=(const HeartbeatSender&) = delete;
   ~HeartbeatSender() { runtime_.Stop(); }
 
+  // Returns whether the thread has stood still for kMinSuspension within the last `duration`, as in
+  // a paused process. One that is short of CPU time still runs the thread. Thread-safe.
+  bool WasSuspendedWithin(Duration duration) const;
+
+  static constexpr Duration kMinSuspension = std::chrono::seconds(5);
+
  private:
   HeartbeatSender() = default;
 
@@ -32,6 +40,8 @@ class HeartbeatSender {
   Duration interval_{};
   Frame heartbeat_;
   AsioRuntime runtime_;
+  std::atomic<Time> send_time_ = runtime_.GetTime();
+  std::atomic<Time> resume_time_ = Time::min();
   std::unique_ptr<Transport> transport_;
   std::jthread thread_;
 };

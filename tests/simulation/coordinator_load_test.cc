@@ -37,5 +37,21 @@ TEST_F(CoordinatorLoadTest, NodeProposesItsPartOfTheCompletedCopiesAtOnce) {
   EXPECT_LE(max_count, 1024 / kNodeCount);
 }
 
+TEST_F(CoordinatorLoadTest, OnlyASuspendedCoordinatorStartsANewTermAfterALongDelay) {
+  for (const bool was_suspended : {false, true}) {
+    ClusterShape shape = MakeShape();
+    shape.coordinator_count = 1;
+    shape.coordinator.was_suspended_within = [was_suspended](Duration) { return was_suspended; };
+    StartCluster(shape);
+    const uint64_t term = GetStatus()["term"];
+    Process& coordinator = GetActiveCoordinator();
+    coordinator.runtime->Pause();
+    RunFor(std::chrono::seconds(15));
+    coordinator.runtime->Resume();
+    RunFor(std::chrono::seconds(5));
+    EXPECT_EQ(GetStatus()["term"], term + (was_suspended ? 1 : 0));
+  }
+}
+
 }  // namespace
 }  // namespace buftree

@@ -97,6 +97,14 @@ TEST_F(TakeoverTest, StandbyOnSaturatedCoresToleratesSecondsOfSilence) {
   EXPECT_TRUE(TakesOverWithin(seconds(7)));
 }
 
+TEST_F(TakeoverTest, StandbyOnSaturatedCoresReplacesAKilledCoordinatorAtOnce) {
+  cpu_slowdown_ = 30;
+  EXPECT_FALSE(TakesOverWithin(seconds(1)));
+  peer_runtime_.Kill();
+  peer_transport_.reset();
+  EXPECT_TRUE(TakesOverWithin(milliseconds(400)));
+}
+
 TEST_F(TakeoverTest, StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave) {
   cpu_slowdown_ = 10;
   response_delay_ = seconds(1000);

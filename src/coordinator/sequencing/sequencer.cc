@@ -142,7 +142,9 @@ Task<Status> Sequencer::RunTerm() {
     Proposals proposals;
     const Time start_time = runtime_.GetTime();
     // A standby has had time to take over. The store shows that only if it was not restored since.
-    if (start_time - last_entry_time_ >= kControlStallTimeout && !state_.cluster.is_halted()) {
+    // A coordinator that was only slow continues, because a new term would add a fence to its work.
+    if (start_time - last_entry_time_ >= kControlStallTimeout && !state_.cluster.is_halted() &&
+        options_.was_suspended_within(start_time - last_entry_time_)) {
       is_appended = Status::IOError("this term has appended no entry for ",
                                     (start_time - last_entry_time_) / milliseconds(1), " ms");
       is_active_ = false;

@@ -66,12 +66,16 @@ Duration StandbyMonitor::StaggerTimeout(Duration timeout) const {
 Duration StandbyMonitor::GetSilenceTimeout(int timeout_count) const {
   const Duration lag = loop_lags_.empty() ? Duration::zero() : loop_lags_.front().first;
   // The lag of an idle machine is within the timeout.
-  const Duration allowance = std::clamp(
-      std::max(kLagFactor * lag - options_.takeover_timeout / 2,
-               ScaleDuration(options_.takeover_timeout, GetSlowdown() - kToleratedSlowdown)),
-      Duration::zero(), kMaxLagAllowance);
+  const Duration allowance = std::clamp(kLagFactor * lag - options_.takeover_timeout / 2,
+                                        Duration::zero(), kMaxLagAllowance);
   return StaggerTimeout(options_.takeover_timeout + allowance) +
          (timeout_count - 1) * options_.takeover_timeout;
+}
+
+Duration StandbyMonitor::GetSaturatedSilenceTimeout() const {
+  const Duration allowance =
+      ScaleDuration(options_.takeover_timeout, GetSlowdown() - kToleratedSlowdown);
+  return StaggerTimeout(options_.takeover_timeout + std::min(allowance, kMaxLagAllowance));
 }
 
 Task<> StandbyMonitor::FollowUntilFailure(int timeout_count, std::function<void()> on_answer) {
@@ -81,21 +85,26 @@ Task<> StandbyMonitor::FollowUntilFailure(int timeout_count, std::function<void(
   // Only calls count, each up to its timeout, so that a pause of this process is no failure.
   Duration silence_duration{};
   Duration stall_duration{};
-  const auto is_silent = [&] {
-    if (silence_duration < GetSilenceTimeout(timeout_count)) return false;
-    MeasureSlowdown();
-    return silence_duration >= GetSilenceTimeout(timeout_count);
-  };
-  while (!is_silent()) {
+  for (Duration elapsed_time{};;) {
+    std::vector<std::string> peers = client_.GetCoordinators();
+    std::erase(peers, options_.process.coordinator_addresses[options_.process.id]);
+    Duration call_timeout = GetSilenceTimeout(1);
+    // On saturated cores, one longer call follows. It fails at once if the process has ended.
+    const bool is_last_call = silence_duration >= GetSilenceTimeout(timeout_count);
+    if (is_last_call) {
+      // A silent peer holds every call for longer.
+      if (elapsed_time < options_.takeover_timeout / 2) break;
+      MeasureSlowdown();
+      call_timeout = GetSaturatedSilenceTimeout() - silence_duration;
+      if (call_timeout <= Duration::zero() || peers.empty()) break;
+      peers.resize(1);
+    }
     const double slowdown = GetSlowdown();
-    const Duration call_timeout = GetSilenceTimeout(1);
     const Duration call_stall_timeout =
         std::min(ScaleDuration(kCallStallTimeout, slowdown), kMaxCallStallTimeout);
     const CallTimeouts timeouts = {.hedge = options_.takeover_timeout / 2,
                                    .call = call_timeout,
                                    .stall = std::max(call_stall_timeout, 2 * call_timeout)};
-    std::vector<std::string> peers = client_.GetCoordinators();
-    std::erase(peers, options_.process.coordinator_addresses[options_.process.id]);
     const Time start_time = runtime_.GetTime();
     const uint64_t start_index = state.cluster.index();
     const Status status = co_await replica_.FollowLog(std::move(peers), timeouts, kPollInterval);
@@ -103,14 +112,17 @@ Task<> StandbyMonitor::FollowUntilFailure(int timeout_count, std::function<void(
     const bool is_answered = status.ok() || status.IsCancelled();
     // This also lets MeasureLoopLag see a pause that has just ended.
     if (!is_answered) co_await Sleep(runtime_, kMinRetryDelay);
-    const Duration elapsed_time = runtime_.GetTime() - start_time;
+    elapsed_time = runtime_.GetTime() - start_time;
     if (is_answered) {
       on_answer();
       silence_duration = {};
       timeout_count = 1;
     } else if (elapsed_time < timeouts.stall) {
       silence_duration += std::min(elapsed_time, call_timeout);
+      if (is_last_call) break;
       continue;
+    } else if (is_last_call) {
+      silence_duration = {};
     }
     const bool has_progress =
         state.cluster.index() != start_index ||

@@ -28,6 +28,7 @@ class StandbyMonitor {
   // Staggers `timeout` by the coordinator's id.
   Duration StaggerTimeout(Duration timeout) const;
   Duration GetSilenceTimeout(int timeout_count) const;
+  Duration GetSaturatedSilenceTimeout() const;
   Task<> MeasureLoopLag();
   // Returns 1 unless there is a recent measurement.
   double GetSlowdown() const;
