@@ -78,10 +78,12 @@ std::string ViewEncoder::EncodeEntry(const ControlState& state, std::string_view
   AddRecords(state, entry);
   AddTables(state, entry);
   AddRounds(state, entry);
-  AddBatches(state, entry);
+  std::string serialized = EncodeBatches(state, entry);
   // The others compare with the previous `cluster_`.
   AddCluster(state, entry);
-  return entry.SerializeAsString();
+  // Concatenated messages parse as their union.
+  entry.AppendToString(&serialized);
+  return serialized;
 }
 
 void ViewEncoder::AddCluster(const ControlState& state, wire::ViewEntry& entry) {
@@ -182,7 +184,8 @@ void ViewEncoder::AddRounds(const ControlState& state, wire::ViewEntry& entry) {
   }
 }
 
-void ViewEncoder::AddBatches(const ControlState& state, wire::ViewEntry& entry) const {
+std::string ViewEncoder::EncodeBatches(const ControlState& state,
+                                       const wire::ViewEntry& entry) const {
   std::set<uint64_t> sequences = state.changes.rewritten_sequences;
   for (uint64_t sequence = cluster_.last_sequence(); sequence < state.cluster.last_sequence();) {
     sequences.insert(++sequence);
@@ -200,20 +203,26 @@ void ViewEncoder::AddBatches(const ControlState& state, wire::ViewEntry& entry) 
     if (state.FindBatch(++sequence) == nullptr) changed_sequences.insert(sequence);
   }
 
+  std::string serialized;
   for (const uint64_t sequence : sequences) {
     if (const wire::BatchRecord* batch = state.FindBatch(sequence)) {
-      *entry.add_batches() = MakeViewRecord(*batch);
+      wire::ViewEntry part;
+      *part.add_batches() = MakeViewRecord(*batch);
+      part.AppendToString(&serialized);
       changed_sequences.erase(sequence);
     }
   }
   for (const uint64_t sequence : changed_sequences) {
-    wire::BatchRecord& change = *entry.add_result_changes();
+    wire::ViewEntry part;
+    wire::BatchRecord& change = *part.add_result_changes();
     change.set_sequence(sequence);
-    const wire::BatchRecord* batch = state.FindBatch(sequence);
-    if (batch == nullptr) continue;
-    change.set_has_open_results(batch->has_open_results());
-    change.mutable_subscriptions()->Swap(MakeViewRecord(*batch).mutable_subscriptions());
+    if (const wire::BatchRecord* batch = state.FindBatch(sequence)) {
+      change.set_has_open_results(batch->has_open_results());
+      change.mutable_subscriptions()->Swap(MakeViewRecord(*batch).mutable_subscriptions());
+    }
+    part.AppendToString(&serialized);
   }
+  return serialized;
 }
 
 }  // namespace buftree

@@ -34,7 +34,9 @@ class ViewEncoder {
   void AddRecords(const ControlState& state, wire::ViewEntry& entry);
   void AddTables(const ControlState& state, wire::ViewEntry& entry);
   void AddRounds(const ControlState& state, wire::ViewEntry& entry);
-  void AddBatches(const ControlState& state, wire::ViewEntry& entry) const;
+  // Returns a serialized ViewEntry with the batches of `entry`. A round may name tens of thousands,
+  // whose parsed records would take as much memory as the control state.
+  std::string EncodeBatches(const ControlState& state, const wire::ViewEntry& entry) const;
 
   // What the followers have.
   uint64_t term_ = 0;

@@ -22,6 +22,13 @@ struct MemoryPlan {
                : std::min(memory_bytes / 2, kMinSufficientBytes - kBaseBytes);
   }
 
+  // Returns the part of `control_bytes` that the tree must lend, because it exceeds the room for
+  // the control state in the deduction above, and the slack.
+  static constexpr size_t ComputeLentBytes(size_t memory_bytes, size_t control_bytes) {
+    const size_t free_bytes = (7 * kMiB) + (ComputeSharedBytes(memory_bytes) / 100 * 7);
+    return control_bytes - std::min(control_bytes, free_bytes);
+  }
+
   // A hundredth of the rest. What the shares leave is slack for the allocator and the network.
   size_t percent_bytes;
   size_t tree_bytes = 55 * percent_bytes;

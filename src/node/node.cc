@@ -13,6 +13,7 @@
 #include "control/control_replica.h"
 #include "control/process_report.h"
 #include "control/recovery_transitions.h"
+#include "control/state_size.h"
 #include "node/backfiller.h"
 #include "node/backup_holder.h"
 #include "node/copy_verifier.h"
@@ -299,6 +300,18 @@ class NodeProcess final : public Node {
     usage_.set_loop_lag_microseconds(loop_lag_.total_lag().count());
   }
 
+  // A view may take a fifth of the memory, but does so only while nodes are down or results late.
+  void LendMemoryToControlState() {
+    // Measured. Most of a shard's are in the cached range sets of the directory's versions.
+    constexpr size_t kBytesPerShard = 2 * kKiB;
+    constexpr size_t kBytesPerConnection = 2 * kKiB;
+    const size_t control_bytes =
+        EstimateStateSize(state_).view_bytes + (kBytesPerShard * state_.directory->size()) +
+        (kBytesPerConnection * rpc_.transport().GetCounters().connection_count);
+    local_->tree().SetLentBytes(
+        ScaleDataBytes(MemoryPlan::ComputeLentBytes(options_.memory_bytes, control_bytes)));
+  }
+
   void MeasureDiskSpeed() {
     const IoCounters io = file_system_.GetCounters();
     const Time now = rpc_.runtime().GetTime();
@@ -314,6 +327,7 @@ class NodeProcess final : public Node {
       missing_segments_ = holder_.ListMissingSegments();
       MeasureUsage();
       MeasureDiskSpeed();
+      LendMemoryToControlState();
       AddCounters(report);
       AddTableUsages(local_->tree(),
                      state_.directory->GetRanges(ReplicaRole::kQueryNode, {options_.id}), report);

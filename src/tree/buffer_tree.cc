@@ -70,6 +70,8 @@ class BufferTreeImpl final : public BufferTree {
     scope_.Spawn(RunGenerationLimiter(context_, store_, merger_));
   }
 
+  void SetLentBytes(size_t byte_count) override { context_.lent_bytes = byte_count; }
+
   bool CanAddUpdates() const override {
     return checkpointer_.HasMemoryForUpdates() && dispatcher_.HasCredit();
   }

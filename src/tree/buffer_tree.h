@@ -185,6 +185,10 @@ class BufferTree {
 
   // Updates.
 
+  // From the next tick on, uses `byte_count` less than memory_bytes: first for its cache, then for
+  // updates and new passes, which keep half of their shares.
+  virtual void SetLentBytes(size_t byte_count) = 0;
+
   // False is backpressure: memory is full, or merges are too far behind.
   virtual bool CanAddUpdates() const = 0;
 

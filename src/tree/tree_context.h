@@ -82,6 +82,9 @@ class TreeContext {
   // the factor by which the flush interval is longer while updates arrive.
   double working_fraction = 1;
   double flush_interval_factor = 1;
+  // See BufferTree::SetLentBytes, and the part of `working_fraction` that this leaves.
+  size_t lent_bytes = 0;
+  double unlent_fraction = 1;
 
   // Whether few updates have arrived recently, so that the disk has room for optional work.
   bool is_idle = false;
@@ -102,7 +105,7 @@ class TreeContext {
   }
 
   size_t ScaleToWorkingMemory(size_t bytes) const {
-    return static_cast<size_t>(working_fraction * bytes);
+    return static_cast<size_t>(working_fraction * unlent_fraction * bytes);
   }
 
   std::function<void()> on_change_;

@@ -339,8 +339,12 @@ Task<Result<ScanChunk>> Scanner::ReadChunk(Scan& scan, size_t byte_limit) {
   const IoPriority priority = ChoosePriority();
   ScanRequest remainder = request;
   const bool has_more = co_await Offload(context_.runtime, [&] {
-    return reader.Read(remainder, std::max<size_t>(byte_limit, 1), priority, context_.limits,
-                       chunk.packed);
+    // The caller counts `byte_limit`, which growth by doubling would exceed twofold.
+    chunk.packed.reserve(std::min(byte_limit, kMiB) / 16 * 17);
+    const bool is_valid = reader.Read(remainder, std::max<size_t>(byte_limit, 1), priority,
+                                      context_.limits, chunk.packed);
+    if (chunk.packed.size() < chunk.packed.capacity() / 4 * 3) chunk.packed.shrink_to_fit();
+    return is_valid;
   });
   --running_count;
   read_ended_.NotifyAll();

@@ -19,6 +19,16 @@ constexpr double kMaxFlushIntervalFactor = 4;
 // Between two ticks, new extents may take this fraction of the cache, or this many extents.
 constexpr size_t kFreeCacheDivisor = 32;
 constexpr size_t kFreeCacheExtentCount = 32;
+// With less, a pass's cursors would not shrink any further, and flushes would make more runs.
+constexpr double kMinUnlentFraction = 0.5;
+
+// Returns the part of the working memory of updates and passes that remains without `byte_count`.
+double ComputeUnlentFraction(const TreeContext& context, size_t byte_count) {
+  const TreeLimits& limits = context.limits;
+  const double working_bytes = context.working_fraction *
+                               (limits.update_bytes + (limits.pass_count * limits.pass_read_bytes));
+  return std::max(1 - (byte_count / working_bytes), kMinUnlentFraction);
+}
 
 }  // namespace
 
@@ -32,7 +42,10 @@ void MemoryDivider::DivideMemory() {
   const TreeLimits& limits = context_.limits;
   const auto memory_bytes = static_cast<double>(context_.options.memory_bytes);
   const auto min_bytes = static_cast<double>(limits.min_working_bytes);
-  if (memory_bytes <= min_bytes) return;
+  if (memory_bytes <= min_bytes) {
+    context_.unlent_fraction = ComputeUnlentFraction(context_, context_.lent_bytes);
+    return;
+  }
   uint64_t stored_bytes = 0;
   for (const Run& run : store_.runs() | std::views::values) stored_bytes += run.GetBytes();
   const double working_bytes =
@@ -46,7 +59,11 @@ void MemoryDivider::DivideMemory() {
   const size_t divided_bytes = limits.update_bytes + (limits.pass_count * limits.pass_read_bytes) +
                                ((limits.index_bytes - std::min(index_bytes, limits.index_bytes)) /
                                 limits.index_bytes_per_update_byte);
-  const auto cache_bytes = static_cast<size_t>((1 - context_.working_fraction) * divided_bytes);
+  const auto spare_bytes = static_cast<size_t>((1 - context_.working_fraction) * divided_bytes);
+  const size_t lent_spare_bytes = std::min(spare_bytes, context_.lent_bytes);
+  context_.unlent_fraction =
+      ComputeUnlentFraction(context_, context_.lent_bytes - lent_spare_bytes);
+  const size_t cache_bytes = spare_bytes - lent_spare_bytes;
   const size_t free_bytes = std::min(
       cache_bytes / 4,
       std::max(cache_bytes / kFreeCacheDivisor, kFreeCacheExtentCount * limits.extent_bytes));
