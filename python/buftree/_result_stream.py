@@ -49,9 +49,9 @@ class _Call:
 class _Handover:
     """Lets the next gateway continue the stream of one that is stopping."""
 
+    raw_rows: RawRows
     token: str | None = None
     sequences: list[int] | None = None
-    raw_rows: RawRows = dataclasses.field(default_factory=RawRows)
 
 
 class ResultStream:
@@ -66,7 +66,7 @@ class ResultStream:
         thread_count = min(pa.cpu_count(), _MAX_SORT_THREAD_COUNT)
         self._sorters = BoundedPool(thread_count, "buftree-sort")
         # Used only by the reader thread.
-        self._handover = _Handover()
+        self._handover = _Handover(RawRows(self._table))
         # Guards the attributes below.
         self._changed = InterruptSafeCondition()
         self._futures: dict[int, Future[pa.Table]] = {}
@@ -168,8 +168,8 @@ class ResultStream:
             reader = client.do_get(flight.Ticket(ticket), gateway.stream_options)
             metadata = decode_json(reader.read_chunk().app_metadata)
             stream_id = metadata["stream"]
-        handover = self._handover if metadata.get("resumed") else _Handover()
-        self._handover = _Handover()
+        handover = self._handover if metadata.get("resumed") else _Handover(RawRows(self._table))
+        self._handover = _Handover(RawRows(self._table))
         with self._changed:
             sequences = sorted(self._futures.keys() - set(handover.sequences or ()))
             call = self._call = _Call(gateway, reader, sequences)
@@ -199,7 +199,7 @@ class ResultStream:
                     if metadata or call.has_subscribed or not self._futures:
                         retry_policy.record_progress()
                     if token := metadata.get("resume_token"):
-                        self._handover = _Handover(token, metadata["resume_sequences"], raw_rows)
+                        self._handover = _Handover(raw_rows, token, metadata["resume_sequences"])
                         return
             except flight.FlightCancelledError:
                 if not call.error:

@@ -27,6 +27,11 @@ _MAX_DIVISION_COUNT = 4
 # Small results are built together, because that takes some 30 calls of Arrow whatever their size.
 # They then share their buffers.
 _GROUP_BYTES = 2 << 20
+# Each part of a range can deliver `limit` rows. The excess is removed whenever a result has
+# doubled, from this size on.
+_MIN_TRIMMED_BYTES = 256 << 20
+# Of an array of strings or binary values, less a margin for the estimate.
+_MAX_COLUMN_BYTES = 3 << 29
 
 
 @dataclasses.dataclass
@@ -37,6 +42,8 @@ class RawResult:
     parts: list[pa.Table] = dataclasses.field(default_factory=list)
     # An estimate.
     byte_count: int = 0
+    # `byte_count` after the last call of _trim_result.
+    trimmed_bytes: int = 0
 
 
 def create_empty_result(table: TableInfo) -> pa.Table:
@@ -63,14 +70,8 @@ def build_results(raw_results: list[RawResult], table: ResultColumns) -> dict[in
     }
 
 
-def _order_results(raw_results: list[RawResult], table: ResultColumns) -> dict[int, pa.Table]:
-    empty_result = create_empty_result(table)
-    results = {raw_result.sequence: empty_result for raw_result in raw_results}
-    parts = [part for raw_result in raw_results for part in raw_result.parts]
-    if not parts:
-        return results
-    rows = pa.concat_tables(parts).combine_chunks()
-    query_columns = ["sequence", "op_index"] if len(results) > 1 else ["op_index"]
+def _select_rows(rows: pa.Table, query_columns: list[str], table: ResultColumns) -> pa.Array:
+    """Returns the indices of the distinct rows within their limits, in the order of the result."""
     indices = sort_distinct_rows(rows.select([*query_columns, *table.key]), query_columns)
     if table.ticket_fields.get("descending"):
         indices = reverse_key_order(rows.select(query_columns), indices)
@@ -80,6 +81,34 @@ def _order_results(raw_results: list[RawResult], table: ResultColumns) -> dict[i
         start_indices = pc.if_else(find_run_starts(queries), row_indices, None)
         ranks = pc.subtract(row_indices, pc.fill_null_forward(start_indices))
         indices = pc.filter(indices, pc.less(ranks, rows["limit"].take(indices)).fill_null(True))
+    return indices
+
+
+def _trim_result(result: RawResult, table: ResultColumns) -> None:
+    """Removes the rows that are beyond their limits, without concatenating the values."""
+    rows = pa.concat_tables(result.parts)
+    if rows["limit"].null_count < rows.num_rows:
+        keys = rows.select(["op_index", "limit", *table.key]).combine_chunks()
+        indices = _select_rows(keys, ["op_index"], table).cast(pa.int64())
+        is_selected = pc.inverse_permutation(indices, max_index=rows.num_rows - 1).is_valid()
+        result.parts = [rows.filter(is_selected)]
+        result.byte_count = result.parts[0].nbytes
+    result.trimmed_bytes = result.byte_count
+
+
+def _order_results(raw_results: list[RawResult], table: ResultColumns) -> dict[int, pa.Table]:
+    empty_result = create_empty_result(table)
+    results = {raw_result.sequence: empty_result for raw_result in raw_results}
+    for raw_result in raw_results:
+        if raw_result.byte_count > max(raw_result.trimmed_bytes, _MAX_COLUMN_BYTES):
+            _trim_result(raw_result, table)
+    parts = [part for raw_result in raw_results for part in raw_result.parts]
+    if not parts:
+        return results
+    rows = pa.concat_tables(parts).combine_chunks()
+    indices = _select_rows(
+        rows, ["sequence", "op_index"] if len(results) > 1 else ["op_index"], table
+    )
     columns = rows.select(empty_result.column_names).take(indices).columns
     sorted_rows = pa.Table.from_arrays(columns, schema=empty_result.schema)
     if len(results) == 1:
@@ -120,7 +149,8 @@ class RawRows:
     Other threads divide them, because that takes longer than receiving them.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, table: ResultColumns) -> None:
+        self._table = table
         self._results: dict[int, RawResult] = {}
         self._threads = DaemonPool("buftree-divide")
         self._divisions: collections.deque[Future[list[RawResult]]] = collections.deque()
@@ -155,13 +185,15 @@ class RawRows:
             result = self._results.setdefault(raw_result.sequence, RawResult(raw_result.sequence))
             result.parts += raw_result.parts
             result.byte_count += raw_result.byte_count
+            if result.byte_count > max(2 * result.trimmed_bytes, _MIN_TRIMMED_BYTES):
+                _trim_result(result, self._table)
 
 
 def _read_result_stream(
     gateway: Gateway, table: ResultColumns, sequences: list[int], retry_policy: RetryPolicy
 ) -> Iterator[tuple[int, pa.Table]]:
     incomplete = set(sequences)
-    raw_rows = RawRows()
+    raw_rows = RawRows(table)
     ticket = encode_json(
         {
             "type": "results",

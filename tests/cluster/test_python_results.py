@@ -22,7 +22,7 @@ def test_batches_built_together_keep_their_own_rows_and_limits() -> None:
     names = ["sequence", "op_index", "limit", "id"]
     rows = [(8, 0, 2, 9), (7, 0, 2, 5), (8, 0, 2, 6), (7, 0, 2, 4), (8, 0, 2, 5), (7, 0, 2, 4)]
     columns = [pa.array(values, pa.uint64()) for values in zip(*rows, strict=True)]
-    raw_rows = RawRows()
+    raw_rows = RawRows(table)
     raw_rows.add_rows(pa.record_batch(columns, names))
     results = build_results([raw_rows.take_rows(sequence) for sequence in (8, 9, 7)], table)
     actual = {sequence: result["id"].to_pylist() for sequence, result in results.items()}
@@ -77,10 +77,10 @@ def test_large_results_are_sorted_distinct_and_limited(
     types = {"sequence": pa.uint64(), "op_index": pa.uint64(), "first": key_type, "second": "int32"}
     columns = dict(zip(types, map(pa.array, zip(*rows, strict=True), types.values()), strict=True))
     columns["limit"] = pa.array([3 if row[1] % 2 else None for row in rows], pa.uint64())
-    raw_rows = RawRows()
+    table = ResultColumns("t", schema, ("first", "second"))
+    raw_rows = RawRows(table)
     raw_rows.add_rows(pa.record_batch(columns))
 
-    table = ResultColumns("t", schema, ("first", "second"))
     results = build_results(list(map(raw_rows.take_rows, sequences)), table)
 
     expected_rows = []
@@ -93,11 +93,30 @@ def test_large_results_are_sorted_distinct_and_limited(
 
 def test_rows_divided_by_other_threads_keep_their_order(monkeypatch) -> None:
     monkeypatch.setattr("buftree._results._UNDIVIDED_BYTES", 100)
-    raw_rows = RawRows()
+    raw_rows = RawRows(ResultColumns("t", pa.schema({"id": pa.int64()}), ("id",)))
     for start in range(0, 303, 3):
         raw_rows.add_rows(pa.record_batch({"sequence": [1, 2, 1], "id": range(start, start + 3)}))
     assert pa.concat_tables(raw_rows.take_rows(2).parts)["id"].to_pylist() == [*range(1, 303, 3)]
     assert sum(map(len, raw_rows.take_rows(1).parts)) == 202
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+def test_rows_beyond_the_limit_are_not_kept(monkeypatch, is_descending) -> None:
+    monkeypatch.setattr("buftree._results._UNDIVIDED_BYTES", 100)
+    monkeypatch.setattr("buftree._results._MIN_TRIMMED_BYTES", 1000)
+    schema = pa.schema({"id": pa.int64(), "text": pa.string()})
+    table = ResultColumns("t", schema, ("id",), ticket_fields={"descending": is_descending})
+    raw_rows = RawRows(table)
+    types = dict.fromkeys(["sequence", "op_index", "limit"], pa.uint64())
+    raw_schema = pa.schema([*types.items(), *schema])
+    for start in random.Random(1).sample(range(0, 3000, 3), 1000):
+        ids = [*range(start, start + 3), start % 9]
+        columns = [[1] * 4, [0, 0, 0, 1], [3, 3, 3, None], ids, list(map(str, ids))]
+        raw_rows.add_rows(pa.record_batch(columns, raw_schema))
+    raw_result = raw_rows.take_rows(1)
+    assert sum(map(len, raw_result.parts)) < 100
+    expected = [2999, 2998, 2997, 6, 3, 0] if is_descending else [0, 1, 2, 0, 3, 6]
+    assert build_results([raw_result], table)[1]["text"].to_pylist() == list(map(str, expected))
 
 
 class _FakePin:
