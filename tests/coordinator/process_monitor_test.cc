@@ -259,6 +259,31 @@ TEST_F(TrailingGroupTest, WindowAppliesIfManyNodesTrail) {
   EXPECT_FALSE(CanPlanRound(3, options_.round_window));
 }
 
+TEST_F(TrailingGroupTest, SilentStarvedNodeIsSubstitutedAfterTheUsualTimeout) {
+  state_.cluster.add_starved_nodes(0);
+  for (const bool has_reported : {true, false}) {
+    monitor_.StartTerm(now_);
+    if (has_reported) CanPlanRound(0, 0);
+    const Time start_time = now_;
+    std::vector<wire::Command> commands;
+    while (commands.empty() && now_ < start_time + (2 * options_.node_timeout)) {
+      now_ += std::chrono::milliseconds(100);
+      for (NodeId node = 1; node < kNodeCount; ++node) {
+        wire::ProcessReport report;
+        report.set_id(node);
+        report.set_report_number(now_.count());
+        report.set_applied_round(kPlannedRound);
+        monitor_.RecordReport(report, now_);
+      }
+      commands = monitor_.DetectStateChanges(now_);
+    }
+    ASSERT_EQ(commands.size(), 1);
+    EXPECT_EQ(commands[0].set_node_state().node(), 0);
+    EXPECT_EQ(commands[0].set_node_state().state(), wire::NODE_STATE_JOINING);
+    EXPECT_GE(now_ - start_time, options_.node_timeout);
+  }
+}
+
 TEST_F(TrailingGroupTest, StarvedNodeStallsLater) {
   state_.cluster.add_starved_nodes(0);
   state_.cluster.set_closed_round(kPlannedRound);

@@ -395,6 +395,9 @@ bool ProcessMonitor::CanPlanRound(uint64_t closed_round, Time now) const {
 }
 
 wire::NodeState ProcessMonitor::ChooseNodeState(NodeId node, uint64_t lag_limit, Time now) {
+  if (IsSilentBeyondTimeout(node, lag_limit) && HasAvailableReplicas(node)) {
+    return wire::NODE_STATE_JOINING;
+  }
   if (FindProcess(wire::ROLE_NODE, node) == nullptr) return state_.nodes.at(node).state();
   Process& process = processes_.at({wire::ROLE_NODE, node});
   RestartIdleTimeouts(process, now);
@@ -529,6 +532,16 @@ bool ProcessMonitor::ShedsQueries(NodeId node) const {
 wire::DiskFault ProcessMonitor::GetDiskFault(NodeId node) const {
   const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
   return report != nullptr ? report->disk_fault() : wire::DISK_FAULT_NONE;
+}
+
+bool ProcessMonitor::IsSilentBeyondTimeout(NodeId node, uint64_t lag_limit) const {
+  if (!state_.IsStarved(node) ||
+      failure_detector_.GetTimeSinceReport(node) <= options_.node_timeout) {
+    return false;
+  }
+  const wire::ProcessReport* report = FindReport(wire::ROLE_NODE, node);
+  return state_.subscribed_sequences.empty() || report == nullptr ||
+         GetLagBytes(report->applied_round()) > lag_limit;
 }
 
 bool ProcessMonitor::IsPausedTooLong(NodeId node) const {

@@ -141,6 +141,9 @@ class ProcessMonitor {
   bool IsDelayingResults(const wire::ProcessReport& report, uint64_t healthy_answered_round) const;
   // Returns whether the other replicas would probably answer sooner than the silent `node`.
   bool IsPausedTooLong(NodeId node) const;
+  // A starved node's longer timeout only saves the repetition of queries. Returns whether it has
+  // missed the usual one, and there are no queries, or commits would wait for it.
+  bool IsSilentBeyondTimeout(NodeId node, uint64_t lag_limit) const;
   // Returns whether the node should be kept joining because its full disk stalls results.
   bool NeedsFullDiskExclusion(const wire::ProcessReport& report, bool was_excluded) const;
   // If `is_eligible` is set, only the replicas that it accepts count.
