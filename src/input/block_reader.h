@@ -31,6 +31,8 @@ struct FileColumn {
   std::shared_ptr<arrow::DataType> stated_type;
   // Whether a table need not have the column.
   bool is_optional = false;
+  // Whether the bytes encode another type, such as Parquet's UUID, and so are no text.
+  bool has_encoded_bytes = false;
   // Of a JSON field that has, for example, strings and numbers: one column for each further kind.
   // A row is null in all but at most one of the columns.
   std::vector<FileColumn> other_kinds;

@@ -65,6 +65,11 @@ class ColumnarReader final : public BlockReader {
     reader->list_splits_ = std::move(list_splits);
     reader->schema_ = schema;
     reader->parquet_metadata_ = std::move(metadata);
+    for (const DeclaredColumn& column : reader->GetDeclaredColumns()) {
+      reader->encoded_columns_.push_back(column.HasAnnotations() &&
+                                         GetPlainType(column.field->type())->id() ==
+                                             arrow::Type::FIXED_SIZE_BINARY);
+    }
     // Arrow has no builder, and thus no empty array, for a nested extension type.
     arrow::FieldVector fields;
     for (const auto& field : schema->fields()) {
@@ -91,7 +96,9 @@ class ColumnarReader final : public BlockReader {
                           : nullptr;
     FileBlock block{.row_count = rows->num_rows()};
     for (int index = 0; index < rows->num_columns(); ++index) {
-      block.columns.push_back({rows->column_name(index), rows->column(index)});
+      block.columns.push_back({.name = rows->column_name(index),
+                               .values = rows->column(index),
+                               .has_encoded_bytes = encoded_columns_[index]});
     }
     return [block = std::move(block),
             indexes = range_indexes_](int64_t first_row_index) -> Result<std::vector<FileBlock>> {
@@ -121,6 +128,8 @@ class ColumnarReader final : public BlockReader {
   std::shared_ptr<arrow::Schema> schema_;
   // Null for Arrow IPC.
   std::shared_ptr<parquet::FileMetaData> parquet_metadata_;
+  // FileColumn::has_encoded_bytes of each field.
+  std::vector<bool> encoded_columns_;
   std::vector<RangeIndex> range_indexes_;
   ReadFunction read_rows_;
   SplitFunction list_splits_;

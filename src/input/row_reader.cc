@@ -316,6 +316,11 @@ class RowReader final : public arrow::RecordBatchReader {
       if (columns[*index] != nullptr) {
         return Status::Invalid("the file has column '", field_names_[*index], "' twice");
       }
+      if (column.has_encoded_bytes && layout_.fields[*index]->type()->id() == arrow::Type::STRING) {
+        return Status::Invalid("column '", column.name,
+                               "' has a binary type such as UUID or INTERVAL, which is no text; "
+                               "cast it to text in the file, or use a fixed_binary column");
+      }
       columns[*index] = &column;
     }
     return columns;

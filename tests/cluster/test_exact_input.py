@@ -484,6 +484,16 @@ def test_32_bit_deltas_of_duckdb_are_read(tmp_path):
     assert rows.to_pylist() == pq.read_table(paths["V1"]).to_pylist()
 
 
+@pytest.mark.parametrize(
+    "value", ["'00000000-0000-0000-0000-000000000007'::UUID", "INTERVAL 3 DAY"]
+)
+def test_encoded_bytes_are_not_stored_as_text(cluster, client, table, tmp_path, value):
+    client.create_table(table, pa.schema({"id": pa.string()}), ["id"])
+    duckdb.connect().execute(f"COPY (SELECT {value} AS id) TO '{tmp_path}/in.parquet'")
+    options = ("--cluster", cluster.directory, tmp_path / "in.parquet")
+    assert "is no text" in run_buftree("submit", table, *options, expected_exit_code=2).stderr
+
+
 def test_rounded_float_key_deletes_no_other_record(client, table):
     rows = pa.table({"id": [2**53, 2**53 + 1]})
     client.create_table(table, rows.schema, ["id"])
