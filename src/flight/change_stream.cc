@@ -24,7 +24,9 @@ Result<std::shared_ptr<arrow::RecordBatch>> TakeRows(const TableSchema& table,
                                                      KeyRange& next_range) {
   std::vector<Entry> entries;
   for (MessageSizeLimiter limiter(*GetChangeSchema(table)); !packed.empty() && !limiter.IsFull();) {
-    limiter.AddRow(entries.emplace_back(ReadEntry(packed.data())));
+    const Entry entry = ReadEntry(packed.data());
+    if (!limiter.HasSpaceFor(entry)) break;
+    limiter.AddRow(entries.emplace_back(entry));
     limiter.AddBytes(std::size("insert"));
     packed.remove_prefix(GetPackedSize(entries.back()));
   }

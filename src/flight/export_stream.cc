@@ -95,6 +95,7 @@ Result<std::vector<Bytes>> TakeMessage(const ColumnSelection& selection, const P
   for (MessageSizeLimiter limiter(*selection.table().GetArrowSchema());
        !packed.empty() && !limiter.IsFull();) {
     const Entry entry = ReadEntry(packed.data());
+    if (!limiter.HasSpaceFor(entry)) break;
     packed.remove_prefix(GetPackedSize(entry));
     if (!filters.Accepts(entry.key, entry.value, scratch)) continue;
     limiter.AddRow(entry);

@@ -1,5 +1,6 @@
 """A record that updates or added columns have taken above 1 MiB can be restored."""
 
+import json
 import random
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import pyarrow as pa
 import pytest
 from local_cluster import MIB, LocalCluster
 from model import read_export
+from pyarrow import flight
 
 import buftree
 
@@ -99,3 +101,18 @@ def test_added_wide_column_is_restored_as_binary(
     cluster.run("submit", f"{table}_copy", tmp_path / "export")
     expected = read_export(client, table).to_pydict()
     assert read_export(client, f"{table}_copy").to_pydict() == expected
+
+
+def test_largest_record_fits_a_message_after_another(cluster, client, table) -> None:
+    sizes = {f"v{index}": _SHARED_UPDATE_BYTES // index for index in range(1, 1022)}
+    client.create_table(
+        table, pa.schema({"k": pa.int64(), **dict.fromkeys([*sizes, "last"], pa.binary())}), ["k"]
+    )
+    client.add_column(table, pa.field("added", pa.binary(MIB - _KEY_BYTES)))
+    values = {name: [bytes(size)] * 2 for name, size in sizes.items()}
+    client.submit(table, pa.table({"k": [0, 1], **values, "last": [b"", bytes(MIB - _KEY_BYTES)]}))
+    with flight.connect(f"grpc://{cluster.get_gateway_addresses()[0]}") as connection:
+        reader = connection.do_get(flight.Ticket(json.dumps({"type": "table", "table": table})))
+        record_batches = [chunk.data for chunk in reader]
+    assert sum(map(len, record_batches)) == 2
+    assert max(rows.serialize().size for rows in record_batches) < 4 * MIB
