@@ -205,6 +205,9 @@ Task<> RoundApplier::SetUnreplacedCopiesAside(RangeSet ranges, RangeSet replica_
   if (directory_ != nullptr) {
     ranges = ranges.Intersect(
         directory_->GetRanges(Directory::ReplicaRole::kCompleteReplica, {local_.id()}));
+  } else if (!local_.applied().salvageable_ranges().empty()) {
+    // EstimateBytes also counts the neighbours of the keys that this node has had.
+    ranges = ranges.Intersect(FromWire(local_.applied().salvageable_ranges()));
   }
   for (const KeyRange& range : ranges) {
     if (local_.tree().EstimateBytes(range) > 0) stored_ranges.Add(range);
