@@ -9,6 +9,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Why a cluster, and not an embedded library](cluster.md)
 - [Persist first, order afterwards](commit-order.md)
 - [Reason codes for errors](error-reasons.md)
+- [Small open issues of the clients and the protocol](open-client-issues.md)
 - [An exchange that overload cannot amplify](exchange.md)
 - [Gateways](gateways.md)
 - [One client or table must not stop or bloat the others](isolation.md)

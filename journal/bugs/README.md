@@ -34,6 +34,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Damaged and outdated copies
 
+- [The outdated one of two differing copies was served](differing-copy-is-served.md)
 - [Two copies on one host counted as two](copies-counted-by-node.md)
 - [The directory lost or spread the mark of a damaged last copy](damage-mark-lost-in-join.md)
 - [A damaged region was repaired one granule per second](damaged-region.md)
@@ -52,6 +53,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Deployment and status
 
+- [`status` reported a former copy on an intact node](restart-sets-aside-no-copy.md)
 - [A stopped cluster's directory reached its running copy](copied-cluster-ports.md)
 - [A copy of a 0.2.0 cluster acknowledged the batches of its stopped original](copy-of-released-cluster.md)
 - [`deploy stop` left processes running after an edit of the cluster file](deploy-stop-after-edit.md)
@@ -90,6 +92,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Exports and restores
 
+- [An export's message exceeded 4 MiB](export-message-above-4-mib.md)
 - [An export with an updated record cannot be restored](updated-record-cannot-be-restored.md)
 - [An export took any manifest for its own](export-accepts-any-manifest.md)
 - [`export --at` refused a recent sequence number after many small batches](export-at-after-many-batches.md)
@@ -122,6 +125,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Input files and values
 
+- [A UUID or INTERVAL was stored as text without a conversion](uuid-stored-as-text.md)
 - [A file that was added to a session made a saved file invalid](appended-file-changes-saved-file.md)
 - [A column named " op" was executed as the operation](column-name-spaces.md)
 - [A valid CSV value whose lines end with commas was refused](csv-address-is-refused.md)
@@ -204,6 +208,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Network partitions and lost nodes
 
+- [The death of a starved node stopped commits and results](dead-starved-node.md)
 - [A batch was acknowledged although its holders had left](commit-with-departed-holders.md)
 - [One gateway without coordinators failed submissions and hung results](cut-off-gateway.md)
 - [Dead segments in the active log file had a batch refused](dead-segments-refuse-a-batch.md)
@@ -234,6 +239,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Python
 
+- [Python failed on the last records of a long range](python-keeps-rows-beyond-the-limit.md)
 - [A failed `subscribe` ended the earlier subscription to the same batch](failed-subscription-drops-earlier.md)
 - [A nested call of a Python session was acknowledged but never sent](nested-session-call.md)
 - [A named pandas `RangeIndex` was stored as null](pandas-range-index-is-null.md)
@@ -334,6 +340,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Security
 
+- [The hash of the machine id had no key](unkeyed-machine-id.md)
 - [One token's idle calls blocked or refused the calls of others](gateway-memory-shared-by-tokens.md)
 - [A token that was revoked just after a gateway stopped kept its pins](revocation-beside-stopped-gateway.md)
 - [A token could not continue a session that was larger than its quota](session-larger-than-quota.md)

@@ -11,6 +11,7 @@
 #include "control/fragments.h"
 #include "control/handover_transitions.h"
 #include "control/holder_set.h"
+#include "control/process_report.h"
 #include "control/transitions.h"
 
 namespace buftree {
@@ -74,8 +75,13 @@ DirectoryStatus ClassifyDirectory(const ControlState& state, const wire::Registe
 
 // Entries before version 6 have no machine ids.
 bool IsOnOtherMachine(const wire::ProcessInfo& left, const wire::ProcessInfo& right) {
-  return left.host() != right.host() || (left.machine_id() != 0 && right.machine_id() != 0 &&
-                                         left.machine_id() != right.machine_id());
+  const auto get_machine_id = [](const wire::ProcessInfo& process) {
+    return process.machine_id() != 0 ? HashMachineId(process.machine_id())
+                                     : process.keyed_machine_id();
+  };
+  const uint64_t left_id = get_machine_id(left);
+  const uint64_t right_id = get_machine_id(right);
+  return left.host() != right.host() || (left_id != 0 && right_id != 0 && left_id != right_id);
 }
 
 // Returns an error if a new process whose directory is not the current one would evict a running
@@ -208,6 +214,7 @@ void ChangeNodeState(ControlState& state, NodeId node, wire::NodeState new_state
   wire::NodeRecord& record = state.nodes.at(node);
   const bool was_up = record.state() == wire::NODE_STATE_UP;
   record.set_state(new_state);
+  if (new_state != wire::NODE_STATE_DOWN) record.clear_is_declared_lost();
   record.set_state_time(state.cluster.time());
   const RangeSet ranges = state.directory->FindReplicaRanges(node);
   EditShards(state, ranges, [](wire::Shard&) {});
@@ -334,13 +341,21 @@ void SetNodeState(ControlState& state, const wire::SetNodeState& command) {
 Status SetNodeMode(ControlState& state, const wire::SetNodeMode& command) {
   const NodeId node = command.node();
   const wire::NodeRecord* record = state.FindNode(node);
-  if (record != nullptr && record->mode() == command.mode()) return Status::OK();
+  const auto record_loss = [&] {
+    state.nodes.at(node).set_is_declared_lost(state.entry_version >= 9 && state.IsDown(node) &&
+                                              command.mode() != wire::NODE_MODE_ACTIVE);
+  };
+  if (record != nullptr && record->mode() == command.mode()) {
+    record_loss();
+    return Status::OK();
+  }
   if (record == nullptr || record->mode() == wire::NODE_MODE_REMOVED) {
     return Status::Invalid("node ", node, " does not exist");
   }
   if (command.mode() == wire::NODE_MODE_DRAINING) ARROW_RETURN_NOT_OK(CheckDrain(state, node));
   if (command.mode() == wire::NODE_MODE_REMOVED) ARROW_RETURN_NOT_OK(CheckRemoval(state, node));
   state.nodes.at(node).set_mode(command.mode());
+  record_loss();
   // A drained node may have been erased, and one that is up gets complete replicas without a
   // backfill. Its next registration shows which directory it has.
   if (state.entry_version >= 5 && state.IsActiveAndNotDown(node) && !IsInHolderSet(*record) &&

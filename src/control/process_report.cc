@@ -1,12 +1,31 @@
 #include "control/process_report.h"
 
+#include <array>
+#include <cstring>
+
+#include <openssl/hmac.h>
+
+#include "base/check.h"
+
 namespace buftree {
+
+uint64_t HashMachineId(uint64_t machine_id) {
+  if (machine_id == 0) return 0;
+  constexpr std::string_view kKey = "buftree machine id";
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  const unsigned char* result = HMAC(EVP_sha256(), kKey.data(), kKey.size(),
+                                     reinterpret_cast<const unsigned char*>(&machine_id),
+                                     sizeof machine_id, digest.data(), nullptr);
+  BUFTREE_CHECK(result != nullptr);
+  std::memcpy(&machine_id, digest.data(), sizeof machine_id);
+  return machine_id;
+}
 
 wire::ProcessInfo DescribeProcess(const ProcessOptions& options, const Transport& transport) {
   wire::ProcessInfo process;
   process.set_id(options.id);
   process.set_host(options.host);
-  process.set_machine_id(options.machine_id);
+  process.set_keyed_machine_id(HashMachineId(options.machine_id));
   process.set_address(transport.GetAddress());
   process.set_pid(options.pid);
   process.set_data_directory(options.data_directory);

@@ -106,6 +106,8 @@ Task<> DamageRepairer::RepairRanges() {
     co_await local_.WriteCheckpoint();
     checkpoint_timer_.SetWaiting(false);
     // A read error may pass, so a last copy is kept.
+    // Only the operator can choose between two different copies.
+    ranges = ranges.Subtract(local_.GetDifferingRanges());
     *damage->mutable_ranges() =
         ToWire(ranges.Subtract(co_await verifier_.FindUnconfirmedRanges(ranges)));
     *damage->mutable_kept_ranges() = ToWire(FindUnmarkedRanges());

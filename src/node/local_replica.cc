@@ -438,6 +438,17 @@ uint64_t LocalReplica::FindFirstMissingSequence() const {
   return is_outdated ? applied_.outdated_sequence() + 1 : 0;
 }
 
+RangeSet LocalReplica::GetDifferingRanges() const {
+  return FromWire(applied_.differing_ranges()).Intersect(tree_->GetUncomparedRanges());
+}
+
+void LocalReplica::AddDifferingRange(const KeyRange& range) {
+  RangeSet ranges = GetDifferingRanges();
+  ranges.Add(range);
+  *applied_.mutable_differing_ranges() = ToWire(ranges);
+  StartCheckpoint();
+}
+
 void LocalReplica::RemoveSalvageableRanges(const RangeSet& ranges) {
   const RangeSet salvageable_ranges = FromWire(applied_.salvageable_ranges());
   if (salvageable_ranges.Intersect(ranges).IsEmpty()) return;

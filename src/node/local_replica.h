@@ -105,10 +105,8 @@ class LocalReplica {
   void RemoveSalvageableRanges(const RangeSet& ranges);
 
   // Returns the uncompared keys on which another replica is known to differ; see ReplicaComparer.
-  RangeSet GetDifferingRanges() const {
-    return differing_ranges_.Intersect(tree_->GetUncomparedRanges());
-  }
-  void AddDifferingRange(const KeyRange& range) { differing_ranges_.Add(range); }
+  RangeSet GetDifferingRanges() const;
+  void AddDifferingRange(const KeyRange& range);
   // The tree's horizon does not advance while a returned pointer exists.
   std::shared_ptr<const void> PinHorizon() const { return horizon_pin_; }
 
@@ -152,7 +150,6 @@ class LocalReplica {
   bool lacks_space_for_copies_ = false;
   // As of this process's last update of the salvageable ranges.
   std::optional<RangeSet> unfilled_ranges_;
-  RangeSet differing_ranges_;
   const std::shared_ptr<const void> horizon_pin_ = std::make_shared<char>();
   wire::NodeCheckpoint applied_;
   wire::NodeCheckpoint durable_;

@@ -87,15 +87,19 @@ std::map<NodeId, RangeSet> ReplicaComparer::PlanComparisons() {
   postponed_ranges.Add(tree_.GetDamagedRanges());
   // A backfill drops its keys first, so the versions of those without a replica are never read.
   RangeSet released_ranges = tree_.GetUncomparedRanges().Subtract(local_.GetIncompleteRanges());
+  const RangeSet differing_ranges = local_.GetDifferingRanges();
   std::map<NodeId, RangeSet> ranges_by_node;
   for (const KeyRange& range : ranges) {
     for (const size_t index : directory.FindShards(range)) {
       const KeyRange part = directory.GetRange(index).Intersect(range);
-      for (const NodeId node : GetCopySources(directory.GetShard(index))) {
-        // By draining a node that is down, the operator declares its copy lost.
-        const bool is_lost =
-            state_.IsDown(node) && state_.nodes.at(node).mode() != wire::NODE_MODE_ACTIVE;
-        if (node == local_.id() || is_lost) continue;
+      const wire::Shard& shard = directory.GetShard(index);
+      for (const NodeId node : GetCompleteNodes(shard)) {
+        if (node == local_.id() || state_.nodes.at(node).is_declared_lost()) continue;
+        if (FindReplica(shard, node)->is_damaged()) {
+          // Damage does not show that it was the outdated one of two different copies.
+          released_ranges = released_ranges.Subtract(differing_ranges.Intersect(RangeSet(part)));
+          continue;
+        }
         released_ranges.Remove(part);
         ranges_by_node[node].Add(RangeSet(part).Subtract(postponed_ranges));
       }

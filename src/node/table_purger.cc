@@ -56,7 +56,12 @@ Task<Reply<wire::PurgeNode>> TablePurger::ServePurge(wire::Purge request) {
     purge.step = {kHorizonStep};
     scope_.Spawn(RunPurges(request.table_id(), purge));
   }
-  const Step step = purge.tree_step ? DescribeStep(*purge.tree_step) : purge.step;
+  Step step = purge.tree_step ? DescribeStep(*purge.tree_step) : purge.step;
+  if (!local_.GetDifferingRanges()
+           .Intersect(RangeSet(GetTableRange(request.table_id())))
+           .IsEmpty()) {
+    step = {"the choice between replicas that differ; see `buftree status`", true};
+  }
   response.body.set_step(step.description);
   response.body.set_is_blocked(step.is_blocked);
   co_return response;

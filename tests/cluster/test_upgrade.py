@@ -362,7 +362,9 @@ def test_log_is_not_upgraded_while_an_earlier_coordinator_runs(
             _check_exports(client, _create_final_models())
 
 
-def test_export_of_differing_replicas_fails(port_lock: None, private_cluster: LocalCluster) -> None:
+def test_export_and_purge_of_differing_replicas_fail(
+    port_lock: None, private_cluster: LocalCluster
+) -> None:
     cluster = private_cluster
     release_fixture.extract_archive("cluster-0.2.0", cluster)
     assert replace_values(cluster.directory / "node0" / "tree-data") > 0
@@ -372,6 +374,8 @@ def test_export_of_differing_replicas_fails(port_lock: None, private_cluster: Lo
         pytest.raises(buftree.RefusedError, match="replicas of the range differ"),
     ):
         read_export(client, "payments")
+    result = cluster.run("purge", "payments", "--blocked-timeout=1s", expected_exit_code=3)
+    assert "replicas that differ" in result.stderr
 
 
 def test_released_manifest_with_an_outdated_granule_opens_whole(

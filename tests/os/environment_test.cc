@@ -3,7 +3,6 @@
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
-#include <xxhash.h>
 
 #include "base/bytes.h"
 #include "os/cleanup_guard.h"
@@ -54,16 +53,6 @@ TEST(MachineIdTest, IsZeroUnlessTheFileHasAnId) {
   EXPECT_NE(id, 0);
   EXPECT_EQ(read_id(std::string(32, 'a')), id);
   EXPECT_NE(read_id(std::string(32, 'b')), id);
-}
-
-// Known issue: machine-id(5) asks for a hash with an application's own key.
-TEST(MachineIdTest, IsNoUnkeyedHashOfTheFile) {
-  const TemporaryDirectory root;
-  const std::string id(32, 'a');
-  ASSERT_TRUE(CreateDirectory(root.path() / "etc").ok());
-  ASSERT_TRUE(ReplaceFile(root.path() / "etc/machine-id", id).ok());
-  const uint64_t unkeyed_hash = XXH3_64bits(id.data(), id.size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(ReadMachineId(root.path()), unkeyed_hash), "unkeyed_hash");
 }
 
 TEST(DirectoryTest, CreatesParentsButReplacesNoFile) {

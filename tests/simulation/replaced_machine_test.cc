@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "control/process_report.h"
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -104,6 +105,12 @@ TEST_F(ReplacedMachineTest, EmptyDirectoryIsAdmittedOnlyOnceTheNodeIsDown) {
   cluster_->KillProcess(replacement);
   WaitForStatus([&](const Json& status) { return IsUp(status, old_node); });
   ReadEveryCopy();
+}
+
+TEST(MachineIdTest, LeavesTheMachineOnlyAsAKeyedHash) {
+  // From Python's hmac module. Stored records are compared with this value.
+  EXPECT_EQ(HashMachineId(1), 2407333918238423224ULL);
+  EXPECT_EQ(HashMachineId(0), 0);
 }
 
 TEST_F(ReplacedMachineTest, OldGatewayDoesNotEvictItsReplacement) {

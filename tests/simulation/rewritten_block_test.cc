@@ -93,6 +93,34 @@ TEST_F(RewrittenBlockTest, DifferingCopyIsNotServedUntilOneIsEmptied) {
   ReadTable();
 }
 
+TEST_F(RewrittenBlockTest, OutageOfADrainingNodeReleasesNoDifferingCopy) {
+  AddNodeRecordWithoutVersion();
+  UpgradeNodes(MakeRevivedRecord());
+  cluster_->AddNode();
+  RunFor(seconds(10));
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
+  cluster_->KillProcess(GetNode(1));
+  cluster_->KillProcess(GetNode(0));
+  cluster_->StartProcess(GetNode(0));
+  RunFor(seconds(20));
+  EXPECT_GT(GetNodeCounter(GetStatus(), 0, "differing_bytes"), 0);
+
+  // A drain of a node that is down gives up its copy.
+  ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
+  RunFor(seconds(20));
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 0, "uncompared_bytes"), 0);
+}
+
+TEST_F(RewrittenBlockTest, DamageReleasesNoDifferingCopy) {
+  AddNodeRecordWithoutVersion();
+  UpgradeNodes(MakeRevivedRecord());
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.FailReads("tree-data");
+  cluster_->StartProcess(GetNode(1));
+  RunFor(seconds(60));
+  EXPECT_GT(GetNodeCounter(GetStatus(), 0, "differing_bytes"), 0);
+}
+
 TEST_F(RewrittenBlockTest, RecordThatOnlyAnOldPinReadsIsCompared) {
   AddNodeRecordWithoutVersion();
   PinTableAndDeleteRevivedKey();
