@@ -250,7 +250,7 @@ std::vector<SharedCells> MergeDistinctCells(std::span<const CellWindow> windows,
         sets.push_back({aggregate_index, stamp, stamp});
         merged_windows.push_back({.stamp = stamp});
       }
-      AppendRaw(/*has_readers=*/false, sets.back().encoded_rows);
+      AppendRaw(false, sets.back().encoded_rows);  // No Readers follow.
       AppendString(cell, sets.back().encoded_rows);
       ++merged_windows.back().end;
     }
