@@ -260,6 +260,7 @@ TEST_F(TrailingGroupTest, WindowAppliesIfManyNodesTrail) {
 }
 
 TEST_F(TrailingGroupTest, SilentStarvedNodeIsSubstitutedAfterTheUsualTimeout) {
+  state_.cluster.set_replication_factor(2);
   state_.cluster.add_starved_nodes(0);
   for (const bool has_reported : {true, false}) {
     monitor_.StartTerm(now_);
