@@ -21,7 +21,7 @@ class RewrittenBlockTest : public PlacedTableFixture {
   void AddNodeRecordWithoutVersion() {
     wire::Command command;
     wire::ProcessInfo& process = *command.mutable_register_node()->mutable_process();
-    process.set_id(2);
+    process.set_id(cluster_->shape().node_count);
     process.set_host("former");
     process.set_address("former:1");
     process.set_memory_bytes(cluster_->shape().node_memory_bytes);
@@ -94,10 +94,10 @@ TEST_F(RewrittenBlockTest, DifferingCopyIsNotServedUntilOneIsEmptied) {
 }
 
 TEST_F(RewrittenBlockTest, OutageOfADrainingNodeReleasesNoDifferingCopy) {
+  proposer_.reset();
+  LoadTable(3);
   AddNodeRecordWithoutVersion();
   UpgradeNodes(MakeRevivedRecord());
-  cluster_->AddNode();
-  RunFor(seconds(10));
   ASSERT_EQ(cluster_->RunTask(cluster_->SetNodeMode(1, NodeMode::kDraining)), Status::OK());
   cluster_->KillProcess(GetNode(1));
   cluster_->KillProcess(GetNode(0));
