@@ -231,7 +231,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Levelling delayed the striping that five tests waited for](levelling-delays-striping.md)
 - [One unreachable stripe refused its whole interval](unreachable-stripe-refuses-interval.md)
 - [Retries counted as traffic, and a finished flood stayed the busiest range](stale-traffic-samples.md)
-- [The levelling of queries can move the same shards back and forth](query-levelling-oscillates.md)
+- [The levelling of queries could move the same shards back and forth](query-levelling-oscillates.md)
 - [Striping a range with records near 1 MiB aborted every gateway](striping-copy-overflows-segment.md)
 - [An urgent query of a hot key made no progress](urgent-hot-key.md)
 - [Large merchants with adjacent ids were cut by time, not striped](adjacent-merchants-at-load-edge.md)

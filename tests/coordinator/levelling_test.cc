@@ -257,6 +257,28 @@ TEST_F(LevellingTest, ReportFromBeforeAMoveDoesNotRepeatIt) {
   EXPECT_THAT(PlanMoves(), IsEmpty());
 }
 
+// A range that the nodes measure as small carries their whole difference back and forth.
+TEST_F(LevellingTest, MovesThatOvershootEndUntilTheDataChanges) {
+  StartCluster(4);
+  EXPECT_THAT(PlanMoves(), IsEmpty());
+  int move_count = 0;
+  for (; move_count < 20; ++move_count) {
+    const NodeId source = move_count % 2;
+    SetBytes(source, 1, 1.04);
+    SetBytes(1 - source, 1, 0.96);
+    for (const NodeId node : {0, 1}) loads_.at(node).replica_role_hash = source + 1;
+    // The reports follow the move.
+    state_.cluster.set_index(state_.cluster.index() + 1);
+    PlanMoves();
+    for (const NodeId node : {0, 1})
+      loads_.at(node).usage.set_control_index(state_.cluster.index());
+    if (PlanMoves().empty()) break;
+  }
+  EXPECT_EQ(move_count, 4);
+  for (int count = 0; count < kRoundsPerTurnover / 10; ++count) AdvanceRound();
+  EXPECT_THAT(PlanMoves(), SizeIs(1));
+}
+
 TEST_F(LevellingTest, SmallDifferenceWaitsForABurst) {
   StartCluster();
   SetBytes(2, 1.2, 1.2);

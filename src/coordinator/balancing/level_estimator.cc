@@ -22,6 +22,11 @@ constexpr double kMaxMergeNoise = 0.125;
 // A tree cannot measure the updates that it has yet to sort. They take at most this fraction of the
 // node's memory.
 constexpr uint64_t kUnsortedMemoryDivisor = 32;
+// A node oscillates if it has had the same roles this often in its latest changes, during updates
+// of at most this fraction of the stored bytes. One return can be the end of a handover.
+constexpr ptrdiff_t kOscillationCount = 3;
+constexpr size_t kMaxRoleHashCount = 32;
+constexpr double kMaxOscillationTurnover = 0.05;
 
 struct Measurement {
   NodeId node = 0;
@@ -126,6 +131,7 @@ NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeL
     nodes.push_back(node);
     foremost_round = std::max(foremost_round, load.usage.applied_round());
   }
+  const bool has_same_nodes = std::ranges::equal(std::views::keys(histories_), nodes);
   std::erase_if(histories_,
                 [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
   if (nodes.empty()) return {};
@@ -145,6 +151,12 @@ NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeL
   const double turnover = std::min(
       kAveragedTurnover, static_cast<double>(new_bytes) * copy_count / node_count / means[0]);
 
+  recent_turnover_ += turnover;
+  if (!has_same_nodes || recent_turnover_ > kMaxOscillationTurnover) {
+    recent_turnover_ = 0;
+    for (History& history : std::views::values(histories_)) history.recent_role_hashes.clear();
+  }
+
   NodeLevels levels;
   for (const Measurement& measurement : measurements) {
     const NodeLoad& load = loads.at(measurement.node);
@@ -154,8 +166,13 @@ NodeLevels LevelEstimator::EstimateLevels(const ControlState& state, const NodeL
             load.replica_role_hash ||
         is_new) {
       history.change_index = state.cluster.index();
+      std::vector<uint64_t>& hashes = history.recent_role_hashes;
+      if (hashes.size() == kMaxRoleHashCount) hashes.erase(hashes.begin());
+      hashes.push_back(load.replica_role_hash);
     }
     NodeLevel& level = levels[measurement.node];
+    level.is_oscillating =
+        std::ranges::count(history.recent_role_hashes, load.replica_role_hash) >= kOscillationCount;
     level.is_current = load.usage.control_index() >= history.change_index;
     level.is_lagging = load.usage.applied_round() + round_window < foremost_round;
     // What a move adds or removes cannot be told from noise, so the averages start again.

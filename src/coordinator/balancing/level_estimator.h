@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "control/control_state.h"
 #include "coordinator/balancing/node_loads.h"
@@ -22,6 +23,9 @@ struct NodeLevel {
   bool is_current = false;
   // Whether it trails the foremost node by more than `round_window` rounds.
   bool is_lagging = false;
+  // Whether moves keep returning it to its present shards and queries, although the data and the
+  // nodes are the same. Its bytes then cannot be measured as finely as they are being levelled.
+  bool is_oscillating = false;
 };
 
 // Has an element for every node that is lasting and has reported.
@@ -59,6 +63,8 @@ class LevelEstimator {
     // Since the node's shards last changed, exponentially decayed.
     Progress recent_progress;
     uint64_t replica_role_hash = 0;
+    // Its latest values, since the data or the nodes last changed.
+    std::vector<uint64_t> recent_role_hashes;
     // The control log index at which `replica_role_hash` was first seen.
     uint64_t change_index = 0;
     bool was_changing = true;
@@ -73,6 +79,8 @@ class LevelEstimator {
 
   std::map<NodeId, History> histories_;
   uint64_t planned_bytes_ = 0;
+  // Since `recent_role_hashes` were cleared.
+  double recent_turnover_ = 0;
 };
 
 }  // namespace buftree

@@ -155,7 +155,9 @@ std::vector<Move> LevelPlanner::PlanMoves(Move::Kind kind, size_t max_count,
   for (const auto& [node, level] : levels_) {
     const NodeLoad& load = loads_.at(node);
     if (!level.is_current || (moves_data ? load.incoming_count > 0 : load.sheds_queries)) continue;
-    if (!excluded_sources.contains(node)) sources.emplace(GetLevel(kind, node).lower, node);
+    if (!level.is_oscillating && !excluded_sources.contains(node)) {
+      sources.emplace(GetLevel(kind, node).lower, node);
+    }
     if (!load.is_target || level.is_lagging || IsHandingOverQueries(state_, node)) continue;
     targets.emplace(GetLevel(kind, node).upper, node);
     targets_by_group[GetGroupId(state_, node)].emplace(GetLevel(kind, node).upper, node);
