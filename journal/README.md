@@ -52,6 +52,7 @@ One file per design decision, with its options, measurements and failures. Each 
 - [Placing a table when it stops being small](final-placement.md)
 - [Placing a table from its first batches](first-batches.md)
 - [Hot ranges: exports, one hot key, and the limit on updates](hot-range-followups.md)
+- [A hot range that moves](moving-hot-range.md)
 - [Spreading hot ranges](hot-ranges.md)
 - [Levelling and placement](levelling.md)
 - [A cost model in the simulator](scale-model.md)

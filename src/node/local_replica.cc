@@ -536,23 +536,14 @@ void LocalReplica::ReleaseUnpinnedStamps() {
   tree_->ReleaseStamps(gaps);
 }
 
-Stamp LocalReplica::ComputeCompleteStamp() const {
-  // The copies of a layout change have stamp 0, and follow the updates that hide them.
-  Stamp stamp = durable_.end_stamp();
-  for (const wire::LayoutChange& change : state().layout_changes) {
-    // A pin of its table keeps a change unsettled long after the last copy.
-    const bool has_all_copies =
-        GetCommonHorizon(state()) > change.first_stamp() && durable_.round() >= change.last_round();
-    if (!has_all_copies) stamp = std::min(stamp, change.first_stamp());
-  }
-  return stamp;
-}
-
 Task<> LocalReplica::WatchControlState() {
   while (true) {
     co_await control_.changed().Wait();
     if (HasCheckpoint()) {
-      tree_->SetCompleteStamp(ComputeCompleteStamp(), GetIncompleteRanges());
+      // The copies of a layout change have stamp 0, and follow the updates that hide them.
+      RangeSet incomplete_ranges = GetIncompleteRanges();
+      incomplete_ranges.Add(FindUnfilledRanges(state(), durable_.round()));
+      tree_->SetCompleteStamp(durable_.end_stamp(), std::move(incomplete_ranges));
       if (horizon_pin_.use_count() == 1) ReleaseUnpinnedStamps();
     }
     changed_.NotifyAll();

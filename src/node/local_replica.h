@@ -130,7 +130,6 @@ class LocalReplica {
   void HandleChange();
   // Tells the tree the stamps at which nothing reads any more.
   void ReleaseUnpinnedStamps();
-  Stamp ComputeCompleteStamp() const;
   Task<> WatchControlState();
 
   Runtime& runtime_;

@@ -390,6 +390,30 @@ TEST_F(HotRangeTest, FixedRangeIsSpreadByEveryPolicy) {
   }
 }
 
+TEST_F(HotRangeTest, FixedRangeIsStripedIfItFollowsAnother) {
+  StartLoadedCluster(HotRangePolicy::kMixed, 0, 8 * kMiB);
+  const auto submit_fixed_range = [this](int batch_count, uint64_t merchant) {
+    SeededRandom& random = cluster_->random();
+    for (int count = 0; count < batch_count; ++count) {
+      Batch batch = MakeInserts(0, kBatchSize);
+      for (Operation& operation : batch) {
+        operation.key = random.GenerateBool(0.35)
+                            ? MakeHotKey(merchant, random.GenerateBelow(300))
+                            : WorkloadGenerator::MakeKey(random.GenerateBelow(kColdKeyCount));
+      }
+      SubmitUntilSaved(batch);
+    }
+  };
+  const Json before = WaitForRepair();
+  submit_fixed_range(20, 1000);
+  const Json after = WaitForRepair();
+  EXPECT_GT(after["shard_count"], before["shard_count"]);
+  EXPECT_THAT(after["hot_ranges"], testing::IsEmpty());
+  submit_fixed_range(9, 3000);
+  EXPECT_THAT(GetStatus()["hot_ranges"], testing::SizeIs(1));
+  ReadWholeTable();
+}
+
 TEST_F(HotRangeTest, OneHotKeyIsNotStriped) {
   StartLoadedCluster(HotRangePolicy::kStripe);
   SubmitBatches(40, 1000, [] { return 7; });

@@ -25,6 +25,9 @@ constexpr double kMovedExcessDivisor = 64;
 constexpr double kMaxMildLoad = 2;
 constexpr size_t kLastingBatchCount = 6;
 constexpr double kSevereRangeDivisor = 128;
+// A range that follows the spreading of another within this fraction of a cooling period may pass
+// as quickly, before the backfills of a scattering end. So it is severe from one node's share on.
+constexpr double kSuccessionDivisor = 4;
 constexpr Duration kCoolingInterval = milliseconds(1000);
 // After this long, the horizon is probably held by an abandoned export or result, which expires
 // only after 10 minutes or an hour.
@@ -133,9 +136,12 @@ bool TrafficBalancer::CanChangeLayout() const {
          state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
 }
 
+bool TrafficBalancer::IsSevere(const HotRange& hot_range) const {
+  return hot_range.node_load > (traffic_.position() < succession_end_position_ ? 1 : kMaxMildLoad);
+}
+
 bool TrafficBalancer::IsWorthSpreading(const HotRange& hot_range) const {
-  const bool is_urgent =
-      hot_range.node_load > kMaxMildLoad && hot_range.batch_count >= kLastingBatchCount;
+  const bool is_urgent = IsSevere(hot_range) && hot_range.batch_count >= kLastingBatchCount;
   return hot_range.node_weight >= static_cast<double>(options_.cooling_bytes_per_node) /
                                       (is_urgent ? kSevereRangeDivisor : kHotRangeDivisor);
 }
@@ -153,7 +159,7 @@ bool TrafficBalancer::PrefersStriping(const HotRange& hot_range) const {
   if (hot_range.striping || hot_range.is_moving || IsBurst(hot_range)) return true;
   // Scattering copies while the old owners still take the traffic.
   return hot_range.load_share < kOutgrownShare
-             ? hot_range.node_load > kMaxMildLoad
+             ? IsSevere(hot_range)
              : hot_range.load_share * static_cast<double>(state_.nodes.size()) >
                    kMaxScatteredOutgrownLoad;
 }
@@ -209,6 +215,9 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
   const std::vector<NodeId> source_nodes = GetLastingNodes(
       state_.directory->GetShard(state_.directory->FindShard(hot_range.stored_range.lower)));
   co_await sequencer_.ProposeAll(std::move(commands));
+  succession_end_position_ =
+      traffic_.position() + static_cast<double>(options_.cooling_bytes_per_node) *
+                                static_cast<double>(chooser.node_count()) / kSuccessionDivisor;
   traffic_.ResetShardCounts(hot_range.stored_range);
   for (const NodeId node : source_nodes) {
     traffic_.AdjustLevel(node, std::min(1 - traffic_.GetLevel(node), 0.0));

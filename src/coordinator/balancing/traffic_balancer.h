@@ -37,6 +37,7 @@ class TrafficBalancer {
   Task<> UnstripeRanges();
   Task<> SpreadRange(HotRange hot_range, TrafficMonitor::Overload overload);
   bool CanChangeLayout() const;
+  bool IsSevere(const HotRange& hot_range) const;
   bool IsWorthSpreading(const HotRange& hot_range) const;
   // Returns whether one batch alone makes the range worth spreading.
   bool IsBurst(const HotRange& hot_range) const;
@@ -55,6 +56,8 @@ class TrafficBalancer {
   TrafficMonitor& traffic_;
   Balancer& balancer_;
   const CoordinatorOptions& options_;
+  // The traffic monitor's position up to which a hot range follows the one that was spread last.
+  double succession_end_position_ = 0;
   TaskScope scope_;
 };
 
