@@ -166,8 +166,9 @@ TEST_F(TreeUrgentTest, CostlyRequestNeedsATimeoutThatPaysForIt) {
 
 // The requests are admitted while their records are in memory.
 TEST_F(TreeUrgentTest, QueueThatAFlushMakesCostlyIsLeftToTheSweep) {
-  constexpr uint64_t kRequestCount = 200;
-  constexpr uint64_t kRowCount = 2000;
+  constexpr uint64_t kRequestCount = 300;
+  // Few enough that no request overruns its estimate by itself.
+  constexpr uint64_t kRowCount = 1000;
   harness_.WriteRecords(kRecordCount, kRecordCount + kRowCount, 100);
   harness_.takes_results = false;
   BufferTree& tree = harness_.tree();
