@@ -55,14 +55,17 @@ class SegmentPipelineTest : public FlightFixture {
     for (int count = 0; count < 2; ++count) co_await Sleep(runtime_, milliseconds(1));
     co_return gateway_.uploads.at(upload.id).size();
   }
+
+  Task<> ReportUpload(int64_t message_count, std::promise<size_t>& segment_count) {
+    segment_count.set_value(co_await UploadSlowly(message_count));
+  }
 };
 
 TEST_F(SegmentPipelineTest, SegmentsOfALargeSlowUploadGrowWithTheirNumber) {
   std::promise<size_t> segment_count;
   std::future<size_t> result = segment_count.get_future();
-  const auto run = [&]() -> Task<> { segment_count.set_value(co_await UploadSlowly(1024 + 400)); };
   auto scope = std::make_unique<TaskScope>(runtime_);
-  runtime_.Post([&] { scope->Spawn(run()); });
+  runtime_.Post([&] { scope->Spawn(ReportUpload(1024 + 400, segment_count)); });
   EXPECT_LE(result.get(), 1024 + 200);
   RunOnGateway([] {});
   RunOnGateway([&] { scope.reset(); });
