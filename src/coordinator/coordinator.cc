@@ -48,7 +48,10 @@ constexpr size_t kQueueMemoryDivisor = 32;
 bool ConfirmsTableChanges(wire::ClientRequest::RequestCase request, const wire::Outcome& outcome) {
   using Request = wire::ClientRequest;
   if (outcome.error_code() != 0) {
-    return GetReason(GetStatus(outcome)) == ErrorReason::kBatchAlreadySaved;
+    // A client that repeats a drop takes the missing table as its success.
+    const Status error = GetStatus(outcome);
+    return GetReason(error) == ErrorReason::kBatchAlreadySaved ||
+           (request == Request::kDropTable && error.IsInvalid());
   }
   static constexpr std::array kRequests = {
       Request::kCommitBatch, Request::kOpenSession, Request::kCreateTable,   Request::kDropTable,
@@ -242,12 +245,20 @@ class CoordinatorProcess final : public Coordinator {
         *registration.mutable_delivered() = monitor_.GetDeliveredRounds(node);
       }
     }
+    const bool is_refresh = request.body.command().command_case() == wire::Command::COMMAND_NOT_SET;
     const auto request_case = request.body.command().client_request().request_case();
     BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
                       co_await sequencer_.Propose(std::move(request.body), request.caller));
     response.body.set_index(state_.cluster.index());
-    if (ConfirmsTableChanges(request_case, response.body.outcome())) {
-      BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForTableChanges());
+    // A repeated call learns from the schemas that its first attempt has succeeded.
+    const bool shows_schema_change = is_refresh && !state_.cluster.awaits_fence() &&
+                                     !state_.cluster.is_halted() &&
+                                     sequencer_.backup_writer().HasUnsyncedSchemaChange();
+    if (shows_schema_change || ConfirmsTableChanges(request_case, response.body.outcome())) {
+      const bool confirms_batch = request_case == wire::ClientRequest::kCommitBatch ||
+                                  request_case == wire::ClientRequest::kOpenSession;
+      BUFTREE_CO_RETURN_NOT_OK(
+          co_await sequencer_.backup_writer().WaitForTableChanges(confirms_batch));
     }
     // The mark becomes the export's lineage, and the next entry records it.
     if (request_case == wire::ClientRequest::kBeginExport &&
@@ -355,7 +366,8 @@ class CoordinatorProcess final : public Coordinator {
     if (std::ranges::any_of(response.body.batches(), [this](const wire::BatchRecord& batch) {
           return batch.sequence() > sequencer_.backup_writer().synced_sequence();
         })) {
-      BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForTableChanges());
+      BUFTREE_CO_RETURN_NOT_OK(
+          co_await sequencer_.backup_writer().WaitForTableChanges(/*confirms_batch=*/false));
     }
     co_return response;
   }

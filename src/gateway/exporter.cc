@@ -69,8 +69,11 @@ Task<Result<ExportInfo>> Exporter::BeginExport(std::string table_name,
   BUFTREE_CO_ASSIGN(const wire::ExportRecord pin, co_await FindExport(outcome.request_id()));
   ExportInfo info{
       .id = pin.id(), .sequence = outcome.sequence(), .snapshot_id = FormatSnapshotId(pin)};
-  // The coordinator has replied once the mark follows every batch. A recovered log contains it.
-  info.lineage = FormatLineage(info.snapshot_id, state_.cluster.backup().position());
+  // A recovered log contains the mark. It has every batch, unless no node can store the backup.
+  const wire::BackupMark& mark = state_.cluster.backup();
+  const bool is_backed_up = mark.position().index() != 0 && mark.sequence() >= info.sequence;
+  info.lineage =
+      FormatLineage(info.snapshot_id, is_backed_up ? mark.position() : state_.GetPosition());
   const auto layout = state_.GetLayout(state_.FindLayoutId(pin.end_stamp()));
   for (const Layout::Interval& interval : layout->SplitRange(GetTableRange(pin.table_id()))) {
     if (interval.striping != nullptr) {

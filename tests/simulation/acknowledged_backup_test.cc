@@ -52,6 +52,13 @@ class AcknowledgedBackupTest : public ClusterFixture {
     return CallGateway<TableInfo>(create_table, kTimeout).status();
   }
 
+  Status DropTable(Duration timeout, std::optional<uint64_t> revision = std::nullopt) {
+    const auto drop_table = [revision](Gateway& gateway) {
+      return AdaptStatus(gateway.DropTable(SimulatedClient::kTableName, revision));
+    };
+    return CallGateway<bool>(drop_table, timeout).status();
+  }
+
   // A snapshot has a part, and takes a round trip, for every 8 tables.
   void StartClusterWithLargeState(int table_count) {
     ClusterShape shape = MakeShape();
@@ -116,6 +123,47 @@ TEST_F(AcknowledgedBackupTest, RecoveryKeepsTheLastAcknowledgedDrop) {
   ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
   LoseStoreAndRecover();
   EXPECT_THAT(GetStatus()["tables"], testing::IsEmpty());
+}
+
+TEST_F(AcknowledgedBackupTest, RepeatedDropWaitsForTheBackup) {
+  for (const bool has_takeover : {false, true}) {
+    StartClusterWithBatch(3, 3);
+    const uint64_t revision = CallGateway<uint64_t>(&Gateway::GetRevision, kTimeout).ValueOrDie();
+    // The nodes still fence a term, but take no backup.
+    for (const uint32_t id : {0, 1}) cluster_->network().CloseInboundPort(GetNode(id).address);
+    ASSERT_FALSE(DropTable(milliseconds(200)).ok());
+    if (has_takeover) cluster_->KillProcess(GetActiveCoordinator());
+    EXPECT_FALSE(DropTable(milliseconds(1500), revision).IsInvalid());
+    const auto get_table = [](Gateway& gateway) {
+      return gateway.GetTable(SimulatedClient::kTableName);
+    };
+    EXPECT_FALSE(CallGateway<TableInfo>(get_table, milliseconds(500)).status().IsInvalid());
+    cluster_->network().Heal();
+    EXPECT_TRUE(DropTable(kTimeout).IsInvalid());
+    LoseStoreAndRecover();
+    EXPECT_THAT(GetStatus()["tables"], testing::IsEmpty());
+  }
+}
+
+TEST_F(AcknowledgedBackupTest, TablesAreCreatedExportedAndDroppedWhileNoDiskTakesTheBackup) {
+  StartClusterWithLargeState(/*table_count=*/0);
+  ASSERT_TRUE(Submit(MakeInserts(0, 100)));
+  RunFor(seconds(10));
+  for (const uint32_t id : {0, 1, 2}) GetNode(id).disk.SetCapacity(0);
+  // These outgrow the allocated files.
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(CreateTable("large" + std::to_string(index), std::string(60 * kKiB, 'x')),
+              Status::OK());
+  }
+  EXPECT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+  EXPECT_EQ(DropTable(seconds(1)), Status::OK());
+}
+
+TEST_F(AcknowledgedBackupTest, TableIsDroppedWhileNoNodeIsUp) {
+  StartClusterWithBatch(2, 2);
+  for (const uint32_t host : {0, 1}) KillNodes(host);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 2; });
+  EXPECT_EQ(DropTable(seconds(1)), Status::OK());
 }
 
 TEST_F(AcknowledgedBackupTest, NoRequestRevealsABatchBeforeTheBackupHasIt) {

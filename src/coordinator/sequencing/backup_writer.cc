@@ -42,10 +42,13 @@ void BackupWriter::StartTerm() {
   lost_position_.reset();
   awaited_index_ = 0;
   target_index_ = state_.cluster.index();
-  // Every change of the tables issues a number, except a drop, whose repetition is a change again.
-  const bool is_synced = state_.cluster.backup().issued_count() == CountIssuedNumbers(state_);
-  table_change_index_ = is_synced ? 0 : state_.cluster.index();
-  synced_point_ = {state_.cluster.backup(), is_synced ? state_.cluster.last_sequence() : 0};
+  lacks_working_holder_ = false;
+  synced_point_ = {state_.cluster.backup()};
+  // Every change of the tables issues a number, except a drop.
+  const bool is_synced = synced_point_.mark.issued_count() == CountIssuedNumbers(state_) &&
+                         (state_.dropped_tables.empty() ||
+                          state_.dropped_tables.back().drop_index() <= synced_point_.index());
+  table_change_index_ = schema_change_index_ = is_synced ? 0 : state_.cluster.index();
 }
 
 void BackupWriter::EndTerm() {
@@ -54,28 +57,34 @@ void BackupWriter::EndTerm() {
   synced_.NotifyAll();
 }
 
-void BackupWriter::AddEntry(const Bytes& entry, bool changes_tables) {
+void BackupWriter::AddEntry(const Bytes& entry, bool adds_batch, bool changes_schema) {
   for (const auto& holder : holders_) {
     if (holder->replacement) holder->replacement->entries.push_back(entry);
   }
-  if (changes_tables) table_change_index_ = state_.cluster.index();
+  if (adds_batch || changes_schema) table_change_index_ = state_.cluster.index();
+  if (changes_schema) schema_change_index_ = state_.cluster.index();
   StartWrites();
 }
 
-Task<Status> BackupWriter::WaitForTableChanges() {
+Task<Status> BackupWriter::WaitForTableChanges(bool confirms_batch) {
   const uint64_t term = term_;
   const uint64_t index = table_change_index_;
-  const auto is_synced = [&] { return synced_point_.index() >= index; };
+  // Exports and drops are the operator's means against full disks and lost nodes.
+  const auto can_reply = [&] {
+    return synced_point_.index() >= index ||
+           (lacks_working_holder_ && !(confirms_batch && holders_.empty()));
+  };
   const auto has_ended = [&] { return term == 0 || term_ != term || state_.cluster.is_halted(); };
-  co_await synced_.WaitUntil([&] { return has_ended() || is_synced(); }, kAdmissionTimeout);
+  co_await synced_.WaitUntil([&] { return has_ended() || can_reply(); }, kAdmissionTimeout);
   if (has_ended()) co_return Status::IOError("the coordinator was deposed, or has halted");
-  if (is_synced()) co_return Status::OK();
+  if (can_reply()) co_return Status::OK();
   co_return Status::IOError("too few nodes have stored control log entry ", index,
                             " in the control backup");
 }
 
 BackupWriter::EndPoint BackupWriter::GetCurrentPoint() const {
-  EndPoint point{.sequence = state_.cluster.last_sequence()};
+  EndPoint point;
+  point.mark.set_sequence(state_.cluster.last_sequence());
   *point.mark.mutable_position() = state_.GetPosition();
   point.mark.set_issued_count(CountIssuedNumbers(state_));
   return point;
@@ -179,7 +188,11 @@ void BackupWriter::UpdateSyncedPoint() {
     const EndPoint*& point = points_by_host[state_.nodes.at(holder->node).process().host()];
     if (point == nullptr || point->index() < holder->end_point.index()) point = &holder->end_point;
   }
-  if (points_by_host.empty()) return;
+  lacks_working_holder_ = points_by_host.empty();
+  if (lacks_working_holder_) {
+    synced_.NotifyAll();
+    return;
+  }
   auto points = std::views::values(points_by_host) | std::ranges::to<std::vector>();
   std::ranges::sort(points, std::greater(), &EndPoint::index);
   // With fewer usable hosts, the remaining nodes must still write checkpoints and serve exports.
@@ -216,6 +229,7 @@ void BackupWriter::StartWrites() {
   if (state_.cluster.is_halted()) {
     holders_.clear();
     synced_point_ = {};
+    lacks_working_holder_ = false;
     synced_.NotifyAll();
   }
   // A backup of an old copy of the log would let the nodes delete what the lost entries need.

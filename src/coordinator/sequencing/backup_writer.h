@@ -38,15 +38,17 @@ class BackupWriter {
   void StartTerm();
   void EndTerm();
 
-  // Takes the entry that the replica has just appended. If it has changed the tables or their
-  // contents, it is written at once.
-  void AddEntry(const Bytes& entry, bool changes_tables);
+  // Takes the entry that the replica has just appended. It is written at once if it has added a
+  // batch, or has changed a schema by creating or dropping a table or by adding a column.
+  void AddEntry(const Bytes& entry, bool adds_batch, bool changes_schema);
+  bool HasUnsyncedSchemaChange() const { return synced_index() < schema_change_index_; }
 
-  // Returns once the latest change of the tables is synced, or an error.
-  Task<Status> WaitForTableChanges();
+  // Returns once the latest change of the tables is synced or no node can store it, or an error.
+  // With `confirms_batch`, it also waits while no node is up.
+  Task<Status> WaitForTableChanges(bool confirms_batch);
   uint64_t synced_index() const { return synced_point_.index(); }
   // The batches up to this one are known to be synced.
-  uint64_t synced_sequence() const { return synced_point_.sequence; }
+  uint64_t synced_sequence() const { return synced_point_.mark.sequence(); }
 
   // A node's checkpoint waits for the entry at `index`.
   void RequestBackup(uint64_t index) { awaited_index_ = std::max(awaited_index_, index); }
@@ -63,7 +65,6 @@ class BackupWriter {
   // The control state with which a backup ends.
   struct EndPoint {
     wire::BackupMark mark;
-    uint64_t sequence = 0;
 
     uint64_t index() const { return mark.position().index(); }
   };
@@ -144,7 +145,10 @@ class BackupWriter {
   std::optional<wire::LogPosition> lost_position_;
 
   uint64_t table_change_index_ = 0;
+  uint64_t schema_change_index_ = 0;
   EndPoint synced_point_;
+  // The term is fenced, and all its holders are failing, if it has any.
+  bool lacks_working_holder_ = false;
   Notifier synced_;
 
   uint64_t awaited_index_ = 0;

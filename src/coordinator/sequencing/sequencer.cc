@@ -55,11 +55,10 @@ bool MayIssueNumber(const wire::Command& command) {
   return command.has_client_request() || command.has_register_gateway();
 }
 
-bool CreatesOrDropsTable(const wire::ControlEntry& entry,
-                         const std::vector<wire::Outcome>& outcomes) {
+bool ChangesSchema(const wire::ControlEntry& entry, const std::vector<wire::Outcome>& outcomes) {
   for (int index = 0; index < entry.commands_size(); ++index) {
     const wire::ClientRequest& request = entry.commands(index).client_request();
-    if ((request.has_create_table() || request.has_drop_table()) &&
+    if ((request.has_create_table() || request.has_drop_table() || request.has_add_column()) &&
         outcomes[index].error_code() == 0) {
       return true;
     }
@@ -196,8 +195,8 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
     const Bytes contents = MakeBytes(std::move(serialized));
     outcomes = replica_.AppendEntry(contents);
     BUFTREE_CHECK(outcomes.ok());
-    backup_writer_.AddEntry(contents, state_.cluster.last_sequence() != previous_sequence ||
-                                          CreatesOrDropsTable(entry, *outcomes));
+    backup_writer_.AddEntry(contents, state_.cluster.last_sequence() != previous_sequence,
+                            ChangesSchema(entry, *outcomes));
     if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
   }
   for (const auto& proposal : proposals) {
