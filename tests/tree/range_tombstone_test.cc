@@ -104,6 +104,7 @@ TEST(RangeTombstonesTest, MasksMatchAModelAfterRandomEdits) {
   constexpr Stamp kStampCount = 20;
   SeededRandom random(1);
   std::vector<std::string> keys;
+  keys.reserve(kStripeCount * kKeyCount);
   for (uint64_t index = 0; index < kStripeCount * kKeyCount; ++index) {
     keys.push_back(MakeStoredKey(index / kKeyCount, index % kKeyCount));
   }
