@@ -22,7 +22,7 @@ The coordinator holds its reply until R holders on different hosts have synced t
 | A takeover | The new term extends the stored backups while it sends its snapshot | The first version sent the whole snapshot before its first acknowledgement, at one round trip and one write per 512 KiB. A duplicate is now recognized by its position, because two terms may write at one offset |
 | A failed call | The node is tried again if fewer than R other hosts are left, and counts until it has failed for a node timeout | The first version excluded it for 30 s. Two reset connections on three hosts then left every batch of that time with one backup |
 
-No stored format changes. With fewer than R usable hosts, the remaining ones suffice, as for checkpoints; exports would stop otherwise. No segment can be stored then, so that concerns the batches that were
+The mark now names its last batch; no other stored format changes. With fewer than R usable hosts, the remaining ones suffice, as for checkpoints, or [none](bugs/recovery-drops-last-second.md#with-all-disks-full-exports-and-changes-of-tables-hung); exports would stop otherwise. No segment can be stored then, so that concerns the batches that were
 being committed, and changes of tables. They are lost only if etcd and those hosts are lost too, before another host has returned. That is a known issue. These designs for it were not built:
 
 | Option | Result |

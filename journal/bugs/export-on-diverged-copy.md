@@ -42,6 +42,6 @@
 
 - **Found by** a review of that fix.
 - **Cause.** While a backup was being written, `lineage` had the position of the pin, which that backup lacked.
-- **Fix.** An export [waits for the backup](../acknowledged-backup.md) of every batch anyway. The coordinator now also replies only once the log has recorded that mark, and `lineage` is always the mark.
+- **Fix.** An export [waits for the backup](../acknowledged-backup.md) of every batch anyway. The coordinator now also replies only once the log has recorded that mark, and `lineage` is the mark unless no node can store the backup.
 - **Cost.** An export that begins under load waits for one more entry.
 - **Test.** `AcknowledgedBackupTest.RecoveryAcceptsAnExportThatBeganDuringTheLastBackup`.
