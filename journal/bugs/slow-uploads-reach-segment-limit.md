@@ -13,7 +13,8 @@
   By calculation that allows at least 9 GiB, not 80.
 - **Not chosen.** Enough memory for every upload is 4 MiB times the 2,048 calls. Merging stored segments would read and write them again.
 - **Cost.** Beyond about 1 GB each, four slow uploads of a gateway receive at a time.
-- **Test.** `SegmentsOfALargeSlowUploadGrowWithTheirNumber`. It replaces `DozensOfSlowUploadsCutNoSmallSegments`, which expected 6 MB of rows to stay in 2 MiB.
+- **A gap in that fix,** from a review of its test, which called the pipeline directly. The reservation followed each message, when a slow upload still has its encoder, and so was skipped. It now precedes the next one.
+- **Tests.** `SegmentsOfALargeSlowUploadGrowWithTheirNumber`, and `SmallGatewayTest` through Flight. They replace the expected failure of `DozensOfSlowUploads*`, which expected 6 MB of rows to stay in 2 MiB.
 
 ## Parity
 

@@ -226,6 +226,8 @@ class Upload {
           "rows as record batches of about 1 MiB in one DoPut call; in pyarrow, use "
           "writer.write_table(table, max_chunksize=ROW_COUNT)");
     }
+    // The wait for the client may have yielded the encoder.
+    if (pipeline_) co_await pipeline_->ReserveRowMemory();
     Message message;
     message.memory = co_await ReserveMessage(*size);
     BUFTREE_CO_RETURN_NOT_OK(call_->BeginMessage());
@@ -354,7 +356,6 @@ class Upload {
       if (pipeline_->ShouldYieldEncoder()) co_await pipeline_->YieldEncoder();
       BUFTREE_CO_RETURN_NOT_OK(HandleMetadata(message->data.app_metadata));
       message.reset();
-      if (!pending_token_) co_await pipeline_->ReserveRowMemory();
       BUFTREE_CO_ASSIGN(message, co_await ReadMessage());
     }
     if (!pending_token_) {

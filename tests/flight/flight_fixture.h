@@ -52,8 +52,8 @@ class FlightFixture : public testing::Test {
   // One encoder, 4 MiB of incoming messages and 8 MiB of outgoing ones.
   static constexpr size_t kMemoryBytes = 64 * kMiB;
 
-  FlightFixture()
-      : server_(*FlightServer::Start(runtime_, gateway_, {"127.0.0.1:0", kMemoryBytes})),
+  explicit FlightFixture(size_t memory_bytes = kMemoryBytes)
+      : server_(*FlightServer::Start(runtime_, gateway_, {"127.0.0.1:0", memory_bytes})),
         thread_([this] { runtime_.Run(); }),
         client_(*arrow::flight::FlightClient::Connect(
             *arrow::flight::Location::ForGrpcTcp("127.0.0.1", server_->GetPort()))) {

@@ -71,5 +71,31 @@ TEST_F(SegmentPipelineTest, SegmentsOfALargeSlowUploadGrowWithTheirNumber) {
   RunOnGateway([&] { scope.reset(); });
 }
 
+// With this memory, an upload keeps 32 KiB of rows at a yield, or 64 KiB after a reservation.
+class SmallGatewayTest : public FlightFixture {
+ protected:
+  SmallGatewayTest() : FlightFixture(8 * kMiB) {}
+};
+
+TEST_F(SmallGatewayTest, UploadThatYieldsWhileItsClientIsIdleReservesMemoryForItsRows) {
+  RunOnGateway([&] { gateway_.keeps_contents = false; });
+  const auto rows = MakeNotes(0, 1, 33 * kKiB);
+  const Upload upload = *BeginUpload(R"({"table": "notes"})", rows->schema());
+  // Returns the upload's segments so far. The second batch makes it yield the one encoder.
+  const auto send_message = [&] {
+    CheckOk(upload.writer->WriteRecordBatch(*rows));
+    CheckOk(Submit({MakeNotes(0, 1)}).status());
+    return RunOnGateway(
+        [&] { return gateway_.uploads.empty() ? 0 : gateway_.uploads.begin()->second.size(); });
+  };
+  while (send_message() < 1024) {
+  }
+  size_t segment_count = 0;
+  for (int count = 0; count < 100; ++count) segment_count = send_message();
+  EXPECT_LE(segment_count, 1024 + 60);
+  CheckOk(WriteMarker(upload));
+  CheckOk(ReadAcknowledgement(upload).status());
+}
+
 }  // namespace
 }  // namespace buftree

@@ -263,6 +263,26 @@ TEST_F(UploadTest, SlowUploadsThatShareAnEncoderCutNoSmallSegments) {
   }
 }
 
+TEST_F(UploadTest, DozensOfSlowUploadsCutAtMostOneSegmentPerMessage) {
+  constexpr size_t kUploadCount = 40;
+  constexpr int64_t kMessageRowCount = 150;
+  std::vector<Upload> uploads;
+  uploads.reserve(kUploadCount);
+  while (uploads.size() < kUploadCount) {
+    uploads.push_back(*BeginUpload(R"({"table": "notes"})", MakeNotes(0, 0)->schema()));
+    CheckOk(uploads.back().writer->WriteRecordBatch(*MakeNotes(0, kMessageRowCount, 1000)));
+    CheckOk(Submit({MakeNotes(0, 1)}).status());
+  }
+  size_t segment_count = 0;
+  for (const Upload& upload : uploads) {
+    CheckOk(upload.writer->WriteRecordBatch(*MakeNotes(kMessageRowCount, 1)));
+    CheckOk(WriteMarker(upload));
+    CheckOk(ReadAcknowledgement(upload).status());
+    segment_count += RunOnGateway([&] { return gateway_.committed.back().segments.size(); });
+  }
+  EXPECT_LE(segment_count, 2 * kUploadCount);
+}
+
 TEST_F(UploadTest, PausedUploadsLeaveMemoryForTheRowsOfASlowOne) {
   const auto add_rows = [&](const Upload& upload, int64_t first_id, int64_t row_count) {
     CheckOk(upload.writer->WriteRecordBatch(*MakeNotes(first_id, row_count, 1000)));
