@@ -6,7 +6,7 @@
   Three nodes under inserts, ranges, exports and pauses peaked at 75 MiB with 8 threads and three copies, and with two copies at
   62 MiB (8 threads, capped disks) and 59 MiB (2 threads). Each figure is one run.
 - **Cause.** The memory plan deducts a constant for stacks and scratch memory, whereas [those grow with the threads](../allocator.md).
-- **Open.** No fix was tried. Limiting `--threads` by `--memory` would ignore an explicit option, and these runs do not show that it suffices.
+- **Open.** [A limit on the threads](#an-attempt) did not help.
 - **Test.** `tests/cluster/test_known_issues_memory.py`, expected to fail. It exceeded the budget in 2 of 6 runs.
 
 ## A profile
@@ -21,3 +21,19 @@ One run of that test with the heap sampler peaked at 62 MiB. The highest node ha
 | Extents and blocks that are being written | 5.9 |
 | Segments that are read from the log, and decoded | 5.3 |
 | Decoded blocks and read-ahead | 3.6 |
+
+## An attempt
+
+A node used at most one thread per 16 MiB. The test ran on shared cores, whose load decides how much it writes. Each row is one set of simultaneous runs, with the highest node's peak in MiB.
+
+| Load of the cores | Peaks |
+|---|---|
+| High | 8 threads: 64. 4 threads: 57. 2 threads: 57 |
+| Lower, with the limit | 4 threads: 69 and 69 |
+| Lower, with the limit | 2 threads: 72. 4 threads, with the heap sampler: 70. 0.9.0 with 4 threads: 62 |
+| High | 2 threads: 57 in five runs, two of them of 0.9.0 |
+
+So the threads are not the cause, and the limit was dropped. At the peak of 40 MiB live, merges held 11 MiB where all passes may have 5.5, scans' cursors 5 where they may have 1.2, and scans' chunks 4.6.
+A wrong guess: that coarse granules exceed a cursor's share. Those of updates are already limited to it. The remaining suspect is a leaf-parent with more runs than planned, each of which needs a block and a read; runs were not counted.
+
+Chunks [are now allocated once](view-exceeds-memory-plan.md), which by calculation saves 2 MiB. Three later runs with 8 threads peaked at 57 to 58 MiB, but under a high load, so they show nothing.

@@ -14,5 +14,6 @@
 - **Two gaps in that fix.** An independent test at load averages of 230 to 330 found a killed coordinator replaced after 1.5 to 6.9 s, against 0.8 to 1.0 s before. The further time is now one call
   to the active coordinator alone, which a refused connection ends. And by reading, a coordinator that had appended nothing for 10 s started a new term itself, as it must after a suspension.
   It now does so only if its heartbeat thread has stood still for 5 s.
+- **Afterwards.** One run with 200 busy loops and one of 300 nodes had no takeover under load. That proves little, since 0.9.0 had one in only two of four such runs. A kill cost 0.6 to 1.6 s at load averages of 110 to 190.
 - **Cost.** A takeover takes 15 ms longer on an idle machine, unless the process has ended. With N busy threads per core, a paused coordinator is replaced N − 4 takeover timeouts later, up to the same 5 s as before. At a load average of 300, the next acknowledgement came 1.9 to 8.4 s after a pause.
 - **Tests.** `StandbyOnSaturatedCores*`, `StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave`, `OnlyASuspendedCoordinatorStartsANewTermAfterALongDelay`, `RequestWaitsForASlowCoordinator`.
