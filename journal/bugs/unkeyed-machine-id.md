@@ -2,4 +2,4 @@
 
 - **Found by** a comparison with machine-id(5).
 - **Fix.** Servers send an HMAC-SHA-256 of the former hash. Records of earlier versions are converted when they are compared, so a replaced machine is still recognized across the upgrade.
-- **Test.** `MachineIdTest.LeavesTheMachineOnlyAsAKeyedHash`, and `ReplacedMachineTest`.
+- **Test.** `ReplacedMachineTest.MachineIdIsRegisteredOnlyAsAKeyedHash`.

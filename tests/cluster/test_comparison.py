@@ -208,10 +208,10 @@ def test_scaling_table_has_one_column_per_size(tmp_path):
 def test_scaling_page_shows_the_stored_reports(tmp_path):
     manual = (REPOSITORY / "docs" / "performance.md").read_text()
     reports = list((REPOSITORY / "benchmarks" / "scaling_results").glob("*.json"))
-    assert ("<!-- begin results -->" in manual) == bool(reports)
-    if reports:
-        page = tmp_path / "performance.md"
-        page.write_text(manual)
-        process = run_script("scaling", *reports, "--page", page)
-        assert process.returncode == 0, process.stderr
-        assert page.read_text() == manual
+    assert {report.name for report in reports} == {"16.json", "1000.json"}
+    assert "<!-- begin results -->" in manual
+    page = tmp_path / "performance.md"
+    page.write_text(manual)
+    process = run_script("scaling", *reports, "--page", page)
+    assert process.returncode == 0, process.stderr
+    assert page.read_text() == manual

@@ -12,6 +12,7 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "control/transitions.h"
 #include "simulation/fault_injector.h"
 #include "simulation/scenario.h"
 #include "simulation/simulated_client.h"
@@ -53,13 +54,8 @@ class ClusterFixture : public testing::Test {
     cluster_.reset();
     history_ = {};
     cluster_.emplace(seed, shape);
-    cluster_->store().SetObserver([this](const std::string& serialized) {
-      wire::ControlEntry entry;
-      ASSERT_TRUE(entry.ParseFromString(serialized));
-      for (const wire::Command& command : entry.commands()) {
-        if (command.complete_backfill().is_salvaged()) ++history_.salvage_count;
-      }
-    });
+    log_entries_.clear();
+    cluster_->store().SetObserver([this](const std::string& entry) { RecordSalvages(entry); });
     client_.emplace(*cluster_, history_, "session");
     generator_.emplace(cluster_->random(), kKeyCount);
     WaitForStatus([&](const Json& status) {
@@ -186,6 +182,23 @@ class ClusterFixture : public testing::Test {
     return status["processes"][id]["counters"].value(name, uint64_t{0});
   }
 
+  // The salvage of an outdated copy saves an empty batch, which no client has sent.
+  void RecordSalvages(const std::string& serialized) {
+    log_entries_.push_back(serialized);
+    wire::ControlEntry entry;
+    ASSERT_TRUE(entry.ParseFromString(serialized));
+    const auto is_salvage = [](const wire::Command& command) {
+      return command.complete_backfill().is_salvaged();
+    };
+    if (std::ranges::none_of(entry.commands(), is_salvage)) return;
+    ControlState state;
+    for (const std::string& earlier : log_entries_) ASSERT_TRUE(ApplyEntry(state, earlier).ok());
+    for (const auto& [sequence, batch] : state.batches) {
+      if (batch.upload_id() == sequence) history_.batches.try_emplace(sequence);
+    }
+  }
+
+  std::vector<std::string> log_entries_;
   History history_;
   uint64_t write_count_ = 0;
   std::optional<SimulatedClient> client_;

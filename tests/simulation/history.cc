@@ -91,13 +91,6 @@ std::vector<std::string> CheckHistory(const History& history) {
       }
     }
   };
-  uint64_t salvage_count = history.salvage_count;
-  const auto skip_salvages = [&](uint64_t end_sequence) {
-    for (; salvage_count > 0 && last_sequence + 1 < end_sequence; --salvage_count) {
-      ++last_sequence;
-      check_exports();
-    }
-  };
   check_exports();
   for (const auto& [sequence, batch] : history.batches) {
     if (const auto skipped = history.skipped_sequences.find(last_sequence);
@@ -105,7 +98,6 @@ std::vector<std::string> CheckHistory(const History& history) {
       last_sequence = skipped->second;
       check_exports();
     }
-    skip_salvages(sequence);
     if (sequence != ++last_sequence) {
       violations.push_back(
           std::format("sequence {} was saved but not acknowledged", last_sequence));
@@ -132,7 +124,6 @@ std::vector<std::string> CheckHistory(const History& history) {
     }
     check_exports();
   }
-  skip_salvages(UINT64_MAX);
   if (!history.exports.empty() && history.exports.rbegin()->first > last_sequence) {
     violations.emplace_back("an export names a sequence that was never acknowledged");
   }

@@ -59,8 +59,6 @@ struct History {
   std::map<uint64_t, SavedBatch> batches;
   // Maps the last sequence number before a recovery of the control log to the last skipped one.
   std::map<uint64_t, uint64_t> skipped_sequences;
-  // The ranges that were salvaged. Each may have taken one sequence number.
-  uint64_t salvage_count = 0;
   std::multimap<uint64_t, BatchResult> results;
   // Those of streams with options. A row of aggregates has an empty key.
   std::multimap<uint64_t, std::pair<Selection, BatchResult>> selected_results;

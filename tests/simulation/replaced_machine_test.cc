@@ -3,7 +3,6 @@
 #include <chrono>
 #include <cstdint>
 
-#include "control/process_report.h"
 #include "simulation/cluster_fixture.h"
 
 namespace buftree {
@@ -107,10 +106,12 @@ TEST_F(ReplacedMachineTest, EmptyDirectoryIsAdmittedOnlyOnceTheNodeIsDown) {
   ReadEveryCopy();
 }
 
-TEST(MachineIdTest, LeavesTheMachineOnlyAsAKeyedHash) {
-  // From Python's hmac module. Stored records are compared with this value.
-  EXPECT_EQ(HashMachineId(1), 2407333918238423224ULL);
-  EXPECT_EQ(HashMachineId(0), 0);
+TEST_F(ReplacedMachineTest, MachineIdIsRegisteredOnlyAsAKeyedHash) {
+  ControlState state;
+  for (const std::string& entry : log_entries_) ASSERT_TRUE(ApplyEntry(state, entry).ok());
+  EXPECT_EQ(state.nodes.at(0).process().machine_id(), 0);
+  // The hash of the id 1 by Python's hmac module. Stored records are compared with such values.
+  EXPECT_EQ(state.nodes.at(0).process().keyed_machine_id(), 2407333918238423224ULL);
 }
 
 TEST_F(ReplacedMachineTest, OldGatewayDoesNotEvictItsReplacement) {
