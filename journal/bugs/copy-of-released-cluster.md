@@ -32,3 +32,10 @@
 - **Cost:** a stopped directory that 0.2.0 or earlier started last gives exit code 2 instead of 3, until its next `cluster start`.
 - **Limit:** a `cluster.json` alone, without node directories, is only a list of addresses: nothing in it tells a copy from the original.
 - **Test:** `test_stopped_copy_of_an_older_version_does_not_reach_an_invisible_original`.
+
+## The original started between the check and the call
+
+- **Found by** `test_waiting_client_of_a_stopped_copy_does_not_reach_an_original_that_starts_later`, once, at a load average of 300.
+- **Cause, by reading:** the scan of the processes ended before the original had started, and the call that followed reached it.
+- **Fix:** both clients check once more after the first reply, which is that of a read.
+- **Test:** `test_addresses_are_checked_again_after_the_first_reply`.

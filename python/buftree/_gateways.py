@@ -260,13 +260,17 @@ class GatewayPool:
                 check_addresses()
             try:
                 result = call(self.select_gateway())
-                self._check_addresses = None
-                return result
             except BuftreeError as error:
                 may_be_applied |= isinstance(error, UnknownOutcomeError)
                 if may_be_applied and isinstance(error, RefusedError):
                     error = UnknownOutcomeError(str(error))
                 retry_policy.wait_or_raise(error)
+                continue
+            if check_addresses:
+                # Another cluster may have taken the addresses since. A read precedes each change.
+                check_addresses()
+                self._check_addresses = None
+            return result
 
     def call_action(self, action: str, **body: object) -> JsonObject:
         return self.call_with_retries(lambda gateway: gateway.call_action(action, body))

@@ -203,7 +203,11 @@ Result<nlohmann::json> GatewayPool::CallAction(const std::string& type,
   while (true) {
     if (options_.check_addresses && !has_reply_) ARROW_RETURN_NOT_OK(options_.check_addresses());
     auto reply = SelectGateway(Rotation::kActions, retry_policy).CallAction(type, body);
-    if (reply.ok()) has_reply_ = true;
+    if (reply.ok() && !has_reply_) {
+      // Another cluster may have taken the addresses since that check. A read precedes each change.
+      if (options_.check_addresses) ARROW_RETURN_NOT_OK(options_.check_addresses());
+      has_reply_ = true;
+    }
     if (reply.ok() || reply.status().IsInvalid()) return reply;
     may_be_applied |= IsUnknownOutcome(reply.status());
     if (!retry_policy.WaitForRetry(reply.status())) {

@@ -59,7 +59,7 @@ def _assert_equal_members(endpoints: list[str]) -> None:
     _run_etcdctl(endpoints[0], "put", "/marker", "")
     contents = []
     for endpoint in endpoints:
-        revision = _run_etcdctl(endpoint, "get", "/marker")["kvs"][0]["create_revision"]
+        revision = _run_etcdctl(endpoint, "get", "/marker")["kvs"][0]["mod_revision"]
         contents.append(_run_etcdctl(endpoint, "get", "--prefix", "/", f"--rev={revision}")["kvs"])
     assert contents[0] == contents[1] == contents[2]
 

@@ -11,6 +11,7 @@ import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_buftree
 
 import buftree
+from buftree._gateways import GatewayPool
 
 
 def _remove_recorded_path(cluster: LocalCluster) -> None:
@@ -144,6 +145,18 @@ def test_waiting_client_of_a_stopped_copy_does_not_reach_an_original_that_starts
         with pytest.raises(buftree.InvalidInputError, match="copy or original"):
             client.drop_table("ids")
     assert "ids" in original.run("list-tables").stdout
+
+
+def test_addresses_are_checked_again_after_the_first_reply() -> None:
+    replies = []
+
+    def check_addresses() -> None:
+        if replies:
+            raise buftree.InvalidInputError("the original has started")
+
+    gateways = GatewayPool(["127.0.0.1:1"], 0, None, check_addresses)
+    with pytest.raises(buftree.InvalidInputError, match="has started"):
+        gateways.call_with_retries(replies.append)
 
 
 def test_client_that_has_not_reached_a_copy_leaves_its_former_addresses(tmp_path: Path) -> None:
