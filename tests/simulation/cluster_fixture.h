@@ -192,9 +192,16 @@ class ClusterFixture : public testing::Test {
     };
     if (std::ranges::none_of(entry.commands(), is_salvage)) return;
     ControlState state;
-    for (const std::string& earlier : log_entries_) ASSERT_TRUE(ApplyEntry(state, earlier).ok());
-    for (const auto& [sequence, batch] : state.batches) {
-      if (batch.upload_id() == sequence) history_.batches.try_emplace(sequence);
+    uint64_t sequence = 0;
+    std::vector<wire::Outcome> outcomes;
+    for (const std::string& logged_entry : log_entries_) {
+      sequence = state.cluster.last_sequence();
+      outcomes = ApplyEntry(state, logged_entry).ValueOrDie();
+    }
+    while (++sequence <= state.cluster.last_sequence()) {
+      if (!std::ranges::contains(outcomes, sequence, &wire::Outcome::sequence)) {
+        history_.batches.try_emplace(sequence);
+      }
     }
   }
 
