@@ -384,6 +384,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Tests and documents
 
+- [Two paused backup holders changed the state that a test needs](two-paused-backup-holders.md)
 - [A test compared etcd's members at a compacted revision](member-comparison-at-a-compacted-revision.md)
 - [The quick run settled at a random fraction of the peak](quick-run-search.md)
 - [The test of a drop on a full disk raced with the flush](drop-test-repeats-keys.md)

@@ -77,10 +77,16 @@ def test_queries_beside_an_empty_holder_are_refused_or_answered(tmp_path: Path) 
         }
         cluster.launch_servers(holders)
         cluster.wait_for_status(lambda status: status["available_host_count"] == 4)
-        with processes.pause_process(pids[0]), processes.pause_process(pids[1]):
-            cluster.run_command("submit", "written", "-", input_text="id\n2\n")
-            for name in holders:
-                cluster.kill_server(name)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            with processes.pause_process(pids[0]), processes.pause_process(pids[1]):
+                submission = pool.submit(
+                    cluster.run_command, "submit", "written", "-", input_text="id\n2\n"
+                )
+                # The acknowledgement needs the paused nodes, which have the control backup.
+                cluster.wait_for_status(lambda status: status["sequence"] == 3)
+                for name in holders:
+                    cluster.kill_server(name)
+            submission.result()
         cluster.wait_for_status(lambda status: status["available_host_count"] == 2)
         shutil.rmtree(cluster.directory / "node2")
         cluster.launch_servers({"node2": holders["node2"]})
