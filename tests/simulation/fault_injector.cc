@@ -430,10 +430,11 @@ Task<> FaultInjector::FailAllReads() {
 
 Task<> FaultInjector::DestroyHost() {
   const ClusterShape& shape = cluster_.shape();
-  if (shape.host_count <= shape.coordinator.replication_factor || !allows_destruction_) co_return;
+  if (shape.host_count <= shape.coordinator.replication_factor) co_return;
   const std::optional<uint32_t> host = co_await AcquireExpendableHost();
   if (!host || faults_.destroyed_host) co_return;
   faults_.destroyed_host = host;
+  faults_.was_destroyed_without_spare = !has_had_spare_host_;
   faults_.damaged_hosts.insert(*host);
   for (Process* process : GetHostProcesses(*host, true)) {
     cluster_.KillProcess(*process);

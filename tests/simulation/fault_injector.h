@@ -33,8 +33,8 @@ class FaultInjector {
   Task<> Run(Duration duration);
   Task<> CancelRemainingDrains();
 
-  // Until this is called, no host is destroyed: a new cluster has no spare one yet.
-  void AllowDestruction() { allows_destruction_ = true; }
+  // A new cluster has none yet; see InjectedFaults::was_destroyed_without_spare.
+  void RecordSpareHost() { has_had_spare_host_ = true; }
 
   // Cuts all power, destroys host 0, and empties the disks of the next `emptied_host_count` hosts.
   Task<> LoseHosts(uint32_t emptied_host_count);
@@ -110,7 +110,7 @@ class FaultInjector {
   // The hosts that may lack data. Silent damage is never known to be repaired.
   std::vector<uint32_t> expendable_hosts_;
   bool has_silent_damage_ = false;
-  bool allows_destruction_ = false;
+  bool has_had_spare_host_ = false;
   std::set<uint32_t> draining_node_ids_;
   std::vector<Process*> once_unreadable_nodes_;
   size_t destructive_count_ = 0;

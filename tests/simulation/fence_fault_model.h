@@ -17,6 +17,8 @@ struct InjectedFaults {
   std::set<uint32_t> damaged_hosts;
   // It stays down, also after a repair.
   std::optional<uint32_t> destroyed_host;
+  // No spare host had been admitted by then, so that one loss may need the operator.
+  bool was_destroyed_without_spare = false;
   // The nodes for which it has ever requested a drain.
   std::set<NodeId> drained_nodes;
 };

@@ -202,7 +202,7 @@ class Scenario {
     starved_nodes_.insert_range(control_state_.cluster.starved_nodes());
     LogHolderSet();
     fault_model_.RecordEntry(control_state_, injector_.faults(), cluster_.simulator().GetTime());
-    if (fault_model_.HasSpareHost()) injector_.AllowDestruction();
+    if (fault_model_.HasSpareHost()) injector_.RecordSpareHost();
     status &= CheckShards(control_state_);
     status &= copy_checker_.CheckEntry(control_state_);
     status &= view_checker_.CheckEntry(control_state_, entry);
@@ -481,7 +481,7 @@ class Scenario {
     std::set<uint32_t> faulty_hosts = faults.damaged_hosts;
     if (faults.destroyed_host) faulty_hosts.insert(*faults.destroyed_host);
     if (faulty_hosts.size() < 2 && faults.drained_nodes.empty() &&
-        cluster_.shape().host_count > 2) {
+        !faults.was_destroyed_without_spare && cluster_.shape().host_count > 2) {
       history_.violations.emplace_back("the loss of one host needs the operator");
     }
     if (cluster_.shape().coordinator.replication_factor == 2 && faults.destroyed_host &&

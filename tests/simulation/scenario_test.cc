@@ -33,7 +33,17 @@ INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ScenarioTest, testing::Values(71001568
 // See journal/bugs/unfenced-term-in-random-faults.md. Like most seeds, these run without sanitizers
 // only.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-INSTANTIATE_TEST_SUITE_P(UnfencedTermSeeds, ScenarioTest, testing::Values(7792, 7996, 110015));
+INSTANTIATE_TEST_SUITE_P(UnfencedTermSeeds, ScenarioTest, testing::Values(7996, 110015));
+
+TEST(UnfencedTermTest, Seed7792NeedsNoOperator) {
+  spdlog::set_level(spdlog::level::critical);
+  ScenarioReport report = RunScenario(7792);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts["batches"], 0);
+  EXPECT_GT(report.counts["exports"], 0);
+  EXPECT_EQ(report.counts["operator: replaced host"], 0);
+  EXPECT_EQ(report.counts["operator: recovered control log"], 0);
+}
 
 void ExpectOperatorActions(const HostLoss& loss, uint64_t replacement_count,
                            uint64_t recovery_count) {
