@@ -63,6 +63,7 @@ def _check_exports(client: buftree.Client, models: dict[str, Model]) -> None:
         "cluster-0.6.0",
         "cluster-0.8.0",
         "cluster-0.9.0",
+        "cluster-0.10.0",
     ],
 )
 def test_released_directory_opens_whole(
@@ -166,7 +167,7 @@ def test_released_tables_take_snapshots_and_added_columns(
             assert rows["added"].to_pylist() == changes[name]["added"].to_pylist()
 
 
-@pytest.mark.parametrize("version", ["0.6.0", "0.8.0", "0.9.0"])
+@pytest.mark.parametrize("version", ["0.6.0", "0.8.0", "0.9.0", "0.10.0"])
 @pytest.mark.parametrize("is_node_erased", [False, True])
 def test_released_deletions_patches_snapshots_and_fragments_open_whole(
     port_lock: None, private_cluster: LocalCluster, is_node_erased: bool, version: str

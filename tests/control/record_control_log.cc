@@ -66,6 +66,9 @@ class LogRecorder {
           command.mutable_record_progress()->add_starved_nodes(DrawNode());
         }
 #endif
+#if __has_include("input/read_checksums.h")
+        DrawVersion9Fields(command);
+#endif
       }
       RecordEntry(entry);
       if (index % kSnapshotInterval != 0) continue;
@@ -441,6 +444,23 @@ class LogRecorder {
       request.mutable_begin_export()->set_is_evictable(DrawOneIn(2));
     } else if (request.commit_batch().has_queries()) {
       request.mutable_commit_batch()->set_query_count(DrawBetween(1, 3));
+    }
+  }
+#endif
+
+#if __has_include("input/read_checksums.h")
+  void DrawVersion9Fields(wire::Command& command) {
+    if (command.has_record_progress()) {
+      command.mutable_record_progress()->set_applied_query_round(
+          DrawBelow(state_.cluster.planned_round() + 1));
+    } else if (command.complete_backfill().is_salvaged() && DrawOneIn(2)) {
+      command.mutable_complete_backfill()->mutable_min_read_stamps()->mutable_steps(0)->set_stamp(
+          UINT64_MAX);
+    } else if (command.has_register_node()) {
+      command.mutable_register_node()->mutable_process()->set_keyed_machine_id(DrawBelow(3));
+    } else if (command.client_request().has_subscribe() && DrawOneIn(3)) {
+      wire::Subscribe& subscribe = *command.mutable_client_request()->mutable_subscribe();
+      subscribe.mutable_operations()->set_end(DrawBetween(1, 3));
     }
   }
 #endif

@@ -135,7 +135,7 @@ TEST_P(ReplayTest, EntriesHaveTheirOriginalEffects) {
   EXPECT_GT(snapshot_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(ReleasedVersions, ReplayTest, testing::Values(1, 2, 3, 4, 5, 6, 7, 8));
+INSTANTIATE_TEST_SUITE_P(ReleasedVersions, ReplayTest, testing::Values(1, 2, 3, 4, 5, 6, 7, 8, 9));
 
 }  // namespace
 }  // namespace buftree
