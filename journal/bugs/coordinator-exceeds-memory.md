@@ -13,7 +13,7 @@
 | The status document | By calculation, 9 MiB of JSON values for the 86 counters of 1,000 nodes, beside 3 MiB of text | One process at a time |
 | Received frames | Limits of twice 32 MiB, whatever the memory | At most an eighth of it each |
 
-- **Afterwards.** The same run without the sampler peaked at 95 MiB, without a takeover after the start. That is one run, on other shared cores; 1,000 nodes were not run again.
+- **Afterwards.** The same run without the sampler peaked at 95 MiB, without a takeover after the start. That is one run, on other shared cores. In [three runs of 1,000 nodes](slow-coordinators-depose-each-other.md#on-1000-nodes) it peaked at 111 to 113 MiB, against 190 to 205 for 0.9.0.
 - **Cost.** With 1,000 nodes and coordinators of 128 MiB, a placement has about 200 samples per node instead of 384. In `PlacementTest` the fullest node then stays below 1.3 times the mean, against 1.2.
   Each of those nodes completes one copy per entry of the control log.
 - **Tests.** `SamplesForThousandNodesFitTheMemoryOfASmallCoordinator`, `OldestRequestsRunAtOnceWhenTheWaitingOnesExceedTheirMemory`, `NodeProposesItsPartOfTheCompletedCopiesAtOnce`.

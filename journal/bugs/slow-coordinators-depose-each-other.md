@@ -17,3 +17,19 @@
 - **Afterwards.** One run with 200 busy loops and one of 300 nodes had no takeover under load. That proves little, since 0.9.0 had one in only two of four such runs. A kill cost 0.6 to 1.6 s at load averages of 110 to 190.
 - **Cost.** A takeover takes 15 ms longer on an idle machine, unless the process has ended. With N busy threads per core, a paused coordinator is replaced N − 4 takeover timeouts later, up to the same 5 s as before. At a load average of 300, the next acknowledgement came 1.9 to 8.4 s after a pause.
 - **Tests.** `StandbyOnSaturatedCores*`, `StallTimeoutCountsTheCpuTimeThatTheStandbyWouldHave`, `OnlyASuspendedCoordinatorStartsANewTermAfterALongDelay`, `RequestWaitsForASlowCoordinator`.
+
+## On 1,000 nodes
+
+**The takeovers remain.** Run 3 of the known issues, with a flood of 80 s, on 32 cores that ran nothing else. 0.9.0 and ec3be27 alternated.
+
+| | 0.9.0 | ec3be27 |
+|---|---|---|
+| Terms begun after the placement | 3, 3, 4 | 4, 3, 2 |
+| Nodes declared down | 0, 3, 6 | 0, 5, 3 |
+| Acknowledgement p99, s | 17.7, 21.2, 22.7 | 13.7, 18.4, 30.2 |
+| Result p99, s | 32.2, 36.8, 43.7 | 26.3, 27.5, 50.6 |
+| Peak of a coordinator with `--memory 128MiB`, MiB | 205, 202, 190 | 111, 112, 113 |
+| Peak of a node, MiB | 102, 101, 109 | 93, 101, 97 |
+
+In the logs that were read, each new term follows transactions of etcd that timed out. The standbys then take over after 300 to 500 ms of silence, so their own CPU share did not extend the timeout.
+A likely cause, not tested, is that an active coordinator gives up its term when etcd is slow.

@@ -58,7 +58,8 @@ def test_queries_after_an_unreachable_segment_are_refused_or_answered(
 
 def test_queries_beside_an_empty_holder_are_refused_or_answered(tmp_path: Path) -> None:
     with open_bounded_cluster(tmp_path, 90) as cluster:
-        cluster.run_command("cluster", "start", "--nodes=2")
+        # The paused nodes must stay up, also on a busy machine.
+        cluster.run_command("cluster", "start", "--nodes=2", "--node-timeout=8s")
         for table in ("written", "queried"):
             cluster.create_table(table)
             cluster.run_command("submit", table, "-", input_text="id\n1\n")
