@@ -15,8 +15,8 @@ import buftree
 _ROWS = pa.table({"id": [1]})
 _LOOKUP = pa.table({"op": ["lookup"], "id": [1]})
 _RESULT_TIMEOUT_SECONDS = 20
-# The default --node-timeout, and the time for a returned node to report.
-_SETTLING_SECONDS = 5
+# The --node-timeout, and the time for a returned node to report.
+_SETTLING_SECONDS = 10
 
 
 def _submit_lookups(client: buftree.Client, tables: list[str]) -> dict[str, int]:

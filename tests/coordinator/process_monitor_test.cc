@@ -264,8 +264,11 @@ TEST_F(TrailingGroupTest, SilentStarvedNodeIsSubstitutedAfterTheUsualTimeout) {
   state_.cluster.add_starved_nodes(0);
   for (const bool has_reported : {true, false}) {
     monitor_.StartTerm(now_);
+    if (has_reported) {
+      ASSERT_TRUE(monitor_.DetectStateChanges(now_ + seconds(1)).empty());
+      CanPlanRound(0, 0);
+    }
     const Time start_time = now_;
-    if (has_reported) CanPlanRound(0, 0);
     std::vector<wire::Command> commands;
     while (commands.empty() && now_ < start_time + (2 * options_.node_timeout)) {
       now_ += std::chrono::milliseconds(100);
