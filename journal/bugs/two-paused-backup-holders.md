@@ -7,3 +7,12 @@
 - **Change.** The test kills the holders after the commit, and awaits the acknowledgement once the replicas run again. That is the former state: an acknowledged batch only on lost nodes, beside replicas that are up.
   A node timeout of 8 s keeps them up on a busy machine.
 - **What it shows.** Two hosts that pause together can delay acknowledgements for a node timeout. That is a cost of [the backup](../acknowledged-backup.md).
+
+## The second test
+
+`test_queries_after_an_unreachable_segment_are_refused_or_answered` had the same set-up, and failed in one run of the CI.
+
+- **Cause.** In four of four runs by hand, its acknowledgement took 3.0 s, so both paused nodes were down before the two others were killed. The cluster then settles at one available host.
+  The test waited for two, which it saw only if it asked before the resumed nodes had reported. It thus passed by a race, and without reaching its case.
+- **The system is right.** All four hosts were down at once. One had left [the holder set](../term-fence.md#the-holder-set), and one of the three others cannot admit it alone.
+- **Change.** The same order as above. The test now requires the acknowledgement, that exactly the killed nodes are down, and that two hosts are available.

@@ -15,8 +15,15 @@ import buftree
 _ROWS = pa.table({"id": [1]})
 _LOOKUP = pa.table({"op": ["lookup"], "id": [1]})
 _RESULT_TIMEOUT_SECONDS = 20
+# The paused nodes must stay up, also on a busy machine.
+_NODE_TIMEOUT_OPTION = "--node-timeout=8s"
 # The --node-timeout, and the time for a returned node to report.
 _SETTLING_SECONDS = 10
+
+
+def _get_down_node_ids(status: dict) -> list[int]:
+    nodes = [process for process in status["processes"] if process["role"] == "node"]
+    return [node["id"] for node in nodes if node["state"] == "down"]
 
 
 def _submit_lookups(client: buftree.Client, tables: list[str]) -> dict[str, int]:
@@ -32,17 +39,23 @@ def test_queries_after_an_unreachable_segment_are_refused_or_answered(
     private_cluster: LocalCluster,
 ) -> None:
     cluster = private_cluster
-    cluster.start(4, "--hosts=4")
+    cluster.start(4, "--hosts=4", _NODE_TIMEOUT_OPTION)
     pids = [node["pid"] for node in cluster.get_processes("node")]
     tables = [f"table{index}" for index in range(4)]
-    with buftree.connect(cluster.directory) as client:
+    with (
+        buftree.connect(cluster.directory) as client,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
         for table in [*tables, "written"]:
             client.create_table(table, _ROWS.schema, ["id"])
         with cluster.pause_process(pids[2]), cluster.pause_process(pids[3]):
-            with contextlib.suppress(buftree.BuftreeError):
-                client.submit("written", _ROWS)
+            submission = pool.submit(client.submit, "written", _ROWS)
+            # The acknowledgement needs the paused nodes, which have the control backup.
+            cluster.wait_for_status(lambda status: status["sequence"] == 1)
             cluster.kill_processes(pids[:2])
-    cluster.wait_for_status(lambda status: status["available_host_count"] == 2)
+        submission.result()
+    cluster.wait_for_status(lambda status: _get_down_node_ids(status) == [0, 1])
+    assert cluster.get_status()["available_host_count"] == 2
     with (
         buftree.connect(cluster.directory, retry_timeout=1) as client,
         buftree.connect(cluster.directory, retry_timeout=TIMEOUT_SECONDS) as stream_client,
@@ -58,8 +71,7 @@ def test_queries_after_an_unreachable_segment_are_refused_or_answered(
 
 def test_queries_beside_an_empty_holder_are_refused_or_answered(tmp_path: Path) -> None:
     with open_bounded_cluster(tmp_path, 90) as cluster:
-        # The paused nodes must stay up, also on a busy machine.
-        cluster.run_command("cluster", "start", "--nodes=2", "--node-timeout=8s")
+        cluster.run_command("cluster", "start", "--nodes=2", _NODE_TIMEOUT_OPTION)
         for table in ("written", "queried"):
             cluster.create_table(table)
             cluster.run_command("submit", table, "-", input_text="id\n1\n")
