@@ -53,6 +53,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Deployment and status
 
+- ["Replicas differ" omitted a node that was down](difference-omits-down-node.md)
 - [`status` reported a former copy on an intact node](restart-sets-aside-no-copy.md)
 - [A stopped cluster's directory reached its running copy](copied-cluster-ports.md)
 - [A copy of a 0.2.0 cluster acknowledged the batches of its stopped original](copy-of-released-cluster.md)
@@ -92,6 +93,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Exports and restores
 
+- [Restoring changes added a column that was ignored](increment-adds-ignored-column.md)
 - [An export's message exceeded 4 MiB](export-message-above-4-mib.md)
 - [An export with an updated record cannot be restored](updated-record-cannot-be-restored.md)
 - [An export took any manifest for its own](export-accepts-any-manifest.md)
@@ -164,7 +166,10 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [`--date-order mdy` swapped the dates with points of another file](date-order-swaps-dotted-dates.md)
 - [An option with an empty value selected its default](empty-option-values.md)
 - [Files with a counter after a point were applied in text order](file-counter-after-a-point.md)
-- [INT96 timestamps with a negative day were misread, or refused for a wrong cause](int96-negative-day.md)
+- [INT96 timestamps with a negative day were misread, or refused](int96-negative-day.md)
+- [A shared `delete_range` removed other records from a table with another key order](atomic-range-with-other-key-order.md)
+- [The storage of an extension type was stored as text](extension-storage-stored-as-text.md)
+- [A bound that pandas stores as a `RangeIndex` could be dropped](range-index-bound-dropped.md)
 - [`--update-columns` replaced whole records from rows without `op`](json-update-without-op.md)
 - [Labels and lists were inferred to be numbers](labels-inferred-as-numbers.md)
 - [A misnamed partition such as `end_date=` widened a range deletion](misnamed-partition-bound.md)
@@ -289,6 +294,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A refilled dictionary turned an insert into a delete](python-refilled-dictionary.md)
 - [`execute_resumable(session=None)` applied its batches on every run](python-resumable-without-session.md)
 - [`submit_atomic` left a table empty that shared a stream object](python-shared-stream.md)
+- [A stream that Python had already read was saved as an empty batch](python-consumed-iterator.md)
+- [A DataFrame in a filter meant the names of its columns](python-data-frame-as-filter.md)
 
 ## Results and pins
 
@@ -343,6 +350,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [The hash of the machine id had no key](unkeyed-machine-id.md)
 - [One token's idle calls blocked or refused the calls of others](gateway-memory-shared-by-tokens.md)
 - [A token that was revoked just after a gateway stopped kept its pins](revocation-beside-stopped-gateway.md)
+- [A revoked token kept its pins if all its gateways were replaced](revocation-with-replaced-gateways.md)
 - [A token could not continue a session that was larger than its quota](session-larger-than-quota.md)
 - [A TLS connection never renewed its keys](tls-key-record-limit.md)
 - [An unreadable token list kept revoked tokens valid](unreadable-token-list.md)
@@ -352,6 +360,9 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Valid batches reached the limits of segments and of a command](slow-uploads-reach-segment-limit.md)
 - [`submit` advised a repetition that applied files twice](forgotten-session-advice.md)
 - [`submit` hung if its session had been forgotten](forgotten-session-hang.md)
+- [A session of more than 65,536 files could not be repeated](forgotten-batches-stop-a-repetition.md)
+- [Older Go clients lost the class of errors with a reason](grpc-go-status-details.md)
+- [Two limits were not stated clearly](unclear-limits.md)
 - [A gRPC `retryPolicy` applied a batch twice](grpc-retry-applies-twice.md)
 - [A gRPC `retryPolicy` dropped a table twice](grpc-retry-repeats-actions.md)
 - [Some invalid batches did not end their attempt](invalid-batch-keeps-attempt.md)
@@ -370,6 +381,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Sorting
 
+- [`sort --format csv` mixed decimal points and commas](sort-mixes-decimal-separators.md)
 - [`sort` held all rows whose keys share 64 KiB](sort-keys-that-share-64-kib.md)
 - [An interrupted sort left an inconsistent directory](sort-cleanup.md)
 - [`sort` changed codes beside integers and JSON strings](sort-code-after-json-strings.md)

@@ -10,7 +10,7 @@
 - **Fix.** From its 1,024th segment on, an upload whose segments are small waits between two messages for a reservation, in order. Its size starts at 64 KiB and doubles with each
   1,024 segments, up to a quarter of that memory. Further rows stay at the client meanwhile. A reservation that others wait for ends after 5 s, as paused rows do.
 - **What remains.** With a gateway of 256 MiB a reservation has at most 2 MiB, and at worst a small segment follows each large one, and updates and queries are cut apart.
-  By calculation that allows at least 9 GiB, not 80.
+  By calculation that allows at least 9 GiB, not 80. `SegmentsOfASlowUploadGrowBeyondItsShareOfTheMemory` shows that bound, and is expected to fail.
 - **Not chosen.** Enough memory for every upload is 4 MiB times the 2,048 calls. Merging stored segments would read and write them again.
 - **Cost.** Beyond about 1 GB each, four slow uploads of a gateway receive at a time.
 - **A gap in that fix,** from a review of its test, which called the pipeline directly. The reservation followed each message, when a slow upload still has its encoder, and so was skipped. It now precedes the next one.

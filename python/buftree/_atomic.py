@@ -6,7 +6,14 @@ import pyarrow as pa
 
 from buftree._errors import InvalidInputError
 from buftree._gateways import GatewayPool
-from buftree._messages import get_message_schema, open_reader, read_messages
+from buftree._messages import (
+    check_is_not_text_column,
+    get_message_schema,
+    list_encoded_names,
+    list_op_names,
+    open_reader,
+    read_messages,
+)
 from buftree._owned_batch import (
     Batch,
     OwnedAtomicBatch,
@@ -26,10 +33,21 @@ def _get_row_schema(reader: pa.RecordBatchReader) -> pa.Schema:
     )
 
 
-def _check_has_no_range_index(table: str, schema: pa.Schema, gateways: GatewayPool) -> None:
-    for name in list_range_index_names(schema):
+def _has_delete_range(batch: OwnedBatch) -> bool:
+    reader = open_reader(get_batch_data(batch))
+    messages = read_messages(reader, get_message_schema(reader))
+    return any(b"delete_range" in list_op_names(message) for message in messages)
+
+
+def _check_has_no_range_index(table: str, batch: OwnedBatch, gateways: GatewayPool) -> None:
+    """An index `end_...` that the table lacks may be a misnamed bound."""
+    for name in list_range_index_names(get_batch_data(batch).schema):
         table_info = parse_table_info(gateways.call_action("describe_table", table=table))
-        if name in table_info.schema.names or name.removeprefix("end_") in table_info.key:
+        if (
+            name in table_info.schema.names
+            or name.removeprefix("end_") in table_info.key
+            or (name.lower().startswith("end_") and _has_delete_range(batch))
+        ):
             raise InvalidInputError(
                 f"table {table!r}: column {name!r} is a pandas RangeIndex, whose values are not in "
                 "the batch; pass preserve_index=True to from_pandas"
@@ -76,7 +94,10 @@ def read_atomic_batch(batches: Mapping[str, Batch], gateways: GatewayPool) -> Ow
     is_borrowed = all(map(is_in_memory, batches.values()))
     owned_batches = dict(batches) if is_borrowed else _copy_batches(batches)
     for table, batch in owned_batches.items():
-        _check_has_no_range_index(table, get_batch_data(batch).schema, gateways)
+        _check_has_no_range_index(table, batch, gateways)
+        for name in list_encoded_names(get_batch_data(batch).schema):
+            table_info = parse_table_info(gateways.call_action("describe_table", table=table))
+            check_is_not_text_column(name, table_info.schema)
     return owned_batches
 
 

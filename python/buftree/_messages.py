@@ -19,8 +19,13 @@ _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.
 _PLAIN_REPLACEMENTS = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
 # By bit width. From this magnitude on, several integers round to one float.
 _EXACT_INTEGER_LIMITS = {16: 2.0**11, 32: 2.0**24, 64: 2.0**53}
+# Keys of a field's metadata. Arrow keeps the first for an extension type that is not registered.
+_EXTENSION_NAME_KEY = b"ARROW:extension:name"
+_REMOVED_EXTENSION_KEY = b"buftree:removed_extension"
 # Reading one of these again would silently yield none of its rows, or only the last ones.
 _consumed_readers: weakref.WeakSet[pa.RecordBatchReader] = weakref.WeakSet()
+# By object id, because they need not be hashable.
+_consumed_iterators: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
 
 def open_reader(data: ArrowData) -> pa.RecordBatchReader:
@@ -31,7 +36,18 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
         return pa.RecordBatchReader.from_batches(data.schema, [data])
     if isinstance(data, pa.Table):
         return data.to_reader()
-    return pa.RecordBatchReader.from_stream(data)
+    if id(data) in _consumed_iterators:
+        raise InvalidInputError(
+            "this stream is an iterator that was already read for another batch; pass a new one, a "
+            "function that opens one, or the unacknowledged_batches of the earlier error"
+        )
+    reader = pa.RecordBatchReader.from_stream(data)
+    # Other objects, such as a DataFrame, yield their rows again.
+    if isinstance(data, Iterator):
+        # TypeError means that it supports no weak reference.
+        with contextlib.suppress(TypeError):
+            _consumed_iterators[id(data)] = data
+    return reader
 
 
 def copy_messages(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
@@ -92,8 +108,50 @@ def _get_message_field(field: pa.Field) -> pa.Field:
     return field.with_type((_PLAIN_REPLACEMENTS | _VIEW_REPLACEMENTS).get(value_type, value_type))
 
 
+def _has_extension_type(field: pa.Field) -> bool:
+    data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+    keys = {_EXTENSION_NAME_KEY, _REMOVED_EXTENSION_KEY}
+    return isinstance(data_type, pa.BaseExtensionType) or not keys.isdisjoint(field.metadata or {})
+
+
 def get_message_schema(reader: pa.RecordBatchReader) -> pa.Schema:
-    return pa.schema(map(_get_message_field, reader.schema))
+    """Marks each field with an extension type, so that list_encoded_names finds it in a copy."""
+    return pa.schema(
+        _get_message_field(field).with_metadata({_REMOVED_EXTENSION_KEY: b""})
+        if _has_extension_type(field)
+        else _get_message_field(field)
+        for field in reader.schema
+    )
+
+
+def list_encoded_names(schema: pa.Schema) -> list[str]:
+    """Returns the columns of an extension type whose storage is no text, such as UUID."""
+    names = []
+    for field in filter(_has_extension_type, schema):
+        storage_type = _get_message_field(field).type
+        if pa.types.is_dictionary(storage_type):
+            storage_type = storage_type.value_type
+        if storage_type not in (pa.string(), pa.large_string()):
+            names.append(field.name)
+    return names
+
+
+def check_is_not_text_column(name: str, table_schema: pa.Schema) -> None:
+    """Raises InvalidInputError if the batch's encoded column `name` would be stored as text."""
+    table_name = name if name in table_schema.names else name.removeprefix("end_")
+    if table_name in table_schema.names and table_schema.field(table_name).type == pa.string():
+        raise InvalidInputError(
+            f"column {name!r} has an extension type such as UUID or a pandas Period, which is no "
+            "text; convert it to strings, or use a column of its storage type"
+        )
+
+
+def list_op_names(message: pa.RecordBatch) -> set[bytes]:
+    """Returns them in lower case. The cluster accepts any case, and text or bytes."""
+    if (op_index := message.schema.get_field_index("op")) < 0:
+        return {b"insert"} if message.num_rows else set()
+    names = message.column(op_index).unique().to_pylist()
+    return {(name if isinstance(name, bytes) else str(name).encode()).lower() for name in names}
 
 
 def _convert_column(column: pa.Array, field: pa.Field) -> pa.Array:

@@ -91,6 +91,11 @@ def _format_operand(value: object) -> object:
     if isinstance(value, numbers.Real) and not isinstance(value, numbers.Rational):
         return repr(float(value))
     if isinstance(value, Collection) and not isinstance(value, str | bytes | Mapping):
+        # A pandas DataFrame would yield the names of its columns.
+        if hasattr(value, "columns"):
+            raise InvalidInputError(
+                f"a filter's value is a {type(value).__name__}; pass one of its columns"
+            )
         # The order must not depend on a set's, because a resumed export compares its filters.
         return sorted(map(_format_operand, value), key=repr)
     return _format_literal("a filter's value", value)

@@ -10,7 +10,14 @@ from pyarrow import flight
 from buftree._atomic import open_atomic_reader
 from buftree._errors import BuftreeError, InvalidInputError, UnknownOutcomeError
 from buftree._gateways import Gateway, JsonObject, decode_json, encode_json
-from buftree._messages import get_message_schema, open_reader, read_messages
+from buftree._messages import (
+    check_is_not_text_column,
+    get_message_schema,
+    list_encoded_names,
+    list_op_names,
+    open_reader,
+    read_messages,
+)
 from buftree._owned_batch import QueuedBatch, get_batch_data
 from buftree._schema import list_range_index_names, parse_table_info
 
@@ -26,15 +33,10 @@ def _find_omitted_columns(
             omitted_columns |= dict.fromkeys([b"insert", b"update"], name)
         if name in (*table.key, *(f"end_{key_name}" for key_name in table.key), "limit"):
             omitted_columns |= dict.fromkeys([b"range", b"delete_range", b"expire"], name)
+        elif name not in table.schema.names and name.lower().startswith("end_"):
+            # It may be a misnamed bound.
+            omitted_columns |= dict.fromkeys([b"range", b"delete_range"], name)
     return omitted_columns
-
-
-def _list_op_names(message: pa.RecordBatch) -> set[bytes]:
-    """Returns them in lower case. The cluster accepts any case, and text or bytes."""
-    if (op_index := message.schema.get_field_index("op")) < 0:
-        return {b"insert"} if message.num_rows else set()
-    names = message.column(op_index).unique().to_pylist()
-    return {(name if isinstance(name, bytes) else str(name).encode()).lower() for name in names}
 
 
 def upload_batch(
@@ -56,18 +58,21 @@ def upload_batch(
         reader = open_reader(get_batch_data(batch))
     schema = get_message_schema(reader)
     omitted_columns = _find_omitted_columns(gateway, command, reader.schema)
+    for name in list_encoded_names(reader.schema):
+        table = parse_table_info(gateway.call_action("describe_table", {"table": command["table"]}))
+        check_is_not_text_column(name, table.schema)
     descriptor = flight.FlightDescriptor.for_command(encode_json(command))
     with gateway.use_client() as client:
         writer, metadata_reader = client.do_put(descriptor, schema, gateway.stream_options)
     try:
         for message in read_messages(reader, schema):
             # The metadata cannot supply the values: it outlasts a sort or filter of the rows.
-            if omitted_columns and (op_names := omitted_columns.keys() & _list_op_names(message)):
+            if omitted_columns and (op_names := omitted_columns.keys() & list_op_names(message)):
                 omitted_column = omitted_columns[min(op_names)]
                 raise InvalidInputError(
                     f"column {omitted_column!r} is a pandas RangeIndex, whose values are not "
                     "in the batch; pass preserve_index=True to from_pandas, "
-                    "or preserve_index=False to send nulls"
+                    "or preserve_index=False to send nulls, unless it is a range bound"
                 )
             check_is_not_cancelled()
             with gateway.translate_errors():

@@ -10,9 +10,10 @@ namespace buftree {
 namespace {
 
 // Indexed by ErrorReason.
-constexpr auto kReasonCodes = std::to_array<std::string_view>(
-    {"", "unauthenticated", "read_only_token", "gateway_cut_off", "no_results",
-     "invalid_repetition", "disk_reserve_used", "round_blocked", "batch_already_saved"});
+constexpr auto kReasonCodes =
+    std::to_array<std::string_view>({"", "unauthenticated", "read_only_token", "gateway_cut_off",
+                                     "no_results", "invalid_repetition", "disk_reserve_used",
+                                     "round_blocked", "batch_already_saved", "batch_forgotten"});
 
 struct ReasonDetail final : arrow::StatusDetail {
   explicit ReasonDetail(ErrorReason value) : reason(value) {}

@@ -28,6 +28,8 @@ enum class ErrorReason : uint8_t {
   kRoundBlocked = 7,
   // An upload failed, but the session has saved a batch under its counter.
   kBatchAlreadySaved = 8,
+  // The session has saved a batch under this counter, but no longer has its sequence and digest.
+  kBatchForgotten = 9,
 };
 
 // Returns `error` with `reason` as its only detail.

@@ -317,8 +317,10 @@ Result<nlohmann::json> GetInitialSchema(const RestoredExport& restored) {
 }
 
 Result<bool> AddMissingColumns(const Client& client, const TableDescription& table,
-                               nlohmann::json columns, const std::vector<RestoredExport>& exports) {
+                               nlohmann::json columns, const std::vector<RestoredExport>& exports,
+                               const InputOptions& options) {
   const size_t original_count = table.schema.at("columns").size();
+  const size_t required_count = columns.size();
   for (const RestoredExport& restored : exports) {
     if (!restored.since_sequence) continue;
     const nlohmann::json& exported = restored.schema.at("columns");
@@ -327,11 +329,20 @@ Result<bool> AddMissingColumns(const Client& client, const TableDescription& tab
       columns = exported;
     }
   }
+  const auto has_column = [&](const std::string& name) {
+    return std::ranges::any_of(columns, [&](const auto& column) { return column["name"] == name; });
+  };
+  bool has_added_column = false;
   for (size_t index = original_count; index < columns.size(); ++index) {
-    ARROW_RETURN_NOT_OK(
-        client.AddColumn(table.name, columns[index]["name"], columns[index]["type"]));
+    const std::string name = columns[index]["name"];
+    if (index >= required_count &&
+        ResolveColumnName(name, options, has_column) != ResolveColumnName(name, {}, has_column)) {
+      continue;
+    }
+    ARROW_RETURN_NOT_OK(client.AddColumn(table.name, name, columns[index]["type"]));
+    has_added_column = true;
   }
-  return columns.size() > original_count;
+  return has_added_column;
 }
 
 Status CheckRestores(const Client& client, const TableDescription& table,

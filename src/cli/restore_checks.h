@@ -39,9 +39,11 @@ struct RestoredExport {
 Result<nlohmann::json> GetInitialSchema(const RestoredExport& restored);
 
 // Extends `table` to `columns`, which begin with its own, and then to those of the exports since a
-// snapshot that begin with these. Returns whether it has added any.
+// snapshot that begin with these, except for columns that `options` ignores or renames. Returns
+// whether it has added any.
 Result<bool> AddMissingColumns(const Client& client, const TableDescription& table,
-                               nlohmann::json columns, const std::vector<RestoredExport>& exports);
+                               nlohmann::json columns, const std::vector<RestoredExport>& exports,
+                               const InputOptions& options);
 
 // Returns Invalid unless restoring `exports` leaves `table` with exactly their records in their key
 // ranges. An earlier run with the same session has saved the first `saved_file_count` files.

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <format>
 #include <iostream>
 #include <map>
@@ -21,6 +22,7 @@
 #include "console/command.h"
 #include "input/input_survey.h"
 #include "input/operation_reader.h"
+#include "input/partition_columns.h"
 #include "input/table_formats.h"
 
 namespace buftree {
@@ -56,6 +58,20 @@ Result<TableFile> ParseArgument(const Client& client, const std::string& argumen
                         client.DescribeTable(argument.substr(0, equals_index)));
   ARROW_ASSIGN_OR_RAISE(TableSchema schema, TableSchema::Parse(table.schema.dump()));
   return TableFile{std::move(table), std::move(schema), argument.substr(equals_index + 1)};
+}
+
+// Returns whether both paths name one file, and give it the same partition columns.
+bool IsSameInput(const std::filesystem::path& path, const std::filesystem::path& other_path) {
+  const auto list_partitions = [](const std::filesystem::path& file) {
+    std::vector<std::string> names;
+    for (const std::filesystem::path& directory : file.lexically_normal().parent_path()) {
+      if (IsPartitionName(directory.native())) names.push_back(directory);
+    }
+    return names;
+  };
+  std::error_code ignored_error;
+  return std::filesystem::equivalent(path, other_path, ignored_error) &&
+         list_partitions(path) == list_partitions(other_path);
 }
 
 // An option applies to every file. One that is meant for a table without the column `name` must not
@@ -111,6 +127,9 @@ Result<AtomicBatch> OpenBatch(const Client& client, const SubmitAtomicOptions& o
   std::vector<TableFile> arguments;
   for (const std::string& text : options.arguments) {
     ARROW_ASSIGN_OR_RAISE(TableFile argument, ParseArgument(client, text));
+    for (const TableFile& earlier : arguments) {
+      if (IsSameInput(earlier.path, argument.path)) argument.path = earlier.path;
+    }
     arguments.push_back(std::move(argument));
   }
   InputOptions input = options.input;

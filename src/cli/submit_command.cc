@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/error_reason.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/pushdown_options.h"
@@ -191,15 +192,20 @@ class Submission {
     }
     ARROW_RETURN_NOT_OK(CheckRestores(client, expected_table, exports_, options_.input,
                                       session.repeated_batch_count()));
-    ARROW_ASSIGN_OR_RAISE(
-        const bool has_new_columns,
-        AddMissingColumns(client, *table, expected_table.schema.at("columns"), exports_));
+    ARROW_ASSIGN_OR_RAISE(const bool has_new_columns,
+                          AddMissingColumns(client, *table, expected_table.schema.at("columns"),
+                                            exports_, options_.input));
     if (has_new_columns) {
       ARROW_ASSIGN_OR_RAISE(table, client.DescribeTable(options_.table));
     }
     ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
     // The files are converted with this table's types.
     session.RequireTableId(table->id);
+    // The parts that the session still remembers identify the export.
+    if (exports_.size() == 1 && exports_.front().part_count == files_.size() &&
+        files_.size() >= session.repeated_batch_count()) {
+      session.AcceptForgottenBatches();
+    }
     if (options_.results_directory.empty()) return Status::OK();
     return ResultDirectory::Open(client, *table,
                                  {.directory = options_.results_directory,
@@ -223,6 +229,15 @@ class Submission {
           "\nThe outcome is unknown. Do not repeat the command, which would apply the saved files "
           "again. Check which of the others are applied, and submit the rest with a new "
           "--session.");
+    } else if (GetReason(status) == ErrorReason::kBatchForgotten) {
+      const uint64_t count = session_->repeated_batch_count();
+      status = status.WithMessage(
+          status.message(), "\nThe session has saved ", count,
+          " files, but can no longer compare the earliest, so a repetition fails again. If this "
+          "command repeats that one, ",
+          count < files_.size() ? "submit its files from " + files_[count].path +
+                                      " on, in the order of the output, with a new --session."
+                                : "all of its files are saved.");
     } else if (IsUnknownOutcome(status)) {
       status =
           status.WithMessage(status.message(), "\nThe outcome is unknown. Repeat the command ",
@@ -282,7 +297,22 @@ class Submission {
                            status.message());
   }
 
-  void ReportOutcome(Result<Acknowledgement> outcome) {
+  // A forgotten part counts as saved once all remembered ones have been found to be equal.
+  void ReportOutcome(const Result<Acknowledgement>& outcome) {
+    if (!outcome.ok()) {
+      for (size_t count = deferred_outcomes_.size(); count > 0; --count) PrintOutcome(outcome);
+      deferred_outcomes_.clear();
+    } else if (outcome->sequence == 0 || !deferred_outcomes_.empty()) {
+      deferred_outcomes_.push_back(*outcome);
+      if (reported_count_ + deferred_outcomes_.size() < session_->repeated_batch_count()) return;
+      for (const Acknowledgement& saved : std::exchange(deferred_outcomes_, {}))
+        PrintOutcome(saved);
+      return;
+    }
+    PrintOutcome(outcome);
+  }
+
+  void PrintOutcome(Result<Acknowledgement> outcome) {
     // Another gateway can acknowledge a file after an earlier acknowledgement was lost. The files
     // reported as saved remain a prefix of the arguments, and repeating the session reports the
     // rest.
@@ -292,7 +322,11 @@ class Submission {
     const std::string& path = files_[reported_count_++].path;
     nlohmann::ordered_json document = {{"file", path}};
     std::string text;
-    if (outcome.ok()) {
+    if (outcome.ok() && outcome->sequence == 0) {
+      document["sequence"] = nullptr;
+      text = "saved by an earlier run";
+      ++saved_count_;
+    } else if (outcome.ok()) {
       document["sequence"] = outcome->sequence;
       document["operations"] = outcome->operation_count;
       text = std::format("saved as sequence {}, {} operations", outcome->sequence,
@@ -343,6 +377,7 @@ class Submission {
   std::atomic<uint64_t> sent_row_count_ = 0;
   std::optional<TableSchema> schema_;
   std::unique_ptr<ResultDirectory> results_;
+  std::vector<Acknowledgement> deferred_outcomes_;
   std::unique_ptr<Session> session_;
 };
 

@@ -10,6 +10,7 @@
 #include <arrow/util/thread_pool.h>
 
 #include "base/check.h"
+#include "base/error_reason.h"
 #include "client/gateway_pool.h"
 #include "client/upload.h"
 
@@ -70,6 +71,7 @@ class PipelinedSession final : public Session {
   }
 
   void RequireTableId(std::string table_id) override { table_id_ = std::move(table_id); }
+  void AcceptForgottenBatches() override { accepts_forgotten_batches_ = true; }
 
   Status Finish() override {
     std::unique_lock lock(mutex_);
@@ -140,6 +142,11 @@ class PipelinedSession final : public Session {
       const uint64_t attempt_number = attempt_number_;
       const UploadOutcome outcome = Upload(batch, attempt_number, lock);
       if (outcome.acknowledgement.ok()) return outcome.acknowledgement;
+      if (batch.counter < repeated_batch_count_ &&
+          GetReason(outcome.acknowledgement.status()) == ErrorReason::kBatchForgotten) {
+        if (accepts_forgotten_batches_) return Acknowledgement();
+        return outcome.acknowledgement;
+      }
       batch.may_be_saved |= outcome.may_be_saved;
       // Sending an invalid batch again would end the attempt under its predecessors.
       state_changed_.wait(lock, [&] {
@@ -230,6 +237,7 @@ class PipelinedSession final : public Session {
   // The batches that were saved under this name before the session was opened.
   const uint64_t repeated_batch_count_;
   std::string table_id_;
+  bool accepts_forgotten_batches_ = false;
 
   std::mutex mutex_;
   std::condition_variable state_changed_;

@@ -133,6 +133,20 @@ void AddProcessPhrases(const json& status, std::string (*find_condition)(const j
   }
 }
 
+// The outdated replica may be on a node that is down, whose counters are unknown.
+void AddReplicaDifference(const json& status, std::vector<std::string>& phrases) {
+  const size_t phrase_count = phrases.size();
+  AddProcessPhrases(status, FindReplicaDifference, phrases);
+  std::vector<std::string> down_names;
+  for (const json& process : status.at("processes")) {
+    if (process.at("role") == "node" && process.at("state") == "down") {
+      down_names.push_back(GetProcessName(process));
+    }
+  }
+  if (phrases.size() == phrase_count || down_names.empty()) return;
+  phrases.back() += ", or one that is down: " + FormatNames(down_names);
+}
+
 size_t CountHostsWithActiveNodes(const json& status) {
   std::set<std::string> hosts;
   for (const json& process : status.at("processes")) {
@@ -186,7 +200,7 @@ std::vector<std::string> ListOutages(const json& status) {
   }
   AddCountPhrase(status, "unreachable_shard_count", "unreachable shards", problems);
   AddCountPhrase(status, "damaged_shard_count", "shards whose last copy is damaged", problems);
-  AddProcessPhrases(status, FindReplicaDifference, problems);
+  AddReplicaDifference(status, problems);
   return problems;
 }
 

@@ -15,14 +15,17 @@ namespace buftree {
 namespace {
 
 // Returns the outcome of a batch that is not the next one of its session's current attempt.
-std::optional<wire::Outcome> CheckSessionOrder(const wire::SessionRecord& session,
+std::optional<wire::Outcome> CheckSessionOrder(const ControlState& state,
+                                               const wire::SessionRecord& session,
                                                const wire::CommitBatch& command) {
   const uint64_t counter = command.id().counter();
   wire::Outcome outcome;
   if (counter < session.next_counter()) {
     const uint64_t age = session.next_counter() - counter;
     if (age > static_cast<uint64_t>(session.sequences_size())) {
-      return MakeOutcome(MakeUnknownOutcome("the session no longer remembers batch ", counter));
+      return MakeOutcome(
+          AttachReason(state.entry_version >= 9 ? ErrorReason::kBatchForgotten : ErrorReason::kNone,
+                       MakeUnknownOutcome("the session no longer remembers batch ", counter)));
     }
     const int index = session.sequences_size() - static_cast<int>(age);
     if (session.digests(index) != command.digest()) {
@@ -170,7 +173,7 @@ wire::Outcome CommitBatch(ControlState& state, uint64_t upload_id,
     if (entry == state.sessions.end()) return MakeOutcome(MakeMissingSessionError());
     session = &entry->second;
     RecordSessionUse(state, *session);
-    if (auto outcome = CheckSessionOrder(*session, command)) {
+    if (auto outcome = CheckSessionOrder(state, *session, command)) {
       if (state.entry_version >= 3 && GetStatus(*outcome).IsInvalid() &&
           command.id().attempt() == session->attempt()) {
         StartAttempt(state, *session);

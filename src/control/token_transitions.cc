@@ -1,5 +1,7 @@
 // The tokens that gateways accept, and the release of what a revoked token holds.
 
+#include "control/token_transitions.h"
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -27,6 +29,8 @@ void ReleaseOwner(ControlState& state, uint64_t owner) {
   }
 }
 
+}  // namespace
+
 bool IsAcceptedByLiveGateway(const ControlState& state, uint64_t owner) {
   return std::ranges::any_of(std::views::values(state.token_owners), [&](const auto& list) {
     const auto gateway = state.gateways.find(list.gateway());
@@ -35,10 +39,13 @@ bool IsAcceptedByLiveGateway(const ControlState& state, uint64_t owner) {
   });
 }
 
-}  // namespace
-
 void SetTokenOwners(ControlState& state, const wire::TokenOwners& command) {
   const wire::TokenOwners previous = std::exchange(state.token_owners[command.gateway()], command);
+  // No command before version 9 has any.
+  state.token_owners[command.gateway()].clear_revoked_owners();
+  for (const uint64_t owner : command.revoked_owners()) {
+    if (!IsAcceptedByLiveGateway(state, owner)) ReleaseOwner(state, owner);
+  }
   std::set<uint64_t> owners(std::from_range, previous.owners());
   owners.insert_range(previous.revoked_owners());
   for (const uint64_t owner : owners) {

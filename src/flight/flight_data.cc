@@ -154,13 +154,19 @@ IpcParser::IpcParser()
 Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::ParseMessage(const FlightData& data) {
   Result<std::shared_ptr<arrow::RecordBatch>> rows = DecodeMessage(data);
   if (rows.ok()) return rows;
+  if (rows.status().IsCapacityError() && GetSchema() == nullptr) {
+    return Status::Invalid(
+        "unreadable Arrow IPC message: the batch's schema is too large: ", rows.status().message(),
+        ". It has the names and metadata of all columns, in an atomic batch "
+        "those of all tables; send fewer of them");
+  }
   return Status::Invalid("unreadable Arrow IPC message: ", rows.status().message());
 }
 
 Result<std::shared_ptr<arrow::RecordBatch>> IpcParser::DecodeMessage(const FlightData& data) {
   if (data.ipc_header.size() > kMaxHeaderBytes) {
-    return Status::Invalid("its header has ", data.ipc_header.size(), " bytes; the limit is ",
-                           kMaxHeaderBytes);
+    return Status::CapacityError("its header has ", data.ipc_header.size(), " bytes; the limit is ",
+                                 kMaxHeaderBytes);
   }
   ARROW_ASSIGN_OR_RAISE(const Bytes header, SimplifyIpcTypes(data.ipc_header).Map(MakeBytes));
   ARROW_ASSIGN_OR_RAISE(const size_t decoded_header_bytes, MeasureIpcHeader(ViewBytes(header)));

@@ -156,7 +156,10 @@ class FlightServerImpl final : public FlightServer {
     for (const auto& connection : std::set(connections_)) {
       if (connection->owner() && !owners.contains(*connection->owner())) connection->RemoveOwner();
     }
-    context_.Spawn(context_.CallGateway(&Gateway::SetTokenOwners, std::move(owners)));
+    std::set<uint64_t> revoked_owners(
+        std::from_range, tokens_->revoked_callers() | std::views::transform(GetOwnerId));
+    context_.Spawn(context_.CallGateway(&Gateway::SetTokenOwners, std::move(owners),
+                                        std::move(revoked_owners)));
   }
 
   // Also ends the open calls of revoked tokens.

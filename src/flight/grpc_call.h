@@ -51,6 +51,7 @@ class GrpcCall {
     std::string authorization;
     bool requests_heartbeats = false;
     bool is_retry = false;
+    bool is_grpc_go = false;
     std::optional<Duration> timeout;
   };
 
@@ -63,6 +64,7 @@ class GrpcCall {
   bool RequestsHeartbeats() const { return headers_.requests_heartbeats; }
   // Returns whether the client's gRPC library has sent this call before, by its `retryPolicy`.
   bool IsRetry() const { return headers_.is_retry; }
+  bool IsGrpcGo() const { return headers_.is_grpc_go; }
   bool IsClosed() const { return stream_ == nullptr; }
   // Returns whether the client's `grpc-timeout` has passed.
   bool IsExpired() const {

@@ -92,7 +92,9 @@ HeaderList MakeResponseHeaders() {
   return {{":status", "200"}, {"content-type", "application/grpc"}};
 }
 
-HeaderList MakeTrailers(const Status& status) {
+// REQUIRES: `call` has a final status.
+HeaderList MakeTrailers(const GrpcCall& call) {
+  const Status& status = *call.GetFinalStatus();
   if (status.ok()) return {{"grpc-status", "0"}};
   const ErrorClass error = ClassifyError(status);
   const std::string message = TruncateMessage(std::string(error.prefix) + status.message());
@@ -106,7 +108,10 @@ HeaderList MakeTrailers(const Status& status) {
   const std::string reason = arrow::util::base64_encode(FormatReason(GetReason(status)));
   if (reason.empty()) return trailers;
   trailers.emplace_back("x-arrow-status-detail-bin", reason);
-  if (error.has_extra_info) trailers.emplace_back("grpc-status-details-bin", reason);
+  // grpc-go before 2023 reports INTERNAL unless this is a google.rpc.Status, and later ignores it.
+  if (error.has_extra_info && !call.IsGrpcGo()) {
+    trailers.emplace_back("grpc-status-details-bin", reason);
+  }
   return trailers;
 }
 
@@ -141,7 +146,7 @@ class GrpcConnection::Stream final : public Http2Stream {
     if (std::exchange(has_response_, true)) return;
     HeaderList headers = MakeResponseHeaders();
     const std::optional<Status>& status = call_->GetFinalStatus();
-    if (status) headers.append_range(MakeTrailers(*status));
+    if (status) headers.append_range(MakeTrailers(*call_));
     const std::vector<nghttp2_nv> views = ViewHeaders(headers);
     const nghttp2_data_provider2 provider{.source = {}, .read_callback = ProvideData};
     nghttp2_submit_response2(connection_.session_, id_, views.data(), views.size(),
@@ -174,7 +179,7 @@ class GrpcConnection::Stream final : public Http2Stream {
     const size_t size = call->TakeOutput({buffer, capacity});
     if (call->GetFinalStatus() && !call->HasQueuedOutput()) {
       *flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
-      const HeaderList trailers = MakeTrailers(*call->GetFinalStatus());
+      const HeaderList trailers = MakeTrailers(*call);
       const std::vector<nghttp2_nv> views = ViewHeaders(trailers);
       if (nghttp2_submit_trailer(session, stream_id, views.data(), views.size()) != 0) {
         return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
@@ -217,6 +222,7 @@ struct GrpcConnection::Callbacks {
     if (name_text == ":path") headers.method = value_text;
     if (name_text == "authorization") headers.authorization = value_text;
     if (name_text == "buftree-heartbeats") headers.requests_heartbeats = value_text == "1";
+    if (name_text == "user-agent") headers.is_grpc_go = value_text.contains("grpc-go/");
     if (name_text == "grpc-previous-rpc-attempts") headers.is_retry = value_text != "0";
     if (name_text == "grpc-timeout") headers.timeout = ParseGrpcTimeout(value_text);
     return 0;

@@ -72,8 +72,8 @@ class HeaderWalker {
         return Status::Invalid("it is not a schema, a dictionary or a record batch");
     }
     if (!IsWithinLimit()) {
-      return Status::Invalid("its fields, buffers and metadata would take more than ",
-                             kMaxDecodedBytes, " bytes of memory");
+      return Status::CapacityError("its fields, buffers and metadata would take more than ",
+                                   kMaxDecodedBytes, " bytes of memory");
     }
     return decoded_bytes_;
   }

@@ -366,8 +366,8 @@ class GatewayProcess final : public Gateway {
     co_return owners;
   }
 
-  Task<> SetTokenOwners(std::set<uint64_t> owners) override {
-    publisher_.SetOwners(owners);
+  Task<> SetTokenOwners(std::set<uint64_t> owners, std::set<uint64_t> revoked_owners) override {
+    publisher_.SetOwners(owners, std::move(revoked_owners));
     co_return;
   }
 

@@ -358,8 +358,9 @@ class Gateway {
                                                                std::vector<uint64_t> ids) = 0;
 
   // Names the owners of the tokens that this gateway accepts, and publishes them in the background.
-  // The cluster divides its quotas among them, and releases what a removed one holds.
-  virtual Task<> SetTokenOwners(std::set<uint64_t> owners) = 0;
+  // The cluster divides its quotas among them, and releases what a removed one holds, or one of
+  // `revoked_owners` that only stopped gateways have accepted.
+  virtual Task<> SetTokenOwners(std::set<uint64_t> owners, std::set<uint64_t> revoked_owners) = 0;
 
   // Returns the JSON document of the `status` action in docs/protocol.md.
   virtual Task<Result<std::string>> GetStatus() = 0;

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <utility>
+
+#include "control/token_transitions.h"
 
 namespace buftree {
 namespace {
@@ -16,7 +19,11 @@ OwnerPublisher::OwnerPublisher(Runtime& runtime, ClusterLink& link)
   owners_.set_gateway(link.options().process.id);
 }
 
-void OwnerPublisher::SetOwners(const std::set<uint64_t>& owners) {
+void OwnerPublisher::SetOwners(const std::set<uint64_t>& owners,
+                               std::set<uint64_t> revoked_owners) {
+  revoked_owners_ = std::move(revoked_owners);
+  // An edited token list may name an owner in both sets.
+  for (const uint64_t owner : owners) revoked_owners_.erase(owner);
   owners_.mutable_owners()->Assign(owners.begin(), owners.end());
   if (!std::exchange(is_started_, true)) scope_.Spawn(PublishChanges());
   link_.changed().NotifyAll();
@@ -28,11 +35,28 @@ bool OwnerPublisher::IsPublished() const {
          std::ranges::equal(entry->second.owners(), owners_.owners());
 }
 
+std::vector<uint64_t> OwnerPublisher::ListReleasableOwners() const {
+  if (revoked_owners_.empty()) return {};
+  std::set<uint64_t> owners;
+  for (const wire::TokenOwners& list : std::views::values(link_.state().token_owners)) {
+    for (const uint64_t owner : list.owners()) {
+      if (revoked_owners_.contains(owner)) owners.insert(owner);
+    }
+  }
+  std::erase_if(owners,
+                [&](uint64_t owner) { return IsAcceptedByLiveGateway(link_.state(), owner); });
+  return {owners.begin(), owners.end()};
+}
+
 Task<> OwnerPublisher::PublishChanges() {
   while (true) {
-    co_await link_.changed().WaitUntil([this] { return !IsPublished(); });
+    co_await link_.changed().WaitUntil(
+        [this] { return !IsPublished() || !ListReleasableOwners().empty(); });
     wire::ClientRequest request;
     *request.mutable_set_token_owners() = owners_;
+    for (const uint64_t owner : ListReleasableOwners()) {
+      request.mutable_set_token_owners()->add_revoked_owners(owner);
+    }
     if (!(co_await link_.Execute(std::move(request))).ok()) co_await Sleep(runtime_, kRetryDelay);
   }
 }

@@ -13,6 +13,7 @@
 #include <arrow/ipc/reader.h>
 #include <arrow/record_batch.h>
 #include <arrow/util/byte_size.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/api/reader.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/column_page.h>
@@ -26,6 +27,7 @@
 #include "input/parquet_quirks.h"
 #include "input/pooled_input.h"
 #include "input/range_index.h"
+#include "input/signed_int96.h"
 
 namespace buftree {
 namespace {
@@ -48,6 +50,17 @@ Result<RecordBatchPointer> SimplifyNestedColumns(RecordBatchPointer rows) {
   return rows;
 }
 
+// Returns FileColumn::has_encoded_bytes.
+bool HasEncodedValues(const DeclaredColumn& column) {
+  const arrow::Type::type storage_id = GetPlainType(column.field->type())->id();
+  if (storage_id == arrow::Type::FIXED_SIZE_BINARY) return column.HasAnnotations();
+  // An extension type that Arrow does not know stays in the metadata.
+  const auto& metadata = column.field->metadata();
+  const bool is_extension = column.field->type()->id() == arrow::Type::EXTENSION ||
+                            (metadata != nullptr && metadata->Contains("ARROW:extension:name"));
+  return is_extension && !arrow::is_string(storage_id) && storage_id != arrow::Type::STRING_VIEW;
+}
+
 // Yields an empty block with the file's columns, and then its record batches in slices.
 class ColumnarReader final : public BlockReader {
  public:
@@ -66,9 +79,7 @@ class ColumnarReader final : public BlockReader {
     reader->schema_ = schema;
     reader->parquet_metadata_ = std::move(metadata);
     for (const DeclaredColumn& column : reader->GetDeclaredColumns()) {
-      reader->encoded_columns_.push_back(column.HasAnnotations() &&
-                                         GetPlainType(column.field->type())->id() ==
-                                             arrow::Type::FIXED_SIZE_BINARY);
+      reader->encoded_columns_.push_back(HasEncodedValues(column));
     }
     // Arrow has no builder, and thus no empty array, for a nested extension type.
     arrow::FieldVector fields;
@@ -283,12 +294,12 @@ Status CheckIsSingleParquetFile(arrow::io::RandomAccessFile& file,
 struct Int96Requirements {
   bool needs_nanoseconds = false;
   bool exceeds_nanosecond_range = false;
-  // Arrow reads the day as unsigned.
-  bool has_negative_day = false;
+  bool exceeds_microsecond_range = false;
 };
 
 void ScanInt96Column(parquet::Int96Reader& reader, Int96Requirements& requirements) {
   constexpr int64_t kMaxNanosecondDays = 106'750;
+  constexpr int64_t kMaxMicrosecondDays = 106'751'991;
   std::vector<parquet::Int96> values(1024);
   std::vector<int16_t> definition_levels(values.size());
   std::vector<int16_t> repetition_levels(values.size());
@@ -297,11 +308,15 @@ void ScanInt96Column(parquet::Int96Reader& reader, Int96Requirements& requiremen
     reader.ReadBatch(std::ssize(values), definition_levels.data(), repetition_levels.data(),
                      values.data(), &value_count);
     for (int64_t index = 0; index < value_count; ++index) {
-      const parquet::DecodedInt96 value = parquet::DecodeInt96Timestamp(values[index]);
-      requirements.has_negative_day |= static_cast<int32_t>(values[index].value[2]) < 0;
-      requirements.needs_nanoseconds |= value.nanoseconds % 1000 != 0;
-      requirements.exceeds_nanosecond_range |=
-          std::abs(static_cast<int64_t>(value.days_since_epoch)) > kMaxNanosecondDays;
+      const auto nanoseconds =
+          static_cast<int64_t>(parquet::DecodeInt96Timestamp(values[index]).nanoseconds);
+      const int64_t julian_day = static_cast<int32_t>(values[index].value[2]);
+      const int64_t day = julian_day - parquet::kJulianToUnixEpochDays;
+      requirements.needs_nanoseconds |= nanoseconds % 1000 != 0;
+      requirements.exceeds_nanosecond_range |= std::abs(day) > kMaxNanosecondDays;
+      // Spark's overflow yields Julian days down to this bound.
+      requirements.exceeds_microsecond_range |=
+          julian_day < -kMaxMicrosecondDays || day > kMaxMicrosecondDays;
     }
   }
 }
@@ -317,11 +332,8 @@ Result<arrow::TimeUnit::type> ChooseInt96Unit(parquet::ParquetFileReader& file) 
       ScanInt96Column(static_cast<parquet::Int96Reader&>(*reader), requirements);
     }
   }
-  if (requirements.has_negative_day) {
-    return Status::Invalid(
-        "an INT96 timestamp has a negative Julian day, as Spark stores those before 4713 BC and "
-        "after the year 287564; write the file with "
-        "spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS");
+  if (requirements.exceeds_microsecond_range) {
+    return Status::Invalid("an INT96 timestamp is more than 292,000 years from 1970");
   }
   if (!requirements.exceeds_nanosecond_range) return arrow::TimeUnit::NANO;
   if (!requirements.needs_nanoseconds) return arrow::TimeUnit::MICRO;
@@ -409,6 +421,9 @@ Result<std::unique_ptr<BlockReader>> OpenRowGroups(
   std::unique_ptr<parquet::ParquetFileReader> pages;
   PARQUET_CATCH_NOT_OK(
       pages = parquet::ParquetFileReader::Open(contents, file.file_properties, file.metadata));
+  if (file.arrow_properties.coerce_int96_timestamp_unit() == arrow::TimeUnit::MICRO) {
+    pages = TranscodeSignedInt96(std::move(pages));
+  }
   ARROW_ASSIGN_OR_RAISE(auto file_reader,
                         parquet::arrow::FileReader::Make(arrow::default_memory_pool(),
                                                          TranscodeDuckDbDeltas(std::move(pages)),

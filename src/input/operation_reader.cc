@@ -27,6 +27,14 @@ arrow::FieldVector ListBatchFields(const TableSchema& table) {
   return fields;
 }
 
+std::vector<std::string> ListKeyNames(const TableSchema& table) {
+  std::vector<std::string> names;
+  for (const int index : table.GetKeyIndices()) {
+    names.push_back(table.GetArrowSchema()->field(index)->name());
+  }
+  return names;
+}
+
 // Appends those of `new_fields` whose names `fields` lacks.
 void MergeFields(const arrow::FieldVector& new_fields, arrow::FieldVector& fields) {
   const arrow::Schema schema(fields);
@@ -83,9 +91,28 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> OpenOperationReader(
   });
   // The header and the separators of a text file must not depend on which table reads it.
   arrow::FieldVector table_fields = table.GetArrowSchema()->fields();
+  const std::vector<std::string> key_names = ListKeyNames(table);
+  auto shared_key_end = key_names.end();
   for (const TableSchema& other_table : options.other_tables) {
+    const std::vector<std::string> other_names = ListKeyNames(other_table);
+    shared_key_end =
+        std::mismatch(key_names.begin(), shared_key_end, other_names.begin(), other_names.end(),
+                      [](const auto& name, const auto& other_name) {
+                        return FindColumnName(name, {other_name}).has_value();
+                      })
+            .first;
     MergeFields(ListBatchFields(other_table), layout.other_fields);
     MergeFields(other_table.GetArrowSchema()->fields(), table_fields);
+  }
+  for (auto name = shared_key_end; name != key_names.end(); ++name) {
+    // The reader of a table that lacks the bound refuses it.
+    if (!std::ranges::all_of(options.other_tables, [&](const TableSchema& other_table) {
+          return HasBatchColumn(other_table, kEndColumnPrefix + *name);
+        })) {
+      continue;
+    }
+    layout.unshared_bound_names.push_back(*name);
+    layout.unshared_bound_names.push_back(kEndColumnPrefix + *name);
   }
   arrow::FieldVector batch_fields = layout.fields;
   MergeFields(layout.other_fields, batch_fields);

@@ -21,7 +21,10 @@ namespace {
 using ArrayPointer = std::shared_ptr<arrow::Array>;
 using TypePointer = std::shared_ptr<arrow::DataType>;
 
-constexpr std::string_view kRemedy = "pass --no-partition-columns to disregard directory names";
+constexpr std::string_view kRemedy =
+    "pass --no-partition-columns to disregard directory names, but not if one of them gives 'op' "
+    "or "
+    "a range bound: it would count as null";
 
 Result<ArrayPointer> RepeatValue(const PartitionColumn& column, int64_t row_count) {
   if (!column.value) return arrow::MakeArrayOfNull(arrow::utf8(), row_count);

@@ -199,6 +199,20 @@ Status CheckHasNoBounds(const FileColumn& column, const arrow::RecordBatch& rows
   return Status::OK();
 }
 
+// With the bound `name`, a delete_range would select other records in another table of the file.
+Status CheckHasNoRangeBound(const std::string& name, const arrow::RecordBatch& rows,
+                            int64_t first_row_index) {
+  const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
+  const ArrayPointer bounds = rows.GetColumnByName(name);
+  for (int64_t row = 0; ops != nullptr && bounds != nullptr && row < rows.num_rows(); ++row) {
+    if (bounds->IsNull(row) || ParseOpName(ops->GetView(row)) != OpKind::kDeleteRange) continue;
+    return Status::Invalid("row ", first_row_index + row, ": the bound '", name,
+                           "' of op 'delete_range' is not in the columns that begin the keys of "
+                           "all tables of this file; give each table a file of its own");
+  }
+  return Status::OK();
+}
+
 // REQUIRES: `rows` is not empty, and its `op` column, if any, holds strings.
 bool HasInserts(const arrow::RecordBatch& rows) {
   const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
@@ -237,22 +251,30 @@ Status CheckGroupSeparators(const arrow::StringArray& numbers, const std::string
   return Status::OK();
 }
 
-// Returns Invalid once a column has decimal commas in one file, and a number such as 1,234 for 1234
-// in another. The output would not show which of them is meant.
+// Returns Invalid once a column has decimal commas in one file, and a decimal point or a number
+// such as 1,234 for 1234 in another. The output would not show which of them is meant.
 Status CheckCommaMeanings(const arrow::StringArray& numbers, DecimalSeparator separator,
                           const std::string& name, std::atomic<int>& meanings) {
   constexpr int kDecimal = 1;
   constexpr int kGroup = 2;
-  const bool has_single_comma =
-      separator != DecimalSeparator::kUnspecified &&
-      std::any_of(numbers.begin(), numbers.end(), [](std::optional<std::string_view> text) {
-        return text && std::ranges::count(*text, ',') == 1 && !text->contains('.');
-      });
-  if (has_single_comma) meanings |= separator == DecimalSeparator::kComma ? kDecimal : kGroup;
-  if (meanings != (kDecimal | kGroup)) return Status::OK();
-  return Status::Invalid("column '", name,
-                         "' has decimal commas in one file and commas between thousands in "
-                         "another; pass --normalize or --format parquet");
+  constexpr int kPoint = 4;
+  int found_meanings = 0;
+  for (const std::optional<std::string_view> value : numbers) {
+    const std::string_view text = value.value_or("");
+    if (separator == DecimalSeparator::kComma) {
+      if (text.contains(',')) found_meanings |= kDecimal;
+    } else if (text.contains('.')) {
+      found_meanings |= kPoint;
+    } else if (separator != DecimalSeparator::kUnspecified && std::ranges::count(text, ',') == 1) {
+      found_meanings |= kGroup;
+    }
+  }
+  const int all_meanings = meanings |= found_meanings;
+  if ((all_meanings & kDecimal) == 0 || all_meanings == kDecimal) return Status::OK();
+  return Status::Invalid(
+      "column '", name, "' has decimal commas in one file and ",
+      (all_meanings & kGroup) != 0 ? "commas between thousands" : "decimal points",
+      " in another; pass --normalize or --format parquet");
 }
 
 class RowReader final : public arrow::RecordBatchReader {
@@ -317,9 +339,10 @@ class RowReader final : public arrow::RecordBatchReader {
         return Status::Invalid("the file has column '", field_names_[*index], "' twice");
       }
       if (column.has_encoded_bytes && layout_.fields[*index]->type()->id() == arrow::Type::STRING) {
-        return Status::Invalid("column '", column.name,
-                               "' has a binary type such as UUID or INTERVAL, which is no text; "
-                               "cast it to text in the file, or use a fixed_binary column");
+        return Status::Invalid(
+            "column '", column.name,
+            "' has an encoded type such as UUID, INTERVAL or a pandas Period, which is no text; "
+            "cast it to text in the file, or use a column of its storage type");
       }
       columns[*index] = &column;
     }
@@ -335,9 +358,30 @@ class RowReader final : public arrow::RecordBatchReader {
     if (!index || columns[*index] != nullptr) return Status::OK();
     if (std::ranges::contains(layout_.value_indices, static_cast<int>(*index)) && !HasInserts(rows))
       return Status::OK();
-    return Status::Invalid("column '", index_name,
-                           "' is a pandas RangeIndex, whose values a partitioned or filtered file "
-                           "lacks; write it with index=True, or pass --ignore-column NAME");
+    return Status::Invalid(
+        "column '", index_name,
+        "' is a pandas RangeIndex, whose values a partitioned or filtered file "
+        "lacks; write it with index=True, or pass --ignore-column NAME",
+        layout_.has_operations ? ", but ignore no range bound: it would count as null" : "");
+  }
+
+  // Returns Invalid if a pandas index that the table lacks may be a misnamed bound of `rows`.
+  Status CheckUnknownIndex(const std::string& index_name, const arrow::RecordBatch& rows) const {
+    const std::optional<std::string> name = survey_->ResolveColumnName(index_name);
+    if (!layout_.has_operations || !name || FindResolvedColumn(index_name, *name, field_names_)) {
+      return Status::OK();
+    }
+    const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
+    if (!arrow::internal::AsciiToLower(*name).starts_with(kEndColumnPrefix)) return Status::OK();
+    for (int64_t row = 0; ops != nullptr && row < rows.num_rows(); ++row) {
+      const std::optional<OpKind> kind = ParseOpName(ops->GetView(row));
+      if (kind != OpKind::kDeleteRange && kind != OpKind::kRange) continue;
+      return Status::Invalid("the pandas RangeIndex '", index_name, "' may be a bound of op '",
+                             ops->GetView(row),
+                             "', but is not in the table; pass --rename OLD=NEW if it is a bound, "
+                             "and --ignore-column NAME only if it is not");
+    }
+    return Status::OK();
   }
 
   Status ChooseOutputFields(const std::vector<const FileColumn*>& columns) {
@@ -428,9 +472,16 @@ class RowReader final : public arrow::RecordBatchReader {
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
     for (const std::string& index_name : block.omitted_index_names) {
       if (is_new) ARROW_RETURN_NOT_OK(CheckOmittedIndex(index_name, columns, *rows));
+      if (is_new) ARROW_RETURN_NOT_OK(CheckUnknownIndex(index_name, *rows));
+    }
+    for (const FileColumn& column : block.columns) {
+      if (is_new && column.is_optional) ARROW_RETURN_NOT_OK(CheckUnknownIndex(column.name, *rows));
     }
     for (const SkippedColumn& skipped : skipped_columns) {
       ARROW_RETURN_NOT_OK(CheckHasNoBounds(*skipped.first, *rows, first_row_index));
+    }
+    for (const std::string& name : layout_.unshared_bound_names) {
+      if (is_new) ARROW_RETURN_NOT_OK(CheckHasNoRangeBound(name, *rows, first_row_index));
     }
     return rows;
   }

@@ -33,6 +33,8 @@ struct RowLayout {
   bool requires_op = false;
   // Of other tables that read the same file. A column that matches only these is skipped.
   arrow::FieldVector other_fields;
+  // The key columns after those that begin the keys of all those tables too, and their `end_` ones.
+  std::vector<std::string> unshared_bound_names;
 };
 
 // Converts the blocks of `reader`, whose rows count from `first_row_index`, to non-empty record

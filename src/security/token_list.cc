@@ -51,6 +51,9 @@ Result<TokenList> TokenList::Read(const std::filesystem::path& path) {
     for (const nlohmann::json& token : document.at("tokens")) {
       list.callers_by_hash_[token.at("sha256")] = {token.at("name"), token.at("is_read_only")};
     }
+    for (const nlohmann::json& token : document.value("revoked", nlohmann::json::array())) {
+      list.revoked_callers_.push_back({token.at("name"), token.at("is_read_only")});
+    }
     return list;
   } catch (const nlohmann::json::exception& error) {
     return Status::Invalid(path.string(), " is not a token list: JSON error ", error.id);
@@ -63,7 +66,11 @@ Status TokenList::Write(const std::filesystem::path& path) const {
     tokens.push_back(
         {{"name", caller.token_name}, {"is_read_only", caller.is_read_only}, {"sha256", hash}});
   }
-  const nlohmann::ordered_json document = {{"version", kFormatVersion}, {"tokens", tokens}};
+  nlohmann::ordered_json document = {{"version", kFormatVersion}, {"tokens", tokens}};
+  for (const Caller& caller : revoked_callers_) {
+    document["revoked"].push_back(
+        {{"name", caller.token_name}, {"is_read_only", caller.is_read_only}});
+  }
   return ReplaceFile(path, document.dump(2) + "\n");
 }
 
@@ -74,6 +81,7 @@ Result<std::string> TokenList::AddToken(const Caller& caller) {
   }
   std::string token = kTokenPrefix + arrow::HexEncode(bytes.data(), bytes.size());
   callers_by_hash_[ComputeSha256(token)] = caller;
+  std::erase(revoked_callers_, caller);
   return token;
 }
 
@@ -82,6 +90,9 @@ bool TokenList::HasToken(const std::string& name) const {
 }
 
 void TokenList::RemoveToken(const std::string& name) {
+  for (const Caller& caller : std::views::values(callers_by_hash_)) {
+    if (caller.token_name == name) revoked_callers_.push_back(caller);
+  }
   std::erase_if(callers_by_hash_,
                 [&](const auto& entry) { return entry.second.token_name == name; });
 }

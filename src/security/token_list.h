@@ -29,6 +29,8 @@ class TokenList {
   bool HasToken(const std::string& name) const;
   void RemoveToken(const std::string& name);
   std::vector<Caller> GetCallers() const;
+  // Returns the callers whose tokens were removed, and not added again.
+  const std::vector<Caller>& revoked_callers() const { return revoked_callers_; }
 
   // `authorization` is the value of an HTTP Authorization header: "Bearer TOKEN", or Basic with the
   // token as the password. An error satisfies IsUnauthenticated, and does not quote the header.
@@ -38,6 +40,7 @@ class TokenList {
 
  private:
   std::map<std::string, Caller> callers_by_hash_;
+  std::vector<Caller> revoked_callers_;
 };
 
 // Returns the SHA-256 hash of `text` in hexadecimal.

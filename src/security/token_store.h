@@ -30,6 +30,7 @@ class TokenStore {
 
   bool is_expired() const { return is_expired_; }
   std::vector<Caller> GetCallers() const { return tokens_.GetCallers(); }
+  const std::vector<Caller>& revoked_callers() const { return tokens_.revoked_callers(); }
 
  private:
   TokenStore(std::filesystem::path path, TokenList tokens)

@@ -244,3 +244,17 @@ def test_index_equals_table_at_every_sequence_number_through_kills(
         for sequence in {*random.Random(1).choices(sequences, k=10), sequences[-1]}:
             for table in tables:
                 assert _read_rows(client, table, sequence) == _create_rows(range(50 * sequence))
+
+
+@pytest.mark.parametrize(("table_count", "name_length"), [(2, 255), (12, 4)])
+def test_schema_above_the_limit_is_named(
+    client: buftree.Client, table: str, table_count: int, name_length: int
+) -> None:
+    rows = pa.table({f"{index:0{name_length}}": [1] for index in range(1024)})
+    names = [f"{table}_{index}" for index in range(table_count)]
+    for name in names:
+        client.create_table(name, rows.schema, rows.column_names[:1])
+    with pytest.raises(buftree.InvalidInputError, match=r"schema is too large.*all tables"):
+        client.submit_atomic(dict.fromkeys(names, rows))
+    for name in names:
+        client.drop_table(name)

@@ -31,6 +31,26 @@ def test_revocation_outlasts_a_restart_of_the_gateway(tmp_path: Path) -> None:
             time.sleep(1)
 
 
+def test_revocation_outlasts_a_replacement_of_all_gateways(tmp_path: Path) -> None:
+    with open_bounded_cluster(tmp_path, 240) as cluster:
+        cluster.run_command("cluster", "start", "--nodes=2", "--gateways=1", "--secure")
+        cluster.create_table("records")
+        credentials = cluster.directory / "credentials"
+        cluster.run_command(
+            *("export", "records", "--output", tmp_path / "export", "--plan-only"),
+            *("--credentials", credentials / "clients/reader"),
+        )
+        command_line = cluster.read_command_lines()["gateway0"]
+        command_line[command_line.index("--id=0")] = "--id=1"
+        cluster.kill_server("gateway0")
+        run_buftree("credentials", "--dir", credentials, "--revoke-token=reader")
+        cluster.launch_servers({"gateway1": command_line})
+        deadline = time.monotonic() + 3 * _RELEASE_TIMEOUT_SECONDS
+        while "records" in cluster.run_command("list-pins", "--json"):
+            assert time.monotonic() < deadline, "the export is still pinned"
+            time.sleep(1)
+
+
 def test_status_names_a_gateway_with_an_unreadable_token_list(tmp_path: Path) -> None:
     with open_bounded_cluster(tmp_path, 120) as cluster:
         cluster.run_command("cluster", "start", "--nodes=3", "--gateways=2", "--secure")

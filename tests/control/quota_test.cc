@@ -4,7 +4,6 @@
 #include <string>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/work_counters.h"
 #include "control_log_fixture.h"
@@ -23,9 +22,12 @@ constexpr uint64_t kReader = 3;
 
 class QuotaTest : public ControlLogTest {
  protected:
-  void SetTokens(const std::set<uint64_t>& owners, uint32_t gateway = 0) {
+  void SetTokens(const std::set<uint64_t>& owners, uint32_t gateway = 0,
+                 const std::set<uint64_t>& revoked_owners = {}) {
     wire::ClientRequest request;
     request.mutable_set_token_owners()->set_gateway(gateway);
+    request.mutable_set_token_owners()->mutable_revoked_owners()->Assign(revoked_owners.begin(),
+                                                                         revoked_owners.end());
     request.mutable_set_token_owners()->mutable_owners()->Assign(owners.begin(), owners.end());
     ApplyRequest(request);
   }
@@ -343,13 +345,24 @@ TEST_F(QuotaTest, ARevokedTokenIsReleasedWhenItsLastGatewayExpires) {
   EXPECT_EQ(state_.exports.begin()->second.owner(), kOtherWriter);
 }
 
-// Known issue: no gateway that had the token reports its removal.
 TEST_F(QuotaTest, ARevokedTokenIsReleasedWhenItsGatewaysAreReplacedUnderNewIds) {
+  // Gateway 0 sends the requests of these tests, so it must be the one that stays up.
+  SetTokens({kWriter, kReader}, 1);
+  BeginExport(kReader);
+  ExpireGatewayById(1);
+  // This list may be older than the token.
+  SetTokens({kWriter}, 0);
+  EXPECT_EQ(state_.exports.size(), 1);
+  SetTokens({kWriter}, 0, /*revoked_owners=*/{kReader});
+  EXPECT_EQ(state_.exports.size(), 0);
+}
+
+TEST_F(QuotaTest, ARevocationInAnOlderListIsIgnoredWhileAGatewayAcceptsTheToken) {
   SetTokens({kWriter, kReader}, 0);
   BeginExport(kReader);
-  ExpireGatewayById(0);
-  SetTokens({kWriter}, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.exports.size(), 0), "exports");
+  SetTokens({kWriter}, 1, /*revoked_owners=*/{kReader});
+  for (const uint32_t gateway : {1, 0}) ExpireGatewayById(gateway);
+  EXPECT_EQ(state_.exports.size(), 1);
 }
 
 TEST_F(QuotaTest, ATokenThatIsListedAgainOutlastsAllGateways) {

@@ -67,7 +67,7 @@ class FakeGateway final : public Gateway {
 
   Task<Status> ForgetExpiredSessions(uint64_t) override { co_return Status::OK(); }
 
-  Task<> SetTokenOwners(std::set<uint64_t>) override { co_return; }
+  Task<> SetTokenOwners(std::set<uint64_t>, std::set<uint64_t>) override { co_return; }
 
   Task<> WaitForUploadTurn(BatchId) override { co_return; }
 

@@ -4,6 +4,8 @@
 #include <future>
 #include <memory>
 
+#include <gtest/gtest-spi.h>
+
 #include "flight/flight_fixture.h"
 
 namespace buftree {
@@ -29,7 +31,7 @@ class SegmentPipelineTest : public FlightFixture {
 
   // Returns the number of segments. Each message is followed by a yield, as in a slow upload.
   Task<size_t> UploadSlowly(int64_t message_count) {
-    ServerContext context(runtime_, runtime_, gateway_, kMemoryBytes);
+    ServerContext context(runtime_, runtime_, gateway_, memory_bytes_);
     bool is_stopped = false;
     TaskScope scope(runtime_);
     scope.Spawn(HoldRowMemory(context, is_stopped));
@@ -59,6 +61,8 @@ class SegmentPipelineTest : public FlightFixture {
   Task<> ReportUpload(int64_t message_count, std::promise<size_t>& segment_count) {
     segment_count.set_value(co_await UploadSlowly(message_count));
   }
+
+  size_t memory_bytes_ = kMemoryBytes;
 };
 
 TEST_F(SegmentPipelineTest, SegmentsOfALargeSlowUploadGrowWithTheirNumber) {
@@ -67,6 +71,19 @@ TEST_F(SegmentPipelineTest, SegmentsOfALargeSlowUploadGrowWithTheirNumber) {
   auto scope = std::make_unique<TaskScope>(runtime_);
   runtime_.Post([&] { scope->Spawn(ReportUpload(1024 + 400, segment_count)); });
   EXPECT_LE(result.get(), 1024 + 200);
+  RunOnGateway([] {});
+  RunOnGateway([&] { scope.reset(); });
+}
+
+// Known issue: segments grow only to 1/128 of the gateway's memory, here to two messages. From the
+// 2,048th on they should have four.
+TEST_F(SegmentPipelineTest, SegmentsOfASlowUploadGrowBeyondItsShareOfTheMemory) {
+  memory_bytes_ = 8 * kMiB;
+  std::promise<size_t> segment_count;
+  std::future<size_t> result = segment_count.get_future();
+  auto scope = std::make_unique<TaskScope>(runtime_);
+  runtime_.Post([&] { scope->Spawn(ReportUpload(1024 + 2 * 1024 + 400, segment_count)); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.get(), 2048 + 110), "result");
   RunOnGateway([] {});
   RunOnGateway([&] { scope.reset(); });
 }

@@ -61,6 +61,16 @@ TEST(ClusterHealthTest, GatewaysOnOneHostAreAWarning) {
   EXPECT_THAT(AssessHealth(status).warnings, testing::IsEmpty());
 }
 
+TEST(ClusterHealthTest, DifferenceOfReplicasNamesTheNodesThatAreDown) {
+  nlohmann::json status = MakeHealthyStatus();
+  status["processes"].push_back({{"role", "node"}, {"id", 1}, {"state", "down"}});
+  EXPECT_THAT(AssessHealth(status).problems,
+              testing::Each(testing::Not(testing::HasSubstr("one"))));
+  status["processes"][0]["counters"]["differing_bytes"] = 1;
+  EXPECT_THAT(AssessHealth(status).problems,
+              testing::Contains(testing::EndsWith("one of: node0, or one that is down: node1")));
+}
+
 TEST(ClusterHealthTest, ClosedPortIsAProblem) {
   nlohmann::json status = MakeHealthyStatus();
   status["processes"][0]["is_port_closed"] = true;

@@ -1,0 +1,8 @@
+# The storage of an extension type was stored as text
+
+- **Found by** an independent test of the clients.
+- **Symptom.** In a `string` column, the pandas Period 2024-01 became `648`. From Python, a UUID became its bytes if they were valid UTF-8.
+- **Cause.** [The earlier fix](uuid-stored-as-text.md) covered only fixed-size binary, and only files.
+- **Fix.** Both clients refuse an extension type for a `string` column, unless its storage is text. The protocol still takes the storage, as documented.
+- **Cost.** Python describes the table once more for each such column of a batch.
+- **Test.** `test_extension_type_is_stored_only_as_its_storage_type`.
