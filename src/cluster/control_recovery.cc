@@ -72,7 +72,8 @@ void PrintRecovery(const Response& response, bool prints_json) {
       "The next batch gets sequence {}. Earlier sessions, results and exports have ended.\n",
       response.table_count(), complete_sequence, next_sequence);
   if (!missing_nodes.empty()) {
-    std::cout << fmt::format("Nodes that are down or empty: {}\n", fmt::join(missing_nodes, ", "));
+    std::cout << fmt::format("Nodes that are down or empty, or have a damaged backup: {}\n",
+                             fmt::join(missing_nodes, ", "));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <format>
+#include <limits>
 #include <memory>
 #include <tuple>
 #include <utility>
@@ -88,6 +89,14 @@ Result<ParsedRecord> ParseRecord(File& file, uint64_t file_offset) {
   return MakeCorruption("the control backup is damaged at offset ", file_offset);
 }
 
+wire::LogPosition GetPosition(const RecordHeader& header) {
+  wire::LogPosition position;
+  position.set_index(header.index);
+  position.set_term(header.term);
+  position.set_recovery_count(header.recovery_count);
+  return position;
+}
+
 // Returns the records of `file` up to the last one with a position.
 BackupFiles::Backup ScanFile(File& file) {
   BackupFiles::Backup complete;
@@ -99,14 +108,38 @@ BackupFiles::Backup ScanFile(File& file) {
     backup.id = header.backup_id;
     backup.cluster_id = header.cluster_id;
     backup.generation = header.generation;
-    backup.position.set_index(header.index);
-    backup.position.set_term(header.term);
-    backup.position.set_recovery_count(header.recovery_count);
+    backup.position = GetPosition(header);
     backup.data_bytes += header.data_bytes;
     backup.file_bytes += CountRecordBytes(header.data_bytes);
     if (header.index != 0) complete = backup;
   }
   return complete;
+}
+
+// Raises `position` to that of each header in `file`, valid or not, that is not older than
+// `stored`.
+Status RaiseToWrittenPositions(File& file, const BackupFiles::Backup& stored,
+                               wire::LogPosition& position) {
+  ARROW_ASSIGN_OR_RAISE(const uint64_t file_bytes, file.GetSize());
+  for (uint64_t offset = 0; offset + kIoAlignment <= file_bytes;) {
+    const AlignedBuffer pages(std::min<uint64_t>(
+        kMaxIoRequestBytes, (file_bytes - offset) / kIoAlignment * kIoAlignment));
+    ARROW_RETURN_NOT_OK(file.Read(offset, pages.span(), IoPriority::kForeground));
+    offset += pages.size();
+    for (size_t page_offset = 0; page_offset < pages.size(); page_offset += kIoAlignment) {
+      RecordHeader header{};
+      std::memcpy(&header, pages.data() + page_offset, sizeof(header));
+      // One of the two tests holds after damage to a single field.
+      const bool is_header =
+          stored.generation == 0 || header.backup_id == stored.id ||
+          (header.cluster_id == stored.cluster_id && header.generation >= stored.generation);
+      if (is_header && std::tuple(header.recovery_count, header.index) >
+                           std::tuple(position.recovery_count(), position.index())) {
+        position = GetPosition(header);
+      }
+    }
+  }
+  return Status::OK();
 }
 
 Status ReportAsCorruption(const Status& sync_status) {
@@ -128,15 +161,25 @@ Status EraseFirstRecord(FileSystem& file_system, uint64_t generation) {
 Result<BackupFiles> BackupFiles::Open(FileSystem& file_system) {
   BackupFiles files(file_system);
   ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
+  std::vector<std::shared_ptr<File>> opened_files;
   for (uint64_t index = 0; index < kFileCount; ++index) {
     if (!std::ranges::contains(names, GetFileName(index))) continue;
-    ARROW_ASSIGN_OR_RAISE(const auto file, file_system.OpenFile(GetFileName(index)));
-    Backup backup = ScanFile(*file);
+    ARROW_ASSIGN_OR_RAISE(auto opened_file, file_system.OpenFile(GetFileName(index)));
+    File& file = *opened_files.emplace_back(std::move(opened_file));
+    Backup backup = ScanFile(file);
     if (backup.generation <= files.stored_.generation) continue;
     // A killed process may not have synced it, and the other file is overwritten next.
-    ARROW_RETURN_NOT_OK(file->Sync());
+    ARROW_RETURN_NOT_OK(file.Sync());
     files.stored_ = std::move(backup);
   }
+  wire::LogPosition position = files.stored_.position;
+  for (const auto& file : opened_files) {
+    if (!RaiseToWrittenPositions(*file, files.stored_, position).ok()) {
+      position.set_recovery_count(std::numeric_limits<uint32_t>::max());
+      position.set_index(std::numeric_limits<uint64_t>::max());
+    }
+  }
+  if (position.index() != files.stored_.position.index()) files.damaged_position_ = position;
   return files;
 }
 
@@ -200,6 +243,7 @@ Status BackupFiles::WritePart(const Part& part) {
   if (part.position.index() == 0) return Status::OK();
   const bool is_replacement = stored_.generation != backup.generation;
   stored_ = backup;
+  damaged_position_.reset();
   if (is_replacement) {
     AllocateFiles(stored_.file_bytes);
     extended_ = std::exchange(incoming_, std::nullopt);

@@ -52,6 +52,10 @@ class BackupFiles {
   // The newest complete backup. Its position has index 0 if there is none.
   const Backup& stored() const { return stored_; }
 
+  // Set if Open found traces of a later backup, which is torn or damaged, and none has replaced it.
+  // The index is the highest possible one if a file was unreadable.
+  const std::optional<wire::LogPosition>& damaged_position() const { return damaged_position_; }
+
   // Returns whether a part may directly follow the stored backup.
   bool CanExtendStoredBackup() const {
     return extended_ && extended_->data_bytes == stored_.data_bytes;
@@ -74,6 +78,7 @@ class BackupFiles {
 
   FileSystem* file_system_;
   Backup stored_;
+  std::optional<wire::LogPosition> damaged_position_;
   // The stored backup with the parts after its last position, if this process has written it.
   std::optional<Backup> extended_;
   // Its replacement, until that has a position.

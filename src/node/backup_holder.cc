@@ -122,6 +122,9 @@ Task<> BackupHolder::SendOffers() {
       offer.set_cluster_id(checkpoint.cluster_id());
       *offer.mutable_checkpoint_position() = checkpoint.position();
     }
+    if (const auto& position = files_.damaged_position()) {
+      *offer.mutable_damaged_position() = *position;
+    }
     *offer.mutable_fence_position() = fence_.GetPosition(offer.cluster_id());
     // A coordinator that is only slow still answers the requests for entries.
     const bool is_cut_off = !is_advancing && client_.follow_route().is_failing();

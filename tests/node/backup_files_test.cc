@@ -111,6 +111,37 @@ TEST(BackupFilesTest, DamageEndsTheBackupBeforeItsRecord) {
   EXPECT_EQ(ReadBackup(disk), "1:a");
 }
 
+TEST(BackupFilesTest, DamagedRecordsLeaveTheirLatestPosition) {
+  // The bytes are in the checksum, the ids of the backup and the cluster, and the data.
+  for (const uint64_t record_index : {0, 1, 2}) {
+    for (const uint64_t byte_index : {0, 8, 16, 56}) {
+      SimulatedFileSystem disk;
+      BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+      ASSERT_EQ(WritePart(files, 1, 0, "a", 1), Status::OK());
+      for (const uint64_t offset : {0, 1, 2}) {
+        ASSERT_EQ(WritePart(files, 2, offset, "b", 2 + offset), Status::OK());
+      }
+      EXPECT_FALSE(BackupFiles::Open(disk).ValueOrDie().damaged_position());
+      disk.FlipBit("control-backup-v1-0", record_index * kIoAlignment + byte_index);
+      files = BackupFiles::Open(disk).ValueOrDie();
+      EXPECT_EQ(files.stored().position.index(), 1 + record_index);
+      EXPECT_EQ(files.damaged_position().value_or(wire::LogPosition()).index(), 4);
+      ASSERT_EQ(WritePart(files, 3, 0, "c", 5), Status::OK());
+      EXPECT_FALSE(files.damaged_position());
+      EXPECT_FALSE(BackupFiles::Open(disk).ValueOrDie().damaged_position());
+    }
+  }
+}
+
+TEST(BackupFilesTest, UnreadableFileMayHaveAnyPosition) {
+  SimulatedFileSystem disk;
+  BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+  for (const uint64_t id : {1, 2}) ASSERT_EQ(WritePart(files, id, 0, "a", id), Status::OK());
+  disk.FailReads("control-backup-v1-0");
+  files = BackupFiles::Open(disk).ValueOrDie();
+  EXPECT_EQ(files.damaged_position().value_or(wire::LogPosition()).index(), UINT64_MAX);
+}
+
 TEST(BackupFilesTest, PartAtAnotherOffsetIsRefused) {
   SimulatedFileSystem disk;
   BackupFiles files = BackupFiles::Open(disk).ValueOrDie();

@@ -49,13 +49,20 @@ bool IsCovered(const ControlState& backup, const wire::OfferBackup& offer) {
   return backup.ContainsPosition(offer.checkpoint_position());
 }
 
+// Returns whether the node may have acknowledged a later backup, which it can no longer read.
+bool HasLostLaterBackup(const ControlState& backup, const wire::OfferBackup& offer) {
+  return offer.has_damaged_position() && !backup.ContainsPosition(offer.damaged_position()) &&
+         !PrecedesRecovery(backup, offer.damaged_position());
+}
+
 std::vector<NodeId> FindMissingNodes(const ControlState& backup,
                                      const std::map<NodeId, wire::OfferBackup>& offers) {
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : backup.nodes) {
     const auto offer = offers.find(node);
     if (record.mode() != wire::NODE_MODE_REMOVED &&
-        (offer == offers.end() || !IsCovered(backup, offer->second))) {
+        (offer == offers.end() || !IsCovered(backup, offer->second) ||
+         HasLostLaterBackup(backup, offer->second))) {
       nodes.push_back(node);
     }
   }
@@ -78,9 +85,8 @@ Status CheckBackupIsNewest(const ControlState& backup,
   }
   if (missing_hosts.size() < backup.cluster.replication_factor()) return Status::OK();
   return MakeRefusal(
-      fmt::format("{} nodes on {} hosts are down or empty (ids {}{}) and may hold a newer control "
-                  "backup; start "
-                  "them{}",
+      fmt::format("{} nodes on {} hosts are down or empty (ids {}{}), or have a damaged control "
+                  "backup, and may have stored a newer one; start them{}",
                   missing_nodes.size(), missing_hosts.size(),
                   fmt::join(missing_nodes | std::views::take(kMaxListedNodeCount), ", "),
                   missing_nodes.size() > kMaxListedNodeCount ? ", ..." : "", kOverrideAdvice));
