@@ -5,6 +5,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Coordinators and etcd
 
+- [A recovery used the prefix of a damaged control backup](recovery-uses-damaged-backup.md)
 - [Equally slow coordinators replaced each other](slow-coordinators-depose-each-other.md)
 - [One coordinator of a new release stops a running cluster](new-coordinator-stops-old-cluster.md)
 - [A term stays unfenced after random faults](unfenced-term-in-random-faults.md)
@@ -70,6 +71,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Disk space
 
+- [On a full disk, a restart ended a node's checkpoints](empty-drop-stops-checkpoints.md)
+- [A node did not start on a full XFS](node-does-not-start-on-full-xfs.md)
 - [The admission by disk space missed some pending bytes](admission-misses-pending-bytes.md)
 - [With disks of different sizes, deletes filled the smaller ones](deletes-fill-smaller-disks.md)
 - [Deleting records from a nearly full cluster filled its disks for good](deletes-fill-the-disks.md)

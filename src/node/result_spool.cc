@@ -1,5 +1,6 @@
 #include "node/result_spool.h"
 
+#include <algorithm>
 #include <cstring>
 #include <ranges>
 #include <string>
@@ -11,6 +12,7 @@
 namespace buftree {
 namespace {
 
+constexpr const char* kFileName = "result-spool";
 constexpr IoTag kSpoolTag(IoPriority::kForeground, IoPurpose::kResultSpool);
 
 uint64_t RoundDownToIoAlignment(uint64_t offset) { return offset / kIoAlignment * kIoAlignment; }
@@ -23,7 +25,14 @@ auto SplitIntoRequests(const std::vector<ResultSpool::Handle>& handles) {
 }  // namespace
 
 Result<ResultSpool> ResultSpool::Open(Runtime& runtime, FileSystem& file_system) {
-  ARROW_ASSIGN_OR_RAISE(auto file, file_system.CreateFile("result-spool"));
+  // A full XFS creates no file, so an existing one is used again.
+  ARROW_ASSIGN_OR_RAISE(const std::vector<std::string> names, file_system.ListFiles());
+  ARROW_ASSIGN_OR_RAISE(auto file, std::ranges::contains(names, kFileName)
+                                       ? file_system.OpenFile(kFileName)
+                                       : file_system.CreateFile(kFileName));
+  ARROW_ASSIGN_OR_RAISE(const uint64_t size, file->GetSize());
+  const Status status = size > 0 ? file->PunchHole(0, RoundUpToIoAlignment(size)) : Status::OK();
+  if (!IsDiskFull(status)) ARROW_RETURN_NOT_OK(status);
   return ResultSpool(runtime, std::move(file));
 }
 

@@ -103,6 +103,10 @@ class SimulatedFileSystem::Handle final : public File {
 Result<std::shared_ptr<File>> SimulatedFileSystem::CreateFile(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   ARROW_RETURN_NOT_OK(BeginMutation());
+  if (refuses_new_files_) {
+    ChangeDirectory({{name, nullptr}});
+    return MakeDiskFull("cannot create ", name);
+  }
   ChangeDirectory({{name, std::make_shared<FileImage>()}});
   return std::make_shared<Handle>(*this, directory_.at(name));
 }
@@ -211,6 +215,11 @@ bool SimulatedFileSystem::IsInterrupted() const {
 void SimulatedFileSystem::FailNextSync() {
   const std::scoped_lock lock(mutex_);
   fails_next_sync_ = true;
+}
+
+void SimulatedFileSystem::RefuseNewFiles() {
+  const std::scoped_lock lock(mutex_);
+  refuses_new_files_ = true;
 }
 
 void SimulatedFileSystem::SetCapacity(uint64_t capacity_bytes) {

@@ -60,6 +60,8 @@ class SimulatedFileSystem final : public FileSystem {
   void SetCapacity(uint64_t capacity_bytes);
   // Like SetCapacity, but GetDiskSpace does not show `quota_bytes`.
   void SetQuota(uint64_t quota_bytes);
+  // CreateFile then removes the old file and returns a disk-full error, as on a full XFS.
+  void RefuseNewFiles();
   uint64_t GetUsedBytes() const;
   uint64_t GetSyncCount() const;
 
@@ -117,6 +119,7 @@ class SimulatedFileSystem final : public FileSystem {
   uint64_t process_generation_ = 0;
   uint64_t capacity_bytes_ = uint64_t{1} << 40;
   uint64_t quota_bytes_ = UINT64_MAX;
+  bool refuses_new_files_ = false;
   std::optional<uint64_t> operations_until_interrupt_;
   Callback on_interrupt_;
   bool is_interrupted_ = false;

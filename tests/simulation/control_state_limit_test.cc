@@ -119,6 +119,24 @@ TEST_F(ControlStateLimitTest, FullDiskDoesNotStopCommitsWithoutASpareHost) {
   ReadEveryCopy();
 }
 
+TEST_F(ControlStateLimitTest, RestartsOnAFullDiskDoNotStopCommitsWithoutASpareHost) {
+  for (const bool refuses_new_files : {false, true}) {
+    StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10), /*node_count=*/2);
+    WaitForRepair();
+    GetNode(1).disk.SetCapacity(0);
+    if (refuses_new_files) GetNode(1).disk.RefuseNewFiles();
+    for (int count = 0; count < 2; ++count) {
+      cluster_->KillProcess(GetNode(1));
+      cluster_->StartProcess(GetNode(1));
+      saved_count_ = 0;
+      cluster_->Spawn(RunLookups());
+      ExpectCommitsAndTruncation();
+    }
+    ReadEveryCopy();
+    writer_.reset();
+  }
+}
+
 TEST_F(ControlStateLimitTest, NodeAtItsQuotaDoesNotStopCommits) {
   StartLimitedCluster(/*repair_delay=*/std::chrono::seconds(10));
   WaitForRepair();

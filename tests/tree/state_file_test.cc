@@ -68,6 +68,26 @@ TEST_F(StateFileTest, StateAfterARangeDeletionWaitsForSpace) {
   EXPECT_EQ(RecoverState(), "loaded");
 }
 
+TEST_F(StateFileTest, DropOfAnEmptyRangeNeedsNoSpace) {
+  harness_.DropRange({MakeKey(1000), MakeKey(2000)});
+  RequestCheckpoint("dropped");
+  EXPECT_EQ(RecoverState(), "dropped");
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
+TEST_F(StateFileTest, DropThatFreesNoExtentUsesTheReserve) {
+  const KeyRange range{MakeKey(1000), MakeKey(2000)};
+  harness_.file_system.SetCapacity(kGiB);
+  harness_.DeleteRange(range);
+  harness_.SendUpdates();
+  harness_.Checkpoint("deleted");
+  harness_.file_system.SetCapacity(harness_.file_system.GetUsedBytes());
+  harness_.DropRange(range);
+  RequestCheckpoint("dropped");
+  EXPECT_EQ(RecoverState(), "dropped");
+  harness_.ExpectScanMatchesModel({}, harness_.next_stamp);
+}
+
 TEST_F(StateFileTest, MissingFileLeavesTheStateOfTheManifest) {
   RequestCheckpoint("unchanged");
   ASSERT_EQ(harness_.file_system.RemoveFile("commit-state"), Status::OK());

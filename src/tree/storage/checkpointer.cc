@@ -272,7 +272,7 @@ Task<> Checkpointer::CommitEdits() {
                      store_.frozen_snapshots());
   }
   if (context_.options.commit_barrier) co_await context_.options.commit_barrier();
-  const auto commit = [&](bool frees_space) -> Status {
+  const auto commit = [&](bool may_use_reserve) -> Status {
     if (!uncommitted.edits.empty()) {
       ARROW_RETURN_NOT_OK(ForbidRetry(context_.data_file->file().Sync()));
     }
@@ -283,7 +283,7 @@ Task<> Checkpointer::CommitEdits() {
       if (!IsDiskFull(status)) return status;
     }
     const Status status = manifest_.Append(uncommitted.edits, checkpoint);
-    if (!IsDiskFull(status) || !frees_space) return status;
+    if (!IsDiskFull(status) || !may_use_reserve) return status;
     ARROW_RETURN_NOT_OK(ForbidRetry(reserve_.Release()));
     return manifest_.Append(uncommitted.edits, checkpoint);
   };
@@ -291,9 +291,11 @@ Task<> Checkpointer::CommitEdits() {
   const bool changes_only_state =
       uncommitted.edits.empty() && uncommitted.removed_extents.empty() &&
       !checkpoint.needs_verification && store_.uncompared_ranges().IsEmpty();
+  // A dropped range that has only range tombstones frees no extent.
+  const bool drops_range = std::ranges::any_of(uncommitted.edits, &RunEdit::removes_generations);
   bool is_manifest_full = false;
-  const auto commit_or_replace_state = [&](bool frees_space) -> Status {
-    const Status status = commit(frees_space);
+  const auto commit_or_replace_state = [&](bool may_use_reserve) -> Status {
+    const Status status = commit(may_use_reserve);
     is_manifest_full = IsDiskFull(status);
     if (is_manifest_full && changes_only_state) return manifest_.ReplaceState(checkpoint.state);
     if (!status.ok() || context_.options.commit_reserve_bytes == 0) return status;
@@ -302,10 +304,10 @@ Task<> Checkpointer::CommitEdits() {
   };
   while (true) {
     // The next commit cannot start before this one has succeeded.
-    const bool frees_space =
-        !uncommitted.removed_extents.empty() || !store_.uncommitted().removed_extents.empty();
-    const Status status =
-        co_await Offload(context_.runtime, [&] { return commit_or_replace_state(frees_space); });
+    const bool may_use_reserve = drops_range || !uncommitted.removed_extents.empty() ||
+                                 !store_.uncommitted().removed_extents.empty();
+    const Status status = co_await Offload(
+        context_.runtime, [&] { return commit_or_replace_state(may_use_reserve); });
     is_manifest_full_ = is_manifest_full;
     if (status.ok()) break;
     co_await context_.HandleWriteError(status);

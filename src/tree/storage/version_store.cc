@@ -36,6 +36,12 @@ RangeSet FindUnnumberedRanges(const RunMap& runs) {
   return ranges.IsEmpty() ? ranges : RangeSet(GetHull(ranges));
 }
 
+bool HasVersions(const auto& runs, const KeyRange& range) {
+  return std::ranges::any_of(runs, [&](const Run& run) {
+    return !run.Select(range).empty() || run.tombstones().Overlaps(range);
+  });
+}
+
 }  // namespace
 
 std::vector<ExtentList> RangeSnapshot::TakeSources(const TreeLimits& limits) {
@@ -201,6 +207,13 @@ void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
   for (const FrozenSnapshot* snapshot : frozen_snapshots_.Select(range) | std::views::reverse) {
     horizon_ = horizon_.Replace(snapshot->range.Intersect(range), snapshot->stamps.first);
   }
+  // Every start drops the keys of other nodes, and an edit needs space in the manifest.
+  if (!HasVersions(runs_ | std::views::values, range) && generations_.Select(range).empty() &&
+      frozen_snapshots_.Select(range).empty()) {
+    nodes_.Refresh(range);
+    RecordChange();
+    return;
+  }
   InstallEdit({.range = range,
                .source_ids = {std::from_range, runs_ | std::views::keys},
                .removes_generations = true,
@@ -209,10 +222,7 @@ void VersionStore::RemoveFromRuns(const KeyRange& range, bool sets_aside) {
 }
 
 void VersionStore::ReleaseSetAsideVersions(const KeyRange& range) {
-  const auto overlaps = [&](const Run& run) {
-    return !run.Select(range).empty() || run.tombstones().Overlaps(range);
-  };
-  if (std::ranges::any_of(set_aside_runs_.runs(), overlaps)) {
+  if (HasVersions(set_aside_runs_.runs(), range)) {
     InstallEdit({.range = range, .releases_set_aside_runs = true});
   }
 }

@@ -1,0 +1,10 @@
+# A recovery used the prefix of a damaged control backup
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** etcd's data was lost, one bit of one host's control backup was flipped, and the other host was away. `recover` exited with 0 and kept 10 of 20 acknowledged batches. They stayed lost when the intact host returned.
+- **Cause.** A node takes a bad record for the torn end of its file, and offered the records before it. The recovery counted that host as present, although it no longer had what it had acknowledged.
+- **Fix.** At its start, a node looks at every page of both files for headers with a later position, and offers the latest one too. The recovery counts it as missing unless the chosen backup contains that position.
+  An unreadable file may have any position.
+- **Cost.** A start reads both files once more, in large requests. A torn last record cannot be told from a damaged one, so a power loss during that write also makes the host count as missing if no other backup has the entry.
+- **Limit.** Last records that read as zeros equal records that were never written.
+- **Tests.** `RecoveryWaitsForTheIntactBackupBesideADamagedOne`, `DamagedRecordsLeaveTheirLatestPosition` and `UnreadableFileMayHaveAnyPosition`.
