@@ -4,6 +4,8 @@
 #include <array>
 #include <chrono>
 #include <map>
+#include <span>
+#include <string>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -57,6 +59,12 @@ bool ConfirmsTableChanges(wire::ClientRequest::RequestCase request, const wire::
       Request::kCommitBatch, Request::kOpenSession, Request::kCreateTable,   Request::kDropTable,
       Request::kAddColumn,   Request::kBeginExport, Request::kCreateSnapshot};
   return !outcome.is_deferred() && std::ranges::contains(kRequests, request);
+}
+
+// Returns the session of whose batches the outcome of `request` tells, or an empty name.
+std::string GetSessionName(const wire::ClientRequest& request) {
+  if (request.has_commit_batch()) return request.commit_batch().id().session();
+  return request.has_abort_batch() ? request.abort_batch().session() : request.open_session();
 }
 
 class CoordinatorProcess final : public Coordinator {
@@ -247,6 +255,7 @@ class CoordinatorProcess final : public Coordinator {
     }
     const bool is_refresh = request.body.command().command_case() == wire::Command::COMMAND_NOT_SET;
     const auto request_case = request.body.command().client_request().request_case();
+    const std::string session_name = GetSessionName(request.body.command().client_request());
     BUFTREE_CO_ASSIGN(*response.body.mutable_outcome(),
                       co_await sequencer_.Propose(std::move(request.body), request.caller));
     response.body.set_index(state_.cluster.index());
@@ -259,6 +268,19 @@ class CoordinatorProcess final : public Coordinator {
                                   request_case == wire::ClientRequest::kOpenSession;
       BUFTREE_CO_RETURN_NOT_OK(
           co_await sequencer_.backup_writer().WaitForTableChanges(confirms_batch));
+      // A session's counter confirms all its earlier batches.
+      const uint64_t sequence = response.body.outcome().sequence();
+      std::span<const uint64_t> sequences;
+      if (const auto session = state_.sessions.find(session_name);
+          !session_name.empty() && session != state_.sessions.end()) {
+        sequences = session->second.sequences();
+        if (sequence != 0) {
+          sequences = {sequences.begin(), std::ranges::upper_bound(sequences, sequence)};
+        }
+      } else if (request_case == wire::ClientRequest::kCommitBatch) {
+        sequences = std::span(&sequence, 1);
+      }
+      BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForReplication(sequences));
     }
     // The mark becomes the export's lineage, and the next entry records it.
     if (request_case == wire::ClientRequest::kBeginExport &&

@@ -28,13 +28,16 @@ Result<std::unique_ptr<HeartbeatSender>> HeartbeatSender::Start(TcpOptions optio
 
 bool HeartbeatSender::WasSuspendedWithin(Duration duration) const {
   const Time now = runtime_.GetTime();
+  const bool is_short = duration < 2 * kMinSuspension;
   // The thread may not have run since the suspension.
-  return now - send_time_.load() >= kMinSuspension || resume_time_.load() >= now - duration;
+  return now - send_time_.load() >= (is_short ? kMinShortSuspension : kMinSuspension) ||
+         (is_short ? short_resume_time_ : resume_time_).load() >= now - duration;
 }
 
 void HeartbeatSender::SendHeartbeats() {
   const Time now = runtime_.GetTime();
   if (now - send_time_.load() >= kMinSuspension) resume_time_ = now;
+  if (now - send_time_.load() >= kMinShortSuspension) short_resume_time_ = now;
   send_time_ = now;
   for (const std::string& peer : peers_) transport_->Send(peer, heartbeat_);
   runtime_.Schedule(interval_, [this] { SendHeartbeats(); });

@@ -25,11 +25,13 @@ class HeartbeatSender {
   HeartbeatSender& operator=(const HeartbeatSender&) = delete;
   ~HeartbeatSender() { runtime_.Stop(); }
 
-  // Returns whether the thread has stood still for kMinSuspension within the last `duration`, as in
-  // a paused process. One that is short of CPU time still runs the thread. Thread-safe.
+  // Returns whether the thread has stood still within the last `duration`, as in a paused process:
+  // for kMinSuspension if `duration` is at least twice that, and else for kMinShortSuspension. A
+  // process that is short of CPU time still runs the thread. Thread-safe.
   bool WasSuspendedWithin(Duration duration) const;
 
   static constexpr Duration kMinSuspension = std::chrono::seconds(5);
+  static constexpr Duration kMinShortSuspension = std::chrono::seconds(1);
 
  private:
   HeartbeatSender() = default;
@@ -42,6 +44,7 @@ class HeartbeatSender {
   AsioRuntime runtime_;
   std::atomic<Time> send_time_ = runtime_.GetTime();
   std::atomic<Time> resume_time_ = Time::min();
+  std::atomic<Time> short_resume_time_ = Time::min();
   std::unique_ptr<Transport> transport_;
   std::jthread thread_;
 };

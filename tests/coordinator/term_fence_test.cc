@@ -50,6 +50,26 @@ TEST(TermFenceTest, MemberWithAnEmptyDirectoryCountsAsMissing) {
   }
 }
 
+TEST(TermFenceTest, LaterTermIsExcludedExactlyIfEveryFenceIncludesAWitness) {
+  for (uint32_t factor = 1; factor <= 4; ++factor) {
+    for (NodeId host_count = std::max(factor, 2U); host_count <= 7; ++host_count) {
+      const ControlState state =
+          MakeState(factor, std::vector(host_count, wire::HOLDER_STATE_MEMBER));
+      for (NodeId witness_count = 0; witness_count <= host_count; ++witness_count) {
+        EXPECT_EQ(ExcludesLaterTerm(state, [&](NodeId node) { return node < witness_count; }),
+                  witness_count >= std::max(factor, 2U) || 2 * witness_count >= host_count)
+            << factor << " " << host_count << " " << witness_count;
+      }
+    }
+  }
+}
+
+TEST(TermFenceTest, ReplacedDirectoryExcludesNoLaterTerm) {
+  const ControlState state = MakeState(2, {wire::HOLDER_STATE_REENTERING, wire::HOLDER_STATE_MEMBER,
+                                           wire::HOLDER_STATE_MEMBER, wire::HOLDER_STATE_MEMBER});
+  EXPECT_FALSE(ExcludesLaterTerm(state, [](NodeId node) { return node < 2; }));
+}
+
 TEST(TermFenceTest, OneEmptyDirectoryNeverPreventsAFence) {
   for (uint32_t factor = 1; factor <= 5; ++factor) {
     for (size_t host_count = std::max(factor, 2U); host_count <= 7; ++host_count) {

@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "node/backup_files.h"
@@ -82,6 +84,27 @@ class AcknowledgedBackupTest : public ClusterFixture {
       longest = std::max(longest, cluster_->simulator().GetTime() - start_time);
     }
     return longest;
+  }
+
+  // Returns once the log has `batch`, between whose upload and commit `inject_fault` is called. The
+  // client keeps trying to learn the outcome.
+  void CommitDuringFault(Batch batch, std::function<void()> inject_fault) {
+    const uint64_t sequence = client_->last_sequence() + 1;
+    client_->set_commit_delay(milliseconds(400));
+    cluster_->simulator().Schedule(milliseconds(300), std::move(inject_fault));
+    const auto submit = [](SimulatedClient& client, Batch submitted) -> Task<> {
+      co_await client.SubmitBatches({std::move(submitted)});
+    };
+    cluster_->Spawn(submit(*client_, std::move(batch)));
+    RunFor(seconds(1));
+    ASSERT_EQ(GetStatus()["sequence"], sequence);
+  }
+
+  bool OpensSession(const std::string& name) {
+    const auto open_session = [name](Gateway& gateway) {
+      return gateway.OpenSession(name, /*owner=*/0);
+    };
+    return CallGateway<SessionInfo>(open_session, seconds(10)).ok();
   }
 
   void SetDisksHung(bool is_hung) {
@@ -258,6 +281,64 @@ TEST_F(AcknowledgedBackupTest, FailedCallsDoNotLeaveTheBackupOnOneHost) {
   CutAllPower();
   GetNode(2).disk.Wipe();
   EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+}
+
+TEST_F(AcknowledgedBackupTest, UpdatesAreAcknowledgedOnlyOnceTheSecondOfTwoHostsHasReturned) {
+  StartClusterWithBatch(2, 2);
+  const uint64_t sequence = client_->last_sequence() + 1;
+  CommitDuringFault(MakeInserts(100, 200), [this] { KillNodes(1); });
+  RunFor(seconds(60));
+  EXPECT_FALSE(history_.batches.contains(sequence));
+  EXPECT_TRUE(OpensSession("other"));
+
+  cluster_->StartProcess(GetNode(1));
+  RunFor(seconds(30));
+  ASSERT_TRUE(history_.batches.contains(sequence));
+  CutAllPower();
+  GetNode(0).disk.Wipe();
+  EXPECT_EQ(LoseStoreAndRecover(), sequence);
+}
+
+// Two hosts of three fence a term.
+TEST_F(AcknowledgedBackupTest, TakeoverWithTwoOfThreeCopiesConfirmsOnlyTheReplicatedUpdates) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = shape.coordinator.replication_factor = 3;
+  StartCluster(shape);
+  SubmitUntilSaved(MakeInserts(0, 100));
+  RunFor(seconds(10));
+  SimulatedClient other_client(*cluster_, history_, "other");
+  ASSERT_EQ(cluster_->RunTask(other_client.SubmitBatches({MakeInserts(0, 100)})), 1);
+  ASSERT_TRUE(Submit(MakeInserts(0, 100)));
+  const uint64_t sequence = client_->last_sequence() + 1;
+  const auto replace_coordinator = [this] {
+    Process& active = GetActiveCoordinator();
+    cluster_->KillProcess(active);
+    RunFor(seconds(2));
+    cluster_->StartProcess(active);
+  };
+  CommitDuringFault(MakeInserts(100, 200), [this] { KillNodes(2); });
+  RunFor(seconds(10));
+  replace_coordinator();
+  RunFor(seconds(30));
+  EXPECT_FALSE(history_.batches.contains(sequence));
+  EXPECT_TRUE(OpensSession("other"));
+
+  cluster_->StartProcess(GetNode(2));
+  ASSERT_TRUE(cluster_->simulator().RunUntil([&] { return history_.batches.contains(sequence); },
+                                             kTimeout));
+  RunFor(seconds(1));
+  KillNodes(2);
+  replace_coordinator();
+  EXPECT_TRUE(OpensSession("session"));
+}
+
+TEST_F(AcknowledgedBackupTest, QueriesAreAcknowledgedWhileOneOfTwoHostsFails) {
+  StartClusterWithBatch(2, 2);
+  const uint64_t sequence = client_->last_sequence() + 1;
+  CommitDuringFault(MakeBatch(Operation::Type::kLookup, 0, 10), [this] { KillNodes(1); });
+  RunFor(seconds(10));
+  EXPECT_TRUE(history_.batches.contains(sequence));
+  FetchResults();
 }
 
 // The hung disks keep the control backup of a session's attempt unwritten while the export begins.

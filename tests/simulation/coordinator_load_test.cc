@@ -53,5 +53,25 @@ TEST_F(CoordinatorLoadTest, OnlyASuspendedCoordinatorStartsANewTermAfterALongDel
   }
 }
 
+// A new term could not be fenced without two hosts.
+TEST_F(CoordinatorLoadTest, BrieflySuspendedCoordinatorServesWhileTwoOfFourHostsAreDown) {
+  ClusterShape shape = MakeShape();
+  shape.coordinator_count = 1;
+  shape.node_count = shape.host_count = 4;
+  StartCluster(shape);
+  RunFor(std::chrono::seconds(5));
+  const uint64_t term = GetStatus()["term"];
+  Process& coordinator = GetActiveCoordinator();
+  for (const uint32_t host : {2, 3}) KillNodes(host);
+  coordinator.runtime->Pause();
+  RunFor(std::chrono::seconds(3));
+  coordinator.runtime->Resume();
+  const Time resume_time = cluster_->simulator().GetTime();
+  EXPECT_TRUE(Submit({}));
+  EXPECT_LT(cluster_->simulator().GetTime() - resume_time, std::chrono::seconds(1));
+  RunFor(std::chrono::seconds(15));
+  EXPECT_EQ(GetStatus()["term"], term);
+}
+
 }  // namespace
 }  // namespace buftree

@@ -1,4 +1,4 @@
-// Open bugs that lose acknowledged batches; all but one test have an expected failure. See
+// Open bugs that lose acknowledged changes, and their fixed variants. See
 // journal/undetectable-rollbacks.md.
 
 #include <chrono>
@@ -84,8 +84,10 @@ class RollbackIssueTest : public PlacedTableFixture {
   }
 
   // Node 0 is paused too, and the others save a batch meanwhile.
-  void ResumeCoordinatorOnOldLog(Duration pause) {
-    LoadTable(3);
+  void ResumeCoordinatorOnOldLog(Duration pause, bool notices_pause = true) {
+    ClusterShape shape = MakeShape();
+    shape.coordinator.was_suspended_within = [notices_pause](Duration) { return notices_pause; };
+    LoadTable(3, shape);
     proposer_.reset();
     Process& active = GetActiveCoordinator();
     active.runtime->Pause();
@@ -163,17 +165,16 @@ TEST_F(RollbackIssueTest, RollbackOfEveryDiskIsNoticed) {
 }
 
 // See journal/acknowledged-backup.md.
-TEST_F(RollbackIssueTest, RecoveryKeepsABatchThatWasAcknowledgedWhileOneOfTwoHostsFailed) {
+TEST_F(RollbackIssueTest, RecoveryKeepsADropThatWasAcknowledgedWhileOneOfTwoHostsWasDown) {
   StartClusterWithBatch(2);
-  client_->set_commit_delay(milliseconds(400));
-  cluster_->simulator().Schedule(milliseconds(300), [this] { KillNodes(1); });
-  ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+  KillNodes(1);
+  ASSERT_EQ(cluster_->RunTask(client_->DropTable()), Status::OK());
   CutAllPower();
   cluster_->store().contents() = {};
   GetNode(0).disk.Wipe();
   StartWithoutNodes({});
-  const uint64_t sequence = Recover(/*allows_missing_hosts=*/false).recovery().complete_sequence();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sequence, client_->last_sequence()), "last_sequence");
+  const uint64_t table_count = Recover(/*allows_missing_hosts=*/false).table_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(table_count, 0), "table_count");
 }
 
 TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
@@ -191,11 +192,18 @@ TEST_F(RollbackIssueTest, RecoveriesFromDifferentHostsRepeatNoSequenceNumber) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(reserved, issued_sequence), "issued_sequence");
 }
 
-// Memory that goes back takes the clock with it, so the coordinator sees no more than a short
-// pause.
+// Memory that goes back takes the clock with it, so the coordinator notices no pause.
 TEST_F(RollbackIssueTest, CoordinatorWhoseMemoryGoesBackWithTheLogExportsNoOldData) {
-  ResumeCoordinatorOnOldLog(/*pause=*/seconds(5));
+  ResumeCoordinatorOnOldLog(/*pause=*/seconds(5), /*notices_pause=*/false);
   ExpectExportWithoutBatch(client_->last_sequence());
+}
+
+TEST_F(RollbackIssueTest, CoordinatorThatWasPausedBrieflyDuringARestoreExportsNoOldData) {
+  for (const Duration pause : {seconds(1), seconds(5)}) {
+    ResumeCoordinatorOnOldLog(pause);
+    EXPECT_FALSE(ExportsWithoutBatch(client_->last_sequence()));
+    EXPECT_EQ(GetStatus()["is_log_unverified"], true);
+  }
 }
 
 TEST_F(RollbackIssueTest, CoordinatorThatWasPausedDuringARestoreExportsNoOldData) {

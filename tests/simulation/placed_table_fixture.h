@@ -14,8 +14,7 @@ namespace buftree {
 // A loaded table on the nodes 0 and 1, whose keys move only when the test says so.
 class PlacedTableFixture : public ClusterFixture {
  protected:
-  void LoadTable(uint32_t node_count) {
-    ClusterShape shape = MakeShape();
+  void LoadTable(uint32_t node_count, ClusterShape shape = MakeShape()) {
     shape.node_count = shape.host_count = node_count;
     shape.coordinator.hot_range_policy = HotRangePolicy::kNone;
     shape.coordinator.min_move_bytes = kGiB;

@@ -49,6 +49,17 @@ void BackupWriter::StartTerm() {
                          (state_.dropped_tables.empty() ||
                           state_.dropped_tables.back().drop_index() <= synced_point_.index());
   table_change_index_ = schema_change_index_ = is_synced ? 0 : state_.cluster.index();
+  unreplicated_sequences_.clear();
+  AddUnreplicatedBatches(synced_point_.mark.sequence());
+}
+
+// A batch leaves the state only when it is in the checkpoints of all its replicas.
+void BackupWriter::AddUnreplicatedBatches(uint64_t previous_sequence) {
+  const std::ranges::subrange batches(state_.batches.upper_bound(previous_sequence),
+                                      state_.batches.end());
+  for (const auto& [sequence, batch] : batches) {
+    if (CountUpdateBytes(batch.segments()) != 0) unreplicated_sequences_.insert(sequence);
+  }
 }
 
 void BackupWriter::EndTerm() {
@@ -57,10 +68,12 @@ void BackupWriter::EndTerm() {
   synced_.NotifyAll();
 }
 
-void BackupWriter::AddEntry(const Bytes& entry, bool adds_batch, bool changes_schema) {
+void BackupWriter::AddEntry(const Bytes& entry, uint64_t previous_sequence, bool changes_schema) {
   for (const auto& holder : holders_) {
     if (holder->replacement) holder->replacement->entries.push_back(entry);
   }
+  AddUnreplicatedBatches(previous_sequence);
+  const bool adds_batch = state_.cluster.last_sequence() != previous_sequence;
   if (adds_batch || changes_schema) table_change_index_ = state_.cluster.index();
   if (changes_schema) schema_change_index_ = state_.cluster.index();
   StartWrites();
@@ -80,6 +93,27 @@ Task<Status> BackupWriter::WaitForTableChanges(bool confirms_batch) {
   if (can_reply()) co_return Status::OK();
   co_return Status::IOError("too few nodes have stored control log entry ", index,
                             " in the control backup");
+}
+
+Task<Status> BackupWriter::WaitForReplication(std::span<const uint64_t> sequences) {
+  if (unreplicated_sequences_.empty()) co_return Status::OK();
+  // Batches are replicated in order. `sequences` is not read after the first suspension.
+  uint64_t sequence = 0;
+  for (const uint64_t candidate : std::views::reverse(sequences)) {
+    if (sequence != 0 || candidate < *unreplicated_sequences_.begin()) break;
+    if (unreplicated_sequences_.contains(candidate)) sequence = candidate;
+  }
+  if (sequence == 0) co_return Status::OK();
+  const uint64_t term = term_;
+  const auto is_replicated = [&] { return !unreplicated_sequences_.contains(sequence); };
+  const auto has_ended = [&] { return term == 0 || term_ != term || state_.cluster.is_halted(); };
+  co_await synced_.WaitUntil([&] { return has_ended() || is_replicated(); }, kAdmissionTimeout);
+  if (has_ended()) co_return Status::IOError("the coordinator was deposed, or has halted");
+  if (is_replicated()) co_return Status::OK();
+  co_return Status::IOError("batch ", sequence, " is acknowledged only once ",
+                            state_.cluster.replication_factor(),
+                            " hosts have stored it in the control backup; start the nodes that "
+                            "are down, or free disk space");
 }
 
 BackupWriter::EndPoint BackupWriter::GetCurrentPoint() const {
@@ -173,7 +207,12 @@ std::optional<wire::BackupMark> BackupWriter::UpdateBackups() {
   if (!holders_.empty()) ChooseTarget(rpc_.runtime().GetTime());
   StartWrites();
   if (synced_point_.index() <= state_.cluster.backup().position().index()) return std::nullopt;
-  return synced_point_.mark;
+  // The next term takes the batches after the mark's sequence as unreplicated.
+  wire::BackupMark mark = synced_point_.mark;
+  if (!unreplicated_sequences_.empty()) {
+    mark.set_sequence(std::min(mark.sequence(), *unreplicated_sequences_.begin() - 1));
+  }
+  return mark;
 }
 
 bool BackupWriter::IsMarkAwaited() const {
@@ -198,6 +237,16 @@ void BackupWriter::UpdateSyncedPoint() {
   // With fewer usable hosts, the remaining nodes must still write checkpoints and serve exports.
   const EndPoint& point =
       *points[std::min<size_t>(state_.cluster.replication_factor(), points.size()) - 1];
+  if (points.size() >= state_.cluster.replication_factor() && !unreplicated_sequences_.empty() &&
+      *unreplicated_sequences_.begin() <= point.mark.sequence()) {
+    // The recorded mark may name an earlier batch, and only one at a later position replaces it.
+    if (*unreplicated_sequences_.begin() <= synced_point_.mark.sequence()) {
+      RequestBackup(state_.cluster.index());
+    }
+    unreplicated_sequences_.erase(unreplicated_sequences_.begin(),
+                                  unreplicated_sequences_.upper_bound(point.mark.sequence()));
+    synced_.NotifyAll();
+  }
   if (point.index() <= synced_point_.index()) return;
   synced_point_ = point;
   synced_.NotifyAll();
@@ -229,6 +278,7 @@ void BackupWriter::StartWrites() {
   if (state_.cluster.is_halted()) {
     holders_.clear();
     synced_point_ = {};
+    unreplicated_sequences_.clear();
     lacks_working_holder_ = false;
     synced_.NotifyAll();
   }

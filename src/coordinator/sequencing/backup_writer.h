@@ -6,6 +6,8 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -17,9 +19,9 @@
 namespace buftree {
 
 // Keeps a backup of the control log, a snapshot and the entries after it, on replication_factor + 1
-// hosts. An entry is *synced* once replication_factor of them store it. Nodes make nothing durable
-// that depends on a later entry, and clients learn of no later change of the tables. See
-// journal/control-recovery.md and journal/acknowledged-backup.md.
+// hosts. An entry is *synced* once replication_factor of them store it, or all usable ones. Nodes
+// make nothing durable that depends on a later entry, and clients learn of no later change of the
+// tables. See journal/control-recovery.md and journal/acknowledged-backup.md.
 class BackupWriter {
  public:
   // Each call to a node has `timeout`. `on_change` is called when the control log has a mark or a
@@ -39,13 +41,17 @@ class BackupWriter {
   void EndTerm();
 
   // Takes the entry that the replica has just appended. It is written at once if it has added a
-  // batch, or has changed a schema by creating or dropping a table or by adding a column.
-  void AddEntry(const Bytes& entry, bool adds_batch, bool changes_schema);
+  // batch after `previous_sequence`, or has changed a schema by creating or dropping a table or by
+  // adding a column.
+  void AddEntry(const Bytes& entry, uint64_t previous_sequence, bool changes_schema);
   bool HasUnsyncedSchemaChange() const { return synced_index() < schema_change_index_; }
 
   // Returns once the latest change of the tables is synced or no node can store it, or an error.
   // With `confirms_batch`, it also waits while no node is up.
   Task<Status> WaitForTableChanges(bool confirms_batch);
+  // Returns once replication_factor hosts store each of the batches `sequences` that has updates,
+  // however few hosts are usable, or an error. `sequences` must be ascending.
+  Task<Status> WaitForReplication(std::span<const uint64_t> sequences);
   uint64_t synced_index() const { return synced_point_.index(); }
   // The batches up to this one are known to be synced.
   uint64_t synced_sequence() const { return synced_point_.mark.sequence(); }
@@ -117,6 +123,7 @@ class BackupWriter {
   EndPoint GetCurrentPoint() const;
   void ChooseHolders(Time now);
   void ChooseTarget(Time now);
+  void AddUnreplicatedBatches(uint64_t previous_sequence);
   void UpdateSyncedPoint();
   void StartReplacements(Time now);
   void StartWrites();
@@ -147,6 +154,8 @@ class BackupWriter {
   uint64_t table_change_index_ = 0;
   uint64_t schema_change_index_ = 0;
   EndPoint synced_point_;
+  // The batches with updates that fewer than replication_factor hosts are known to store.
+  std::set<uint64_t> unreplicated_sequences_;
   // The term is fenced, and all its holders are failing, if it has any.
   bool lacks_working_holder_ = false;
   Notifier synced_;

@@ -32,6 +32,9 @@ constexpr Duration kMaxElapsedTime = kControlStallTimeout;
 // For this long, requests wait for the fence of a new term. The log refuses them after that.
 constexpr Duration kUnfencedRefusalDelay = std::chrono::seconds(15);
 
+// A shorter suspension leaves no time for a takeover, a batch and a restore of the store.
+constexpr Duration kMinSuspension = std::chrono::seconds(1);
+
 // After a failure, every open batch is routed again for a small part of the keys. No result is
 // complete until then, so this must not take one round per round of the original flood.
 constexpr uint64_t kRepeatedQueryFactor = 4;
@@ -130,22 +133,20 @@ Task<Status> Sequencer::RunTerm() {
   }
   admission_ = {};
   rejected_nodes_.clear();
+  resumption_.reset();
   disk_admission_.StartTerm();
   tombstone_admission_.StartTerm();
   placer_.Reset();
   if (is_active_) backup_writer_.StartTerm();
   term_start_time_ = last_entry_time_ = runtime_.GetTime();
   monitor_.StartTerm(runtime_.GetTime());
-  for (Time head_check_time{}; is_active_;) {
+  for (Time head_check_time{}, pass_time = term_start_time_; is_active_;) {
     has_input_ = false;
     Proposals proposals;
     const Time start_time = runtime_.GetTime();
-    // A standby has had time to take over. The store shows that only if it was not restored since.
-    // A coordinator that was only slow continues, because a new term would add a fence to its work.
-    if (start_time - last_entry_time_ >= kControlStallTimeout && !state_.cluster.is_halted() &&
-        options_.was_suspended_within(start_time - last_entry_time_)) {
-      is_appended = Status::IOError("this term has appended no entry for ",
-                                    (start_time - last_entry_time_) / milliseconds(1), " ms");
+    const Duration pass_duration = start_time - std::exchange(pass_time, start_time);
+    if (Status status = CheckSuspension(start_time, pass_duration); !status.ok()) {
+      is_appended = std::move(status);
       is_active_ = false;
       break;
     }
@@ -177,6 +178,34 @@ Task<Status> Sequencer::RunTerm() {
   co_return is_appended.status();
 }
 
+// A standby has had time to take over. The store shows that only if it was not restored since. A
+// coordinator that was only slow continues, because a new term would add a fence to its work.
+Status Sequencer::CheckSuspension(Time now, Duration pass_duration) {
+  if (state_.cluster.is_halted()) {
+    resumption_.reset();
+    return Status::OK();
+  }
+  if (const Duration idle_duration = now - last_entry_time_;
+      idle_duration >= kControlStallTimeout && options_.was_suspended_within(idle_duration)) {
+    return Status::IOError("this term has appended no entry for ", idle_duration / milliseconds(1),
+                           " ms");
+  }
+  if (pass_duration >= kMinSuspension && options_.was_suspended_within(pass_duration)) {
+    resumption_ = {.time = now, .index = state_.cluster.index() + 1};
+  }
+  if (!resumption_) return Status::OK();
+  const auto has_seen_entry = [this, index = resumption_->index](NodeId node) {
+    const wire::ProcessReport* report = monitor_.FindReport(wire::ROLE_NODE, node);
+    return report != nullptr && report->position().index() >= index;
+  };
+  if (ExcludesLaterTerm(state_, has_seen_entry)) {
+    resumption_.reset();
+  } else if (now - resumption_->time >= kControlStallTimeout) {
+    return Status::IOError("too few nodes have reported since this coordinator was suspended");
+  }
+  return Status::OK();
+}
+
 LogHead Sequencer::GetHead() const { return {state_.GetPosition().term(), state_.GetStoreIndex()}; }
 
 Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t term,
@@ -195,8 +224,7 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
     const Bytes contents = MakeBytes(std::move(serialized));
     outcomes = replica_.AppendEntry(contents);
     BUFTREE_CHECK(outcomes.ok());
-    backup_writer_.AddEntry(contents, state_.cluster.last_sequence() != previous_sequence,
-                            ChangesSchema(entry, *outcomes));
+    backup_writer_.AddEntry(contents, previous_sequence, ChangesSchema(entry, *outcomes));
     if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
   }
   for (const auto& proposal : proposals) {
@@ -251,7 +279,7 @@ std::optional<wire::ControlEntry> Sequencer::BuildEntry(Proposals& included) {
       LogCommand(command);
       *entry.add_commands() = std::move(command);
     }
-    is_fenced = AddFenceCommands(entry);
+    is_fenced = !resumption_ && AddFenceCommands(entry);
   }
   admission_.Update(state_, monitor_.FindLeadingRound(closed_round), admission_limits, now);
   disk_admission_.ForgetFlushedShares();
@@ -334,8 +362,9 @@ Sequencer::Proposals Sequencer::TakeProposals(bool is_fenced) {
   std::map<std::string, uint64_t> next_counters;
   size_t byte_count = 0;
   const bool can_issue_numbers = HasReservedNumbers(state_) || state_.cluster.is_halted();
-  const bool awaits_fence = !is_fenced && !state_.cluster.is_halted() &&
-                            runtime_.GetTime() - term_start_time_ < kUnfencedRefusalDelay;
+  const bool awaits_fence =
+      !is_fenced && !state_.cluster.is_halted() &&
+      (resumption_ || runtime_.GetTime() - term_start_time_ < kUnfencedRefusalDelay);
   // A pass may admit the predecessor of a batch that an earlier pass skipped.
   for (bool has_taken = true; has_taken;) {
     has_taken = false;

@@ -95,6 +95,9 @@ class Sequencer {
   void DeferExpiredProposals(Time now);
   // Derives the disk shares and the traffic from the samples of a batch, and removes the samples.
   void EvaluateSamples(Proposal& proposal);
+  // Updates resumption_ at `now`, after a pass of RunTerm that has taken `pass_duration`. Returns
+  // an error if the term must end.
+  Status CheckSuspension(Time now, Duration pass_duration);
   // Adds the commands that complete the fence, or change the holder set after that. Returns whether
   // the term is fenced after them.
   bool AddFenceCommands(wire::ControlEntry& entry) const;
@@ -131,6 +134,13 @@ class Sequencer {
   const FencedIndexGetter get_fenced_index_;
   // The nodes whose registration has failed in this term.
   std::set<NodeId> rejected_nodes_;
+  // Set from the end of a suspension until the nodes' reports exclude that a standby has served.
+  struct Resumption {
+    Time time{};
+    // Of the first entry after it.
+    uint64_t index = 0;
+  };
+  std::optional<Resumption> resumption_;
   std::optional<UnreachableSegment> unreachable_segment_;
   bool are_commits_paused_ = false;
   Proposals waiting_proposals_;

@@ -170,6 +170,20 @@ bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fe
                                    HasHostMajority(state, missing_nodes, rejected_nodes));
 }
 
+bool ExcludesLaterTerm(const ControlState& state,
+                       const std::function<bool(NodeId)>& has_seen_entry) {
+  const auto can_complete_fence = [&](bool with_witnesses) {
+    const auto get_fenced_index = [&](NodeId node) -> uint64_t {
+      // A replaced directory may have fenced that term.
+      const bool is_witness = IsAdmittedHolder(state.nodes.at(node)) && has_seen_entry(node);
+      return is_witness == with_witnesses ? UINT64_MAX : 0;
+    };
+    return CanCompleteFence(state, get_fenced_index, /*rejected_nodes=*/{});
+  };
+  return !can_complete_fence(/*with_witnesses=*/false) ||
+         can_complete_fence(/*with_witnesses=*/true);
+}
+
 std::vector<wire::SetHolderState> PlanHolderChanges(
     const ControlState& state, const FencedIndexGetter& get_fenced_index,
     const std::function<bool(NodeId)>& has_checkpoint, Duration repair_delay,

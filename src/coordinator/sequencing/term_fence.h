@@ -29,6 +29,11 @@ std::vector<NodeId> FindUnfencedNodes(const ControlState& state,
 bool CanCompleteFence(const ControlState& state, const FencedIndexGetter& get_fenced_index,
                       const std::set<NodeId>& rejected_nodes);
 
+// Returns whether no later term can have been fenced. `has_seen_entry` tells whether a node has
+// seen an entry that was appended after the time at which such a term could have begun.
+bool ExcludesLaterTerm(const ControlState& state,
+                       const std::function<bool(NodeId)>& has_seen_entry);
+
 // Returns the next steps towards a holder set of the nodes that run and are not draining. A node is
 // given up once it has no replicas and has been down for `repair_delay`, or satisfies
 // `is_replaced`.
