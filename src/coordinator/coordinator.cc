@@ -88,10 +88,11 @@ class CoordinatorProcess final : public Coordinator {
         background_queue_(runtime, options_.process.memory_bytes / kQueueMemoryDivisor),
         status_builder_(runtime,
                         [this] {
-                          return BuildStatusDocument(state_, monitor_, sequencer_.admission(),
-                                                     sequencer_.traffic(), round_timer_, options_,
-                                                     recovery_.CountForeignNodes(),
-                                                     runtime_.GetTime());
+                          return BuildStatusDocument(
+                              state_, monitor_, sequencer_.admission(), sequencer_.traffic(),
+                              round_timer_, options_, recovery_.CountForeignNodes(),
+                              sequencer_.backup_writer().HasOverdueCopyChange(),
+                              runtime_.GetTime());
                         }),
         scope_(runtime) {
     rpc_.CheckOtherClusters([this](uint64_t cluster_id) {
@@ -400,6 +401,12 @@ class CoordinatorProcess final : public Coordinator {
     BUFTREE_CO_RETURN_NOT_OK((co_await sequencer_.Propose(wire::Command())).status());
     Message<wire::GetStatus::Response> response;
     response.payloads.push_back(co_await status_builder_.GetNextDocument(state_.nodes.size()));
+    // An operator relies on the copies that the document counts, so a recovery must know them.
+    BackupWriter& backup_writer = sequencer_.backup_writer();
+    if (backup_writer.HasUnsyncedCopyChange() && MayShowCopiesAsFinished(state_, monitor_) &&
+        !co_await backup_writer.WaitForCopyChanges()) {
+      response.payloads.front() = co_await status_builder_.GetNextDocument(state_.nodes.size());
+    }
     if (!sequencer_.is_active()) co_return co_await RejectAsStandby<wire::GetStatus>();
     co_return response;
   }

@@ -39,9 +39,9 @@ class CopyCountTest : public PlacementFixture {
   }
 
   nlohmann::json BuildStatus() const {
-    return nlohmann::json::parse(BuildStatusDocument(state_, monitor_, {},
-                                                     TrafficMonitor(state_, options_), {}, options_,
-                                                     /*foreign_node_count=*/0, {}));
+    return nlohmann::json::parse(
+        BuildStatusDocument(state_, monitor_, {}, TrafficMonitor(state_, options_), {}, options_,
+                            /*foreign_node_count=*/0, /*is_backup_overdue=*/false, {}));
   }
 
   template <typename Command>

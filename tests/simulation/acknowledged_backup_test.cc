@@ -299,6 +299,50 @@ TEST_F(AcknowledgedBackupTest, UpdatesAreAcknowledgedOnlyOnceTheSecondOfTwoHosts
   EXPECT_EQ(LoseStoreAndRecover(), sequence);
 }
 
+TEST_F(AcknowledgedBackupTest, RecoveryKeepsARepairThatStatusHasShownAsFinished) {
+  StartClusterWithBatch(2, 2);
+  KillNodes(1);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
+  GetNode(1).disk.Wipe();
+  cluster_->StartProcess(GetNode(1));
+  WaitForStatus(IsFullyReplicated);
+  CutAllPower();
+  GetNode(0).disk.Wipe();
+  LoseStoreAndRecover();
+  RunFor(seconds(30));
+  const Json status = GetStatus();
+  EXPECT_EQ(status["unreachable_shard_count"], 0);
+  EXPECT_TRUE(IsFullyReplicated(status));
+}
+
+TEST_F(AcknowledgedBackupTest, StatusShowsNoRepairAsFinishedWhileTheBackupLacksIt) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = 2;
+  shape.coordinator.node_timeout = seconds(60);
+  StartCluster(shape);
+  SubmitUntilSaved(MakeInserts(0, 100));
+  RunFor(seconds(10));
+  KillNodes(1);
+  WaitForStatus([](const Json& status) { return CountNodes(status, "down") == 1; });
+  GetNode(1).disk.Wipe();
+  ControlState state;
+  for (const std::string& entry : log_entries_) ASSERT_TRUE(ApplyEntry(state, entry).ok());
+  // The source is paused at the entry that completes the last copy.
+  cluster_->store().SetObserver([&](const std::string& entry) {
+    const bool was_incomplete = state.directory->HasIncompleteReplicas(1);
+    ASSERT_TRUE(ApplyEntry(state, entry).ok());
+    if (was_incomplete && !state.directory->HasIncompleteReplicas(1)) GetNode(0).runtime->Pause();
+  });
+  cluster_->StartProcess(GetNode(1));
+  const Json status = WaitForStatus([](const Json& current) {
+    return CountNodes(current, "up") == 2 && current["backfilling_shard_count"] == 0;
+  });
+  EXPECT_EQ(status["underreplicated_shard_count"], 1);
+  cluster_->store().SetObserver([](const std::string&) {});
+  GetNode(0).runtime->Resume();
+  WaitForStatus(IsFullyReplicated);
+}
+
 // Two hosts of three fence a term.
 TEST_F(AcknowledgedBackupTest, TakeoverWithTwoOfThreeCopiesConfirmsOnlyTheReplicatedUpdates) {
   ClusterShape shape = MakeShape();

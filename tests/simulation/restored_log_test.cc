@@ -23,8 +23,8 @@ class RestoredLogTest : public ClusterFixture {
  protected:
   void SetUp() override { StartClusterWithBatch(4); }
 
-  void StartClusterWithBatch(uint32_t node_count, uint32_t replication_factor = 2) {
-    ClusterShape shape = MakeShape();
+  void StartClusterWithBatch(uint32_t node_count, uint32_t replication_factor = 2,
+                             ClusterShape shape = MakeShape()) {
     shape.node_count = node_count;
     // Added nodes get hosts of their own.
     shape.host_count = node_count + 2;
@@ -256,6 +256,10 @@ TEST_F(RestoredLogTest, CopyFromBetweenUploadAndCommitIsHaltedByTheNextBackup) {
 }
 
 TEST_F(RestoredLogTest, PausedActiveCoordinatorCommitsNothingToAnOldLog) {
+  // A coordinator that notices its pause would not even open the session.
+  ClusterShape shape = MakeShape();
+  shape.coordinator.was_suspended_within = [](Duration) { return false; };
+  StartClusterWithBatch(4, /*replication_factor=*/2, shape);
   Process& active = GetActiveCoordinator();
   active.runtime->Pause();
   GetNode(0).runtime->Pause();

@@ -49,6 +49,8 @@ void BackupWriter::StartTerm() {
                          (state_.dropped_tables.empty() ||
                           state_.dropped_tables.back().drop_index() <= synced_point_.index());
   table_change_index_ = schema_change_index_ = is_synced ? 0 : state_.cluster.index();
+  copy_change_index_ = state_.cluster.index();
+  has_copy_wait_failed_ = false;
   unreplicated_sequences_.clear();
   AddUnreplicatedBatches(synced_point_.mark.sequence());
 }
@@ -68,7 +70,8 @@ void BackupWriter::EndTerm() {
   synced_.NotifyAll();
 }
 
-void BackupWriter::AddEntry(const Bytes& entry, uint64_t previous_sequence, bool changes_schema) {
+void BackupWriter::AddEntry(const Bytes& entry, uint64_t previous_sequence, bool changes_schema,
+                            bool changes_copies) {
   for (const auto& holder : holders_) {
     if (holder->replacement) holder->replacement->entries.push_back(entry);
   }
@@ -76,7 +79,27 @@ void BackupWriter::AddEntry(const Bytes& entry, uint64_t previous_sequence, bool
   const bool adds_batch = state_.cluster.last_sequence() != previous_sequence;
   if (adds_batch || changes_schema) table_change_index_ = state_.cluster.index();
   if (changes_schema) schema_change_index_ = state_.cluster.index();
+  if (changes_copies) {
+    has_copy_wait_failed_ = HasOverdueCopyChange();
+    copy_change_index_ = state_.cluster.index();
+  }
   StartWrites();
+}
+
+bool BackupWriter::IsCopyChangeSynced(uint64_t index) const {
+  // No backup is written in the last two states, which `status` shows.
+  return synced_point_.index() >= index || lacks_working_holder_ || state_.cluster.is_halted() ||
+         state_.cluster.awaits_fence();
+}
+
+Task<bool> BackupWriter::WaitForCopyChanges() {
+  if (HasOverdueCopyChange()) co_return false;
+  const uint64_t index = copy_change_index_;
+  co_await synced_.WaitUntil([&] { return term_ == 0 || IsCopyChangeSynced(index); },
+                             kAdmissionTimeout);
+  if (IsCopyChangeSynced(index)) co_return true;
+  has_copy_wait_failed_ = true;
+  co_return false;
 }
 
 Task<Status> BackupWriter::WaitForTableChanges(bool confirms_batch) {
@@ -278,6 +301,7 @@ void BackupWriter::StartWrites() {
   if (state_.cluster.is_halted()) {
     holders_.clear();
     synced_point_ = {};
+    copy_change_index_ = 0;
     unreplicated_sequences_.clear();
     lacks_working_holder_ = false;
     synced_.NotifyAll();

@@ -41,9 +41,10 @@ class BackupWriter {
   void EndTerm();
 
   // Takes the entry that the replica has just appended. It is written at once if it has added a
-  // batch after `previous_sequence`, or has changed a schema by creating or dropping a table or by
-  // adding a column.
-  void AddEntry(const Bytes& entry, uint64_t previous_sequence, bool changes_schema);
+  // batch after `previous_sequence`, has changed a schema by creating or dropping a table or by
+  // adding a column, or has changed which nodes count as having a copy of some data.
+  void AddEntry(const Bytes& entry, uint64_t previous_sequence, bool changes_schema,
+                bool changes_copies);
   bool HasUnsyncedSchemaChange() const { return synced_index() < schema_change_index_; }
 
   // Returns once the latest change of the tables is synced or no node can store it, or an error.
@@ -52,6 +53,13 @@ class BackupWriter {
   // Returns once replication_factor hosts store each of the batches `sequences` that has updates,
   // however few hosts are usable, or an error. `sequences` must be ascending.
   Task<Status> WaitForReplication(std::span<const uint64_t> sequences);
+  // Returns whether a recovery could still undo a change of the copies, although nodes can store
+  // it.
+  bool HasUnsyncedCopyChange() const { return !IsCopyChangeSynced(copy_change_index_); }
+  // Returns whether a wait has timed out since all changes of the copies were last synced.
+  bool HasOverdueCopyChange() const { return has_copy_wait_failed_ && HasUnsyncedCopyChange(); }
+  // Returns true once the latest change of the copies is synced, or false if it is overdue.
+  Task<bool> WaitForCopyChanges();
   uint64_t synced_index() const { return synced_point_.index(); }
   // The batches up to this one are known to be synced.
   uint64_t synced_sequence() const { return synced_point_.mark.sequence(); }
@@ -119,7 +127,10 @@ class BackupWriter {
     Time last_time{};
   };
 
-  uint64_t GetWriteIndex() const { return std::max(target_index_, table_change_index_); }
+  uint64_t GetWriteIndex() const {
+    return std::max({target_index_, table_change_index_, copy_change_index_});
+  }
+  bool IsCopyChangeSynced(uint64_t index) const;
   EndPoint GetCurrentPoint() const;
   void ChooseHolders(Time now);
   void ChooseTarget(Time now);
@@ -153,6 +164,8 @@ class BackupWriter {
 
   uint64_t table_change_index_ = 0;
   uint64_t schema_change_index_ = 0;
+  uint64_t copy_change_index_ = 0;
+  bool has_copy_wait_failed_ = false;
   EndPoint synced_point_;
   // The batches with updates that fewer than replication_factor hosts are known to store.
   std::set<uint64_t> unreplicated_sequences_;

@@ -69,6 +69,17 @@ bool ChangesSchema(const wire::ControlEntry& entry, const std::vector<wire::Outc
   return false;
 }
 
+// Returns whether `status` may show a repair, a salvage or a drain as finished because of `entry`,
+// which `state` has just applied. An operator may then erase the source.
+bool ChangesCopies(const ControlState& state, const wire::ControlEntry& entry) {
+  return std::ranges::any_of(entry.commands(), [&](const wire::Command& command) {
+    return command.has_complete_backfill() || command.has_remove_retired_replicas() ||
+           (command.has_replace_holder() && !state.changes.rewritten_sequences.empty()) ||
+           (command.has_set_holder_state() &&
+            command.set_holder_state().state() == wire::HOLDER_STATE_OUTSIDE);
+  });
+}
+
 bool WaitsForFence(const ControlState& state, const wire::Command& command) {
   // The coordinator's own empty commands, for `status` or for a halt, never wait.
   if (!command.has_seen_position() || !state.ContainsPosition(command.seen_position()))
@@ -224,7 +235,8 @@ Task<Result<bool>> Sequencer::AppendEntry(wire::ControlEntry entry, uint64_t ter
     const Bytes contents = MakeBytes(std::move(serialized));
     outcomes = replica_.AppendEntry(contents);
     BUFTREE_CHECK(outcomes.ok());
-    backup_writer_.AddEntry(contents, previous_sequence, ChangesSchema(entry, *outcomes));
+    backup_writer_.AddEntry(contents, previous_sequence, ChangesSchema(entry, *outcomes),
+                            ChangesCopies(state_, entry));
     if (bytes_until_checkpoint_ <= 0 && !is_writing_checkpoint_) scope_.Spawn(WriteCheckpoint());
   }
   for (const auto& proposal : proposals) {

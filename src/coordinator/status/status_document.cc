@@ -36,6 +36,13 @@ bool IsKnownUp(const ControlState& state, const ProcessMonitor& monitor, NodeId 
   return state.IsUp(node) && monitor.FindReport(wire::ROLE_NODE, node) != nullptr;
 }
 
+int64_t CountUnderreplicatedShards(const ControlState& state, const ProcessMonitor& monitor) {
+  const NodeFilter is_known_up = [&](NodeId node) { return IsKnownUp(state, monitor, node); };
+  return std::ranges::count_if(state.directory->shards(), [&](const auto& shard) {
+    return !shard->replicas().empty() && CountMissingCopies(state, *shard, is_known_up) > 0;
+  });
+}
+
 // A holder counts only once it has reported that it lacks none of its segments.
 bool HasAllSegments(const ControlState& state, const ProcessMonitor& monitor, NodeId node) {
   const wire::ProcessReport* report = monitor.FindReport(wire::ROLE_NODE, node);
@@ -113,7 +120,8 @@ std::string FormatDocument(const Json& document) {
 
 // Appends a JSON array to `text`. As one value, it would take 4 times the memory of its text.
 void AppendProcesses(const ControlState& state, const ProcessMonitor& monitor,
-                     const CoordinatorOptions& options, Time now, std::string& text) {
+                     const CoordinatorOptions& options, bool is_backup_overdue, Time now,
+                     std::string& text) {
   text += '[';
   const auto append_process = [&text](const Json& process) {
     if (text.back() != '[') text += ',';
@@ -136,10 +144,10 @@ void AppendProcesses(const ControlState& state, const ProcessMonitor& monitor,
     process["mode"] = "active";
     if (node.mode() != wire::NODE_MODE_ACTIVE) {
       if (!needed_holders) needed_holders = FindNeededHolders(state, monitor);
-      process["mode"] =
-          needed_holders->contains(id) || state.directory->HasReplicas(id) || IsInHolderSet(node)
-              ? "draining"
-              : "drained";
+      process["mode"] = is_backup_overdue || needed_holders->contains(id) ||
+                                state.directory->HasReplicas(id) || IsInHolderSet(node)
+                            ? "draining"
+                            : "drained";
     }
     append_process(process);
   }
@@ -204,19 +212,21 @@ Json DescribeLastNodes(const RoundTimer& round_timer) {
 
 }  // namespace
 
+bool MayShowCopiesAsFinished(const ControlState& state, const ProcessMonitor& monitor) {
+  return CountUnderreplicatedShards(state, monitor) == 0 ||
+         std::ranges::contains(std::views::values(state.nodes), wire::NODE_MODE_DRAINING,
+                               &wire::NodeRecord::mode);
+}
+
 std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor& monitor,
                                 const Admission& admission, const TrafficMonitor& traffic,
                                 const RoundTimer& round_timer, const CoordinatorOptions& options,
-                                size_t foreign_node_count, Time now) {
+                                size_t foreign_node_count, bool is_backup_overdue, Time now) {
   const wire::ClusterRecord& cluster = state.cluster;
   const auto count_shards = [&](auto is_counted) {
     return std::ranges::count_if(state.directory->shards(), [&](const auto& shard) {
       return !shard->replicas().empty() && is_counted(*shard);
     });
-  };
-  const NodeFilter is_known_up = [&](NodeId node) { return IsKnownUp(state, monitor, node); };
-  const auto is_underreplicated = [&](const wire::Shard& shard) {
-    return CountMissingCopies(state, shard, is_known_up) > 0;
   };
   const auto has_all_segments = [&](NodeId node) { return HasAllSegments(state, monitor, node); };
   const auto is_up = [&](const auto& entry) {
@@ -263,7 +273,8 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
       {"backfilling_shard_count", count_shards([](const wire::Shard& shard) {
          return !std::ranges::all_of(shard.replicas(), IsComplete);
        })},
-      {"underreplicated_shard_count", count_shards(is_underreplicated)},
+      {"underreplicated_shard_count",
+       std::max<int64_t>(CountUnderreplicatedShards(state, monitor), is_backup_overdue ? 1 : 0)},
       {"unreachable_shard_count",
        count_shards([](const wire::Shard& shard) { return !shard.has_query_node(); })},
       {"damaged_shard_count", count_shards(HasDamagedReplica)},
@@ -275,7 +286,7 @@ std::string BuildStatusDocument(const ControlState& state, const ProcessMonitor&
   std::string text = FormatDocument(document);
   text.back() = ',';
   text += R"("processes":)";
-  AppendProcesses(state, monitor, options, now, text);
+  AppendProcesses(state, monitor, options, is_backup_overdue, now, text);
   text += '}';
   CountWork(Work::kStatusBytes, text.size());
   return text;
