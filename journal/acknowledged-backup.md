@@ -22,14 +22,7 @@ The coordinator holds its reply until R holders on different hosts have synced t
 | A takeover | The new term extends the stored backups while it sends its snapshot | The first version sent the whole snapshot before its first acknowledgement, at one round trip and one write per 512 KiB. A duplicate is now recognized by its position, because two terms may write at one offset |
 | A failed call | The node is tried again if fewer than R other hosts are left, and counts until it has failed for a node timeout | The first version excluded it for 30 s. Two reset connections on three hosts then left every batch of that time with one backup |
 
-The mark now names its last batch; no other stored format changes. With fewer than R usable hosts, the remaining ones suffice, as for checkpoints, or [none](bugs/recovery-drops-last-second.md#with-all-disks-full-exports-and-changes-of-tables-hung); exports would stop otherwise. No segment can be stored then, so that concerns the batches that were
-being committed, and changes of tables. They are lost only if etcd and those hosts are lost too, before another host has returned. That is a known issue. These designs for it were not built:
-
-| Option | Result |
-|---|---|
-| Every reply waits for R hosts | No export begins, and no table can be dropped, while one of two hosts is down or full. The manual needs both to end such a fault |
-| Only the commit's reply waits | The client reopens its session, whose counter confirms the batch |
-| The replies about a session's updates wait | Each failure of one of two hosts leaves a batch with an unknown outcome until the repair, and deletes on a full disk are never acknowledged. The mark would also have to record its number of hosts, for the next term |
+The mark now names its last batch; no other stored format changes. With fewer than R usable hosts, the remaining ones suffice, as for checkpoints, or [none](bugs/recovery-drops-last-second.md#with-all-disks-full-exports-and-changes-of-tables-hung); exports would stop otherwise. Updates [are the exception](bugs/updates-acknowledged-with-fewer-backups.md).
 
 ## Costs
 

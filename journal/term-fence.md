@@ -185,6 +185,16 @@ but not by the node's start and first checkpoint, which precede it.
 The running disks are equal, and 1 is within the promises. So A and B must not admit E, or the fence is weakened as it is for two hosts. `TermFenceTest.AdmissionWaitsOnlyIfATermCouldServeWithoutTheSyncedHosts`
 checks for two to five copies on up to nine hosts that an admission waits exactly if such a pair exists. `TermWithTwoCopiesWaitsOnlyForSilentHostsThatCouldHaveContinuedAlone` checks the same for the fence.
 
+### Smaller quorums that were built
+
+Each was a change of one condition, and was reverted.
+
+| Rule | Gain | What showed it to be wrong |
+|---|---|---|
+| Half of the hosts fence a term | `TakeoverServesWhenOneOfTwoHostsIsReplaced` serves | `OldLogServesNoExportFromAHostThatWasDrainedWhileDown` fails, as do five tests of `TermFenceTest` |
+| A node that enters represents its host | None in that test, whose new host arrives after the takeover | `NodeThatEntersReentersOrLeavesDoesNotCountForTheMajority` fails. No simulation showed an old answer; the argument is in [Two hosts](#two-hosts) |
+| Half of any set admits a host | `NewHostsReplaceTwoOfFourWithThreeCopies` saves its batch | The enumeration in `MissingHostsCannotHaveAdmittedAHostWithThreeOrMoreCopies` finds an old log that is fenced without the admitting hosts |
+
 ### A copy from between an upload and its commit
 
 1. A batch is uploaded, etcd is copied, and every process stops.

@@ -71,11 +71,11 @@ states the skip.
 ## A coordinator's memory goes back with etcd
 
 The harmless execution pauses the coordinators and etcd at L, and cuts off B and C. In the harmful one, B and C save batches while A is away, and then the coordinators' machines return to their snapshots at L.
-A and the coordinators have the same bytes, so the coordinator cannot know that it needs a new term. A [long pause](bugs/paused-coordinator-resumes-old-term.md) now starts one, but a snapshot takes the
+A and the coordinators have the same bytes, so the coordinator cannot know that it needs a new term. A [pause](bugs/paused-coordinator-resumes-old-term.md) is now noticed, but a snapshot takes the
 monotonic clock back with it. The wall clock may be corrected later, but nothing makes that precede the export.
 
 With R above 1 no batch commits, because it needs a host that has fenced the term. An export from A does succeed, and is old. A design could make every export wait for a fence's quorum. Exports of reachable keys would then
-fail while R hosts are down, when an operator most needs them, and the manual says that they work. It was not built. With one copy, the harmless execution must also commit on A, so nothing can be done there
+fail while R hosts are down, when an operator most needs them, and the manual says that they work. [A prototype](bugs/paused-coordinator-resumes-old-term.md#memory-that-goes-back-open) with a smaller quorum still had that cost. With one copy, the harmless execution must also commit on A, so nothing can be done there
 without giving up the keys that are reachable.
 
 ## A creation on unmounted disks

@@ -31,6 +31,8 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [`cluster init` succeeded beside the running nodes of a cluster](init-beside-running-nodes.md)
 - [A copy of etcd from 0.6.0 could serve with three copies](old-log-with-smaller-quorums.md)
 - [A recovery dropped the last second of acknowledged batches](recovery-drops-last-second.md)
+- [Updates were acknowledged with fewer backups than copies](updates-acknowledged-with-fewer-backups.md)
+- [A recovery forgot a repair that `status` had shown as finished](recovery-forgets-finished-repair.md)
 - [A paused coordinator continued its term on a restored etcd](paused-coordinator-resumes-old-term.md)
 
 ## Damaged and outdated copies

@@ -20,7 +20,8 @@
 - **Left:** a directory with the same identity, no later term and no retained entry in common cannot be told from an old one. It is
   updated, and changes neither of the others. The original's Raft log no longer has any entry of that time, so only the control log's random term ids could tell them apart. The original's last 1,000
   are in its checkpoint, but the supervisors would have to decode both control logs from the write-ahead logs before etcd runs, and a directory that is more terms behind would still pass. That was not built:
-  the copy loses one of its three members, which it rebuilds, and neither cluster loses data.
+  the copy loses one of its three members, which it rebuilds, and neither cluster loses data. A prototype took every directory without an entry in common as foreign. It refused the copy's,
+  but also the cluster's own old one in `OldLogWithoutOverlapIsForeignOnlyWithALaterTerm`, so a coordinator that was down for long would need an operator. It was reverted.
 - **Cost:** two old directories beside an intact one now need an operator. Each start reads the write-ahead logs again, and makes one more
   audit; neither was timed. One key in etcd, and one call between supervisors.
 - **Tests:** `ClusterIdentityTest`, `ForeignMemberTest`, `tests/cluster/test_coordinator_directories.py`.

@@ -43,4 +43,4 @@ Only another replica can reveal such a leaf, and it cannot tell which of the two
 The migration stores the checksums of whichever file it finds. If that was the outdated one, the current file counts as damaged when it is put back; `CurrentFileIsReadAfterTheMigrationOfAnOutdatedOne` shows it.
 The tree cannot tell that from `OutdatedFileWithTheSameIndexIsRefusedAfterTheMigration`, in which the files come in the other order: both start from the same manifest, and see one file with valid blocks and then another.
 Storing the checksums only after the comparison of replicas would accept the second file in both cases. If the other replica is then lost, the keys are released without a comparison, so this would turn
-a refusal, which a refill repairs, into a wrong answer. It was not built.
+a refusal, which a refill repairs, into a wrong answer. A prototype that stored no checksums read the current file in the first test, and the outdated one in the second. It was reverted.

@@ -25,7 +25,8 @@
 
 ## Why other tables still wait
 
-This is an argument from the code; none of these was built.
+A prototype without the refusal acknowledged the lookups of `QueriesOfOtherKeysAreAcceptedWhileTheHoldersOfABatchAreDown`, whose keys the blocked batch does not touch. They had no row after 120 s, so it was reverted.
+The rest is an argument from the code; none of these was built.
 
 | Option | Obstacle |
 |---|---|
