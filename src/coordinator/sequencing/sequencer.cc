@@ -156,8 +156,8 @@ Task<Status> Sequencer::RunTerm() {
     Proposals proposals;
     const Time start_time = runtime_.GetTime();
     const Duration pass_duration = start_time - std::exchange(pass_time, start_time);
-    if (Status status = CheckSuspension(start_time, pass_duration); !status.ok()) {
-      is_appended = std::move(status);
+    if (const Status status = CheckSuspension(start_time, pass_duration); !status.ok()) {
+      is_appended = status;
       is_active_ = false;
       break;
     }
