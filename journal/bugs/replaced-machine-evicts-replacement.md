@@ -33,4 +33,7 @@ the same host name, address and machine id registers an outdated former director
 | The hardware address of the network interface | It changes with each start of a container, which would then refuse its own volume |
 | Admitting such a directory only once the node's data has been copied elsewhere | Without a spare host that never happens |
 
+A prototype applied rule 2 to every machine. It refused the old node of `OldNodeIsNotAdmittedWhileAReplacementWithItsMachineIdIsDown`, but `DataDirectoryTest.Version1LogWithoutACheckpointIsNotUsed`, in which a node
+restarts with unusable files on its own machine and must be refilled, no longer ended. It was reverted.
+
 **Tests.** `ReplacedMachineTest`.
