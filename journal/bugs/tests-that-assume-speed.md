@@ -15,5 +15,6 @@ for 0.8 s about every 5 s.
 | The users of `BoundedCluster.read_command_lines` | Any `status` has every pid | Read: a coordinator's pid is 0 after a takeover, until it reports | It calls `get_processes`, which waits for the pids |
 | `test_range_with_records_of_the_largest_size_is_striped` | No node is declared down, so the range may be striped | Failed twice in 2 runs under TSan at a load average of 400: a starved node was down repeatedly | A node timeout of 1 h and a takeover timeout of 10 s |
 | `test_flood_has_no_mismatch` | A batch completes within the 3 s that are measured | Failed 3 times in 4 such runs: the rate was 0, with acknowledgements after 36 s | It requires measured batches and checked rows instead of a rate above 0. `FloodReportTest` checks the rate's value |
+| `test_rolling_restart_under_load` | It reads `answered_round` before the next step causes a takeover, which resets that to 0 for about 1 s | Such a reset began as early as 0.9 s after a step. With the read delayed by 1.8 s, it failed in 4 of 6 runs | It waits until the value has reached the previous one |
 
 Three tests start 10 s later.

@@ -16,3 +16,11 @@
   The test waited for two, which it saw only if it asked before the resumed nodes had reported. It thus passed by a race, and without reaching its case.
 - **The system is right.** All four hosts were down at once. One had left [the holder set](../term-fence.md#the-holder-set), and one of the three others cannot admit it alone.
 - **Change.** The same order as above. The test now requires the acknowledgement, that exactly the killed nodes are down, and that two hosts are available.
+
+## Commands within the pause
+
+`test_queries_beside_an_empty_holder_are_refused_or_answered` failed in one of ten runs on saturated cores: both paused nodes were declared down, and the batch was never committed.
+
+- **Cause.** During the pause, it started `buftree submit` and `buftree status`, and searched all processes twice. That took 4.1 to 8.7 s in six runs, against the node timeout of 8 s.
+- **Change.** It submits through the Python client, and knows the pids beforehand. The pause then took 0.5 to 0.9 s in three such runs.
+- **Check.** Both tests fail if `FindUnreachableSegment` finds nothing.

@@ -90,15 +90,17 @@ def test_queries_beside_an_empty_holder_are_refused_or_answered(tmp_path: Path) 
         }
         cluster.launch_servers(holders)
         cluster.wait_for_status(lambda status: status["available_host_count"] == 4)
-        with concurrent.futures.ThreadPoolExecutor() as pool:
+        holder_pids = list(cluster.get_launched_pids())
+        with (
+            buftree.connect(cluster.directory) as client,
+            concurrent.futures.ThreadPoolExecutor() as pool,
+        ):
+            # The pause must end within the node timeout, so no command is started during it.
             with processes.pause_process(pids[0]), processes.pause_process(pids[1]):
-                submission = pool.submit(
-                    cluster.run_command, "submit", "written", "-", input_text="id\n2\n"
-                )
+                submission = pool.submit(client.submit, "written", pa.table({"id": [2]}))
                 # The acknowledgement needs the paused nodes, which have the control backup.
-                cluster.wait_for_status(lambda status: status["sequence"] == 3)
-                for name in holders:
-                    cluster.kill_server(name)
+                processes.wait_for_status(lambda status: status["sequence"] == 3)
+                processes.kill_processes(holder_pids)
             submission.result()
         cluster.wait_for_status(lambda status: status["available_host_count"] == 2)
         shutil.rmtree(cluster.directory / "node2")
