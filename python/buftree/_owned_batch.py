@@ -1,20 +1,25 @@
 """Reads a caller's batch into memory or a file that the client owns."""
 
+import contextlib
 import itertools
 import os
 import tempfile
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import TypeAlias
 
 import pyarrow as pa
 
+from buftree._errors import InvalidInputError
 from buftree._messages import ArrowData, copy_messages, get_message_schema, open_reader
 
 # A function is called once, when its batch is read.
 Batch: TypeAlias = ArrowData | Callable[[], ArrowData]
 
 _MAX_READER_MEMORY_BYTES = 32 << 20
+# The stream objects that have yielded rows, by object id. It omits those with a length, such as a
+# DataFrame, which may be emptied between two batches.
+_nonempty_streams: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
 
 class SpooledBatch:
@@ -66,10 +71,20 @@ def copy_batch(batch: Batch) -> OwnedBatch:
     remaining_messages = copy_messages(reader)
     if is_in_memory(data):
         return pa.Table.from_batches(remaining_messages, schema)
-    messages, byte_count = [], 0
+    messages: list[pa.RecordBatch] = []
+    byte_count = 0
     for message in remaining_messages:
+        if not messages and not isinstance(data, Sized):
+            # TypeError means that it supports no weak reference.
+            with contextlib.suppress(TypeError):
+                _nonempty_streams[id(data)] = data
         messages.append(message)
         byte_count += message.get_total_buffer_size()
         if byte_count > _MAX_READER_MEMORY_BYTES:
             return SpooledBatch(schema, itertools.chain(messages, remaining_messages))
+    if not messages and id(data) in _nonempty_streams:
+        raise InvalidInputError(
+            "this stream was already read for another batch, and has no rows left; pass a new one, "
+            "or the unacknowledged_batches of the earlier error"
+        )
     return pa.Table.from_batches(messages, schema)

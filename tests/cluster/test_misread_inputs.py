@@ -133,11 +133,16 @@ def test_restored_changes_add_no_ignored_column(
     assert read_export(client, target).to_pydict() == {"id": [1, 2], "label": [None, None]}
 
 
-class _StreamIterator:
-    """Like the result of Polars' collect_batches()."""
-
+class _SingleUseStream:
     def __init__(self, rows: pa.Table) -> None:
         self._reader = rows.to_reader()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._reader.__arrow_c_stream__(requested_schema)
+
+
+class _StreamIterator(_SingleUseStream):
+    """Like the result of Polars' collect_batches()."""
 
     def __iter__(self) -> "_StreamIterator":
         return self
@@ -145,18 +150,18 @@ class _StreamIterator:
     def __next__(self) -> pa.RecordBatch:
         return self._reader.read_next_batch()
 
-    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        return self._reader.__arrow_c_stream__(requested_schema)
 
-
-def test_iterator_that_was_already_read_is_refused(client: buftree.Client, table: str) -> None:
+@pytest.mark.parametrize("stream_class", [_SingleUseStream, _StreamIterator])
+def test_stream_that_was_already_read_is_refused(
+    client: buftree.Client, table: str, stream_class: type[_SingleUseStream]
+) -> None:
     rows = pa.table({"id": [1]})
     client.create_table(table, rows.schema, ["id"])
-    stream = _StreamIterator(rows)
+    stream = stream_class(rows)
     assert client.submit(table, stream).operation_count == 1
     with pytest.raises(buftree.InvalidInputError, match="already read"):
         client.submit(table, stream)
-    assert client.submit(table, _StreamIterator(rows)).operation_count == 1
+    assert client.submit(table, stream_class(rows)).operation_count == 1
 
 
 def test_shared_file_is_recognized_under_another_spelling(
