@@ -368,6 +368,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [A session of more than 65,536 files could not be repeated](forgotten-batches-stop-a-repetition.md)
 - [Older Go clients lost the class of errors with a reason](grpc-go-status-details.md)
 - [Two limits were not stated clearly](unclear-limits.md)
+- [A refusal outlasts `--retry-timeout`](refusal-outlasts-retry-timeout.md)
 - [A gRPC `retryPolicy` applied a batch twice](grpc-retry-applies-twice.md)
 - [A gRPC `retryPolicy` dropped a table twice](grpc-retry-repeats-actions.md)
 - [Some invalid batches did not end their attempt](invalid-batch-keeps-attempt.md)

@@ -127,5 +127,17 @@ TEST_F(AvailabilityIssueTest, FirstRefusalBehindAFirewallTakesLessThanFiveSecond
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, seconds(5)), "delay");
 }
 
+// Each attempt of a client takes this long, and it makes at least two.
+TEST_F(AvailabilityIssueTest, RefusalInALongOutageOfAHostTakesLessThanFiveSeconds) {
+  StartClusterWithBatch(2, /*replication_factor=*/2);
+  for (uint64_t count = 0; count < 20; ++count) SubmitUntilSaved(MakeInserts(count, count + 1));
+  KillNodes(1);
+  RunFor(seconds(60));
+  const Time start_time = cluster_->simulator().GetTime();
+  ASSERT_FALSE(Submit(MakeInserts(100, 200)));
+  const Duration delay = cluster_->simulator().GetTime() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, seconds(5)), "delay");
+}
+
 }  // namespace
 }  // namespace buftree
