@@ -1,11 +1,14 @@
 #include <csignal>
+#include <filesystem>
 #include <memory>
+#include <string>
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/server_process.h"
 #include "console/command.h"
 #include "monitor/monitor_server.h"
+#include "os/files.h"
 #include "security/credentials.h"
 
 namespace buftree {
@@ -20,12 +23,24 @@ struct MonitorArguments {
   MonitorOptions monitor{.listen_address = {"127.0.0.1", 9815}};
 };
 
+// ClientCredentials::Load returns Invalid for a file that is not mounted or written yet, and that
+// exit code stops the restarts of a service. It is right only for a directory of another kind.
+Status CheckClientFilesAreWritten(const std::filesystem::path& directory) {
+  if (PathExists(directory / kKeyFileName) || PathExists(directory / "hosts")) return Status::OK();
+  for (const std::filesystem::path& path :
+       {directory / kAuthorityFileName, directory / kTokenFileName}) {
+    const Result<std::string> text = ReadWholeFile(path);
+    if (!text.ok()) return Status::IOError(text.status().message());
+    if (text->empty()) return Status::IOError(path.string(), " is empty");
+  }
+  return Status::OK();
+}
+
 Status RunMonitor(const MonitorArguments& arguments) {
   ConfigureServerLog("monitor", "info");
   std::signal(SIGPIPE, SIG_IGN);
-  // Credentials that are not mounted yet must not give the exit code of the client's invalid ones.
-  if (const auto& directory = arguments.monitor.credentials_directory; !directory.empty()) {
-    ARROW_RETURN_NOT_OK(HostCredentials::Load(directory));
+  if (const auto& directory = arguments.connection.credentials_directory; !directory.empty()) {
+    ARROW_RETURN_NOT_OK(CheckClientFilesAreWritten(directory));
   }
   ARROW_ASSIGN_OR_RAISE(Client client, ConnectToCluster(arguments.connection));
   const auto fetch_status = [&] {

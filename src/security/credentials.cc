@@ -19,10 +19,12 @@ Result<std::string> ReadCredentialFile(const std::filesystem::path& path, std::s
   return Status::Invalid(text.status().message(), "; ", hint, " of `buftree credentials`");
 }
 
-// A file that is missing or unreadable may not be mounted or written yet. That is not Invalid,
-// whose exit code stops the restarts of a service, unless the directory is of another kind.
+// A file that is missing, unreadable or empty may not be mounted or written yet. That is not
+// Invalid, whose exit code stops the restarts of a service, unless the directory is of another
+// kind.
 Result<std::string> ReadHostFile(const std::filesystem::path& directory, std::string_view name) {
   Result<std::string> text = ReadCredentialFile(directory / name, kHostHint);
+  if (text.ok() && text->empty()) return Status::IOError((directory / name).string(), " is empty");
   if (text.ok() || PathExists(directory / kTokenFileName) || PathExists(directory / "hosts")) {
     return text;
   }

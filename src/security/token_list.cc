@@ -41,6 +41,8 @@ std::string ExtractToken(std::string_view authorization) {
 
 Result<TokenList> TokenList::Read(const std::filesystem::path& path) {
   ARROW_ASSIGN_OR_RAISE(const std::string text, ReadWholeFile(path));
+  // It may not be written yet, and the exit code of Invalid stops the restarts of a service.
+  if (text.empty()) return Status::IOError(path.string(), " is empty");
   try {
     const auto document = nlohmann::json::parse(text);
     if (document.at("version") != kFormatVersion) {

@@ -333,6 +333,30 @@ def test_service_outlasts_credentials_that_are_mounted_late(tmp_path: Path) -> N
             assert f"{name}/ca.pem" in process.stderr
 
 
+def test_service_outlasts_credentials_that_are_being_copied(tmp_path: Path) -> None:
+    secrets = tmp_path / "secrets"
+    run_buftree("credentials", "--dir", secrets)
+    host, client = secrets / "hosts/localhost", secrets / "clients/reader"
+    gateway = ["gateway", "--id=0", "--coordinators=127.0.0.1:1", f"--credentials={host}"]
+    gateway += ["--dir", str(tmp_path / "gateway")]
+    monitor = ["monitor", "--cluster=127.0.0.1:1", "--listen=127.0.0.1:0"]
+    for arguments, paths in (
+        (gateway, [host / name for name in ("ca.pem", "cert.pem", "key.pem", "tokens.json")]),
+        ([*monitor, f"--credentials={client}"], [client / "ca.pem", client / "token"]),
+    ):
+        for path in paths:
+            contents = path.read_bytes()
+            path.write_bytes(b"")
+            assert f"{path} is empty" in run_buftree(*arguments, expected_exit_code=1).stderr
+            path.write_bytes(b"not a credential\n")
+            run_buftree(*arguments, expected_exit_code=2)
+            path.write_bytes(contents)
+
+    run_buftree(*monitor, f"--credentials={tmp_path / 'missing'}", expected_exit_code=1)
+    for directory in (secrets, host):
+        run_buftree(*monitor, f"--credentials={directory}", expected_exit_code=2)
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_systemd_accepts_the_units_and_keeps_paths_as_text(tmp_path: Path) -> None:
     directory = '/mnt/a b%n$HOME;"\\'
