@@ -85,6 +85,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [One full disk refused every lookup without a spare host](full-disk-refuses-lookups.md)
 - [One full disk stopped the results of every table](full-disk-stalls-results.md)
 - [A file system quota stopped all commits](quota-is-not-noticed.md)
+- [After one write had hit a quota, all inserts stayed refused](quota-refuses-all-inserts.md)
 - [Inserts were admitted as if each node had a disk of its own and an even share](inserts-admitted-by-mean-space.md)
 - [Adding a smaller disk made the cluster refuse every insert](levelling-fills-small-disk.md)
 - [A running node that cannot checkpoint stopped all commits in the end](node-without-checkpoints-stops-commits.md)

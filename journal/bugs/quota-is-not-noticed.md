@@ -4,8 +4,8 @@
 - **Symptom.** A node at its quota wrote no checkpoint, but was never replaced, so commits waited with `control_state` although a host was spare.
 - **Cause.** Every decision about a full disk uses the free space of `statvfs`, which omits user and group quotas, and inodes.
 - **Fix.** `QuotaFileSystem` wraps the node's file system. After a write has failed for lack of space that counts as free, it reports no free space, so all those decisions apply.
-  Once per second it then tries to allocate `--memory` bytes, or half of the free space if that is less, and reports the free space again when that succeeds.
+  That lasts until it has [measured the quota](quota-refuses-all-inserts.md).
 - **Rejected.** `quotactl`: it needs the block device, differs between file systems, and shows no other limit. A failed-write flag in the node's report: each of the users of the free space would need it too.
 - **Cost.** One more virtual call per request. A failing probe may hold the rest of the quota for the duration of one `fallocate`.
-- **Left.** The quota shows only once it is reached, so no reserve is kept below it: the node behaves as if another program had filled its disk. No real quota was tested, since that needs root.
+- **Left.** The quota shows only once it is reached, so no reserve is kept below it before that. No real quota was tested.
 - **Test.** `ControlStateLimitTest.NodeAtItsQuotaDoesNotStopCommits`.

@@ -111,6 +111,7 @@ class NodeProcess final : public Node {
         rpc_(links_->rpc),
         state_(links_->control.state()),
         file_system_(file_system),
+        file_system_bytes_(file_system.GetDiskSpace().ValueOr(DiskSpace()).capacity_bytes),
         options_(std::move(options.process)),
         read_meter_({options.tree.disk_bytes_per_second, options.tree.disk_requests_per_second}),
         write_meter_(read_meter_),
@@ -146,12 +147,15 @@ class NodeProcess final : public Node {
                 }),
         scope_(rpc_.runtime()) {
     if (options.device_id) usage_.set_device_id(*options.device_id);
-    usage_.set_file_system_bytes(file_system.GetDiskSpace().ValueOr(DiskSpace()).capacity_bytes);
+    usage_.set_file_system_bytes(file_system_bytes_);
     scope_.Spawn(WatchRegistration());
     scope_.Spawn(Register());
     scope_.Spawn(WarnWhileUnanswered(cluster_id));
     scope_.Spawn(applier_.Run());
-    scope_.Spawn(links_->file_system.RunProbes(rpc_.runtime(), options_.memory_bytes));
+    scope_.Spawn(links_->file_system.RunProbes(rpc_.runtime(), options_.memory_bytes, [this] {
+      return local_->tree().GetStatistics().disk_bytes + holder_.log().GetDiskBytes() +
+             spool_.byte_count();
+    }));
     scope_.Spawn(RemoveDroppedTables(rpc_.runtime(), *local_));
   }
 
@@ -279,6 +283,7 @@ class NodeProcess final : public Node {
   }
 
   void MeasureUsage() {
+    usage_.set_file_system_bytes(std::min(file_system_bytes_, links_->file_system.limit_bytes()));
     usage_.set_control_index(state_.cluster.index());
     usage_.set_applied_round(local_->applied().round());
     usage_.set_stored_bytes(EstimateBytes(Directory::ReplicaRole::kLastingReplica));
@@ -442,6 +447,7 @@ class NodeProcess final : public Node {
   Rpc& rpc_;
   const ControlState& state_;
   FileSystem& file_system_;
+  const uint64_t file_system_bytes_;
   const ProcessOptions options_;
   DiskSpeedMeter read_meter_;
   DiskSpeedMeter write_meter_;
