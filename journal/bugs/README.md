@@ -338,6 +338,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Salvage
 
+- [A copy from before a salvage changed the rows of later sequence numbers](copy-from-before-a-salvage.md)
 - [An export resumed across a salvage, with old rows](export-resumes-across-salvage.md)
 - [A node's real directory was refused after a start on a small file system](former-directory-after-suspended-refill.md)
 - [`--salvage` served ranges that the old copy had only in part](salvage-during-layout-change.md)

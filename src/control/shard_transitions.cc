@@ -1,6 +1,7 @@
 // Changes to the directory.
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -77,6 +78,16 @@ uint64_t EditReplicas(const ControlState& state, wire::Shard& shard,
     if (replica == nullptr || !IsComplete(*replica)) last_round = std::max(last_round, round);
   }
   return last_round;
+}
+
+// A former data directory that returns then counts as no copy of `range`.
+void DiscardFormerCopies(ControlState& state, const KeyRange& range) {
+  for (wire::NodeRecord& record : state.nodes | std::views::values) {
+    for (wire::FormerDirectory& former : *record.mutable_former_directories()) {
+      *former.mutable_complete_ranges() =
+          ToWire(FromWire(former.complete_ranges()).Subtract(RangeSet(range)));
+    }
+  }
 }
 
 }  // namespace
@@ -203,6 +214,8 @@ void CompleteBackfill(ControlState& state, const wire::CompleteBackfill& command
     }
   });
   if (is_salvaged && state.entry_version >= 7) InvalidatePins(state, command.min_read_stamps());
+  if (is_salvaged && state.entry_version >= 9)
+    DiscardFormerCopies(state, FromWire(command.range()));
   if (command.is_salvaged()) RepeatQueries(state, RangeSet(FromWire(command.range())));
   if (!record->second.former_directories().empty() &&
       !state.directory->HasIncompleteReplicas(command.node())) {

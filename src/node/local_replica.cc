@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/horizon.h"
+#include "control/table_ranges.h"
 #include "control/unfilled_ranges.h"
 #include "node/damaged_tree.h"
 
@@ -17,6 +18,9 @@ namespace buftree {
 namespace {
 
 constexpr uint32_t kCheckpointFormatVersion = 1;
+// The set-aside stamp of a copy that has every batch, but may differ from the contents that an
+// earlier salvage has left. It exceeds every reader's stamp. UINT64_MAX marks an outdated copy.
+constexpr Stamp kUnprovenCopyStamp = UINT64_MAX - 1;
 // The disk reserve is a tenth of the capacity, or this many memory budgets if that is less.
 constexpr uint64_t kReservedMemoryBudgets = 4;
 // Deletes leave no more than this fraction of the reserve for flushes and merges.
@@ -78,6 +82,13 @@ wire::RangeStamps EncodeSteps(std::span<const RangeHorizon> steps) {
     output.set_stamp(step.stamp);
   }
   return stamps;
+}
+
+void RaiseSetAsideStamps(wire::NodeCheckpoint& checkpoint, const Horizon& horizon,
+                         const RangeSet& ranges) {
+  const Horizon stamps =
+      LoadSetAsideStamps(checkpoint).Raise(Horizon(0, ClipSteps(horizon, ranges)));
+  *checkpoint.mutable_set_aside_stamps() = EncodeSteps(stamps.SelectSteps());
 }
 
 // Returns whether `checkpoint` is one of those that `released` describes.
@@ -421,12 +432,28 @@ RangeSet LocalReplica::FindSalvageableRangesAtReset() const {
 
 void LocalReplica::QuarantineRanges(const RangeSet& ranges) {
   if (ranges.IsEmpty()) return;
-  const Horizon stamps =
-      LoadSetAsideStamps(applied_).Raise(Horizon(0, ClipSteps(tree_->GetMergedHorizon(), ranges)));
-  *applied_.mutable_set_aside_stamps() = EncodeSteps(stamps.SelectSteps());
+  RaiseSetAsideStamps(applied_, tree_->GetMergedHorizon(), ranges);
   // The tree commits the edit only together with this state.
   SaveAppliedState();
   for (const KeyRange& range : ranges) tree_->QuarantineRange(range);
+}
+
+void LocalReplica::SetSalvages(Salvages salvages) {
+  // This is decided before the first of `salvages` raises a table's min_read_stamp itself.
+  RangeSet unproven_ranges;
+  for (const wire::Salvage& salvage : salvages) {
+    ForEachTable(FromWire(salvage.range()), [&](uint32_t table_id, const KeyRange& range) {
+      const wire::TableRecord* table = state().FindTable(table_id);
+      if (table != nullptr && table->min_read_stamp() > 0) unproven_ranges.Add(range);
+    });
+  }
+  if (!unproven_ranges.IsEmpty()) {
+    spdlog::warn(
+        "the copy may predate an earlier salvage of its table, so the table's snapshots, exports "
+        "and earlier sequence numbers are lost");
+    RaiseSetAsideStamps(applied_, Horizon(kUnprovenCopyStamp), unproven_ranges);
+  }
+  *applied_.mutable_salvages() = std::move(salvages);
 }
 
 wire::RangeStamps LocalReplica::GetSetAsideStamps(const RangeSet& ranges) const {
@@ -434,8 +461,12 @@ wire::RangeStamps LocalReplica::GetSetAsideStamps(const RangeSet& ranges) const 
 }
 
 uint64_t LocalReplica::FindFirstMissingSequence() const {
-  const bool is_outdated = tree_->HasSetAsideVersions() && HasOutdatedRanges(applied_);
-  return is_outdated ? applied_.outdated_sequence() + 1 : 0;
+  if (!HasOutdatedRanges(applied_)) return 0;
+  // A copy that was empty has no versions, and can be salvaged too.
+  const bool has_copy =
+      tree_->HasSetAsideVersions() ||
+      !GetIncompleteRanges().Intersect(FromWire(applied_.salvageable_ranges())).IsEmpty();
+  return has_copy ? applied_.outdated_sequence() + 1 : 0;
 }
 
 RangeSet LocalReplica::GetDifferingRanges() const {

@@ -90,7 +90,7 @@ class LocalReplica {
   Task<wire::CheckpointVersion> WriteCheckpoint();
 
   // They become durable with the next checkpoint.
-  void SetSalvages(Salvages salvages) { *applied_.mutable_salvages() = std::move(salvages); }
+  void SetSalvages(Salvages salvages);
   void SetHasUsedSalvageOption(bool has_used) { applied_.set_has_used_salvage_option(has_used); }
 
   // Returns the first batch whose updates an outdated copy may lack, or 0 if none is set aside.

@@ -74,7 +74,7 @@ Task<> SetAsideCopies::SalvageCopies(bool is_requested) {
         sequence != 0 && !local_.applied().salvages().empty()) {
       spdlog::warn(
           "the copy is outdated, and may lack updates from sequence {} on; submit that batch and "
-          "all later ones again, in their order",
+          "all later ones again, in their order and in a new session",
           sequence);
     }
     if (local_.applied().salvageable_ranges().empty() && local_.tree().HasSetAsideVersions()) {

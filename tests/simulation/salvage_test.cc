@@ -4,6 +4,7 @@
 #include <chrono>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "simulation/cluster_fixture.h"
 
@@ -66,6 +67,77 @@ TEST_F(SalvageTest, PartialCopyFromTheLostSourceIsDiscarded) {
   history_.exports.clear();
 }
 
+// Node 2 starts once on an empty directory. Its real one returns after node 1 has salvaged.
+TEST_F(SalvageTest, FormerDirectoryDoesNotReplaceASalvagedCopy) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = shape.coordinator.replication_factor = 3;
+  shape.coordinator.min_move_bytes = kGiB;
+  StartCluster(shape);
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  WaitForRepair();
+  RunFor(seconds(10));
+  const auto outdated_directory = GetNode(1).disk.TakeSnapshot();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  RunFor(seconds(30));
+
+  cluster_->network().Partition({GetNode(0).address}, {GetNode(2).address});
+  cluster_->KillProcess(GetNode(2));
+  const auto former_directory = GetNode(2).disk.TakeSnapshot();
+  GetNode(2).disk.RestoreSnapshot({});
+  cluster_->network().SetConditions({.min_delay = milliseconds(50), .max_delay = milliseconds(50)});
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.RestoreSnapshot(outdated_directory);
+  for (const uint32_t id : {1, 2}) cluster_->StartProcess(GetNode(id));
+  WaitForStatus(
+      [](const Json& status) { return GetNodeCounter(status, 1, "set_aside_bytes") > 0; });
+  cluster_->KillProcess(GetNode(0));
+  cluster_->network().SetConditions({});
+  RunFor(seconds(30));
+  ASSERT_GT(GetStatus()["unreachable_shard_count"], 0);
+
+  for (const uint32_t id : {1, 2}) cluster_->KillProcess(GetNode(id));
+  GetNode(1).salvages_set_aside_copies = true;
+  cluster_->StartProcess(GetNode(1));
+  RunFor(seconds(30));
+  ASSERT_EQ(cluster_->RunTask(client_->ExportTable()), Status::OK());
+  const auto salvaged_exports = std::exchange(history_.exports, {});
+
+  GetNode(2).disk.RestoreSnapshot(former_directory);
+  cluster_->StartProcess(GetNode(2));
+  RunFor(seconds(60));
+  cluster_->KillProcess(GetNode(1));
+  RunFor(seconds(10));
+  ASSERT_EQ(cluster_->RunTask(client_->ExportTable(salvaged_exports.begin()->first)), Status::OK());
+  EXPECT_TRUE(history_.exports.begin()->second.records == salvaged_exports.begin()->second.records);
+  // The salvaged copy lacks the second batch, which the history check would report.
+  history_.exports.clear();
+}
+
+TEST_F(SalvageTest, StatusNamesTheFirstMissingBatchOfAnEmptyCopy) {
+  ClusterShape shape = MakeShape();
+  shape.node_count = shape.host_count = 2;
+  StartCluster(shape);
+  RunFor(seconds(30));
+  const auto outdated_directory = GetNode(1).disk.TakeSnapshot();
+  ASSERT_TRUE(Submit(MakeInserts(0, 10 * kKeyCount)));
+  RunFor(seconds(30));
+  cluster_->network().SetConditions({.min_delay = milliseconds(50), .max_delay = milliseconds(50)});
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.RestoreSnapshot(outdated_directory);
+  cluster_->StartProcess(GetNode(1));
+  WaitForStatus([](const Json& status) { return status["backfilling_shard_count"] > 0; });
+  cluster_->KillProcess(GetNode(0));
+  cluster_->network().SetConditions({});
+  RunFor(seconds(30));
+  ASSERT_GT(GetStatus()["unreachable_shard_count"], 0);
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 1, "first_missing_sequence"), 1);
+
+  cluster_->StartProcess(GetNode(0));
+  WaitForRepair();
+  RunFor(seconds(5));
+  EXPECT_EQ(GetNodeCounter(GetStatus(), 1, "first_missing_sequence"), 0);
+}
+
 // Node 1 salvages its copy after node 0, the only other node, is lost.
 class SalvagedHistoryTest : public ClusterFixture {
  protected:
@@ -115,17 +187,17 @@ class SalvagedHistoryTest : public ClusterFixture {
     SalvageCopy();
   }
 
-  void SalvageCopy() {
+  void SalvageCopy(uint32_t id = 1) {
     WaitForStatus(
-        [](const Json& status) { return GetNodeCounter(status, 1, "set_aside_bytes") > 0; });
-    cluster_->KillProcess(GetNode(0));
+        [id](const Json& status) { return GetNodeCounter(status, id, "set_aside_bytes") > 0; });
+    cluster_->KillProcess(GetNode(1 - id));
     cluster_->network().SetConditions({});
     RunFor(seconds(30));
     ASSERT_GT(GetStatus()["unreachable_shard_count"], 0);
-    cluster_->KillProcess(GetNode(1));
-    GetNode(1).disk.LosePower();
-    GetNode(1).salvages_set_aside_copies = true;
-    cluster_->StartProcess(GetNode(1));
+    cluster_->KillProcess(GetNode(id));
+    GetNode(id).disk.LosePower();
+    GetNode(id).salvages_set_aside_copies = true;
+    cluster_->StartProcess(GetNode(id));
     RunFor(seconds(60));
     ASSERT_EQ(GetStatus()["unreachable_shard_count"], 0);
   }
@@ -222,6 +294,28 @@ TEST_F(SalvagedHistoryTest, OutdatedCopyEndsTheLatestSequenceNumber) {
   EXPECT_GT(history_.exports.begin()->first, sequence);
   // The salvaged copy lacks the second batch, which the history check would report.
   history_.exports.clear();
+}
+
+// Node 0 returns, and sets aside the copy that the salvage of node 1 has discarded.
+TEST_F(SalvagedHistoryTest, CopyThatASalvageHasDiscardedEndsTheLaterPins) {
+  RunFor(seconds(10));
+  const auto outdated_directory = GetNode(1).disk.TakeSnapshot();
+  ASSERT_TRUE(Submit(MakeInserts(0, kKeyCount)));
+  RunFor(seconds(30));
+  SlowDownCopies();
+  cluster_->KillProcess(GetNode(1));
+  GetNode(1).disk.RestoreSnapshot(outdated_directory);
+  cluster_->StartProcess(GetNode(1));
+  ASSERT_NO_FATAL_FAILURE(SalvageCopy());
+  const uint64_t sequence = CreateSnapshot("between");
+
+  cluster_->network().Partition({GetNode(0).address}, {GetNode(1).address});
+  cluster_->StartProcess(GetNode(0));
+  ASSERT_NO_FATAL_FAILURE(SalvageCopy(/*id=*/0));
+
+  EXPECT_THAT(ExportTable(sequence).message(), HasSubstr("snapshot 'between' of table"));
+  ASSERT_EQ(ExportTable(), Status::OK());
+  EXPECT_GT(history_.exports.begin()->first, sequence);
 }
 
 // Node 1 is refilled from node 0. Its outdated copy has the records that batch 2 has deleted.
