@@ -30,7 +30,9 @@ struct RecordHeader {
   uint64_t index;
   uint64_t term;
   uint32_t recovery_count;
-  uint32_t data_bytes;
+  uint32_t data_bytes : 31;
+  // Set for a record with a position, except by releases before 0.10.0, which wrote no end marker.
+  uint32_t has_successor : 1;
 };
 static_assert(sizeof(RecordHeader) == 56);
 
@@ -48,13 +50,15 @@ uint64_t CountRecordBytes(uint64_t data_bytes) {
   return RoundUpToIoAlignment(sizeof(RecordHeader) + data_bytes);
 }
 
-uint64_t ComputeChecksum(const AlignedBuffer& record, uint64_t data_bytes, uint64_t file_offset) {
+uint64_t ComputeChecksum(const char* record, uint64_t data_bytes, uint64_t file_offset) {
   constexpr size_t kChecksumBytes = sizeof(RecordHeader::checksum);
-  return XXH3_64bits_withSeed(record.data() + kChecksumBytes,
+  return XXH3_64bits_withSeed(record + kChecksumBytes,
                               sizeof(RecordHeader) - kChecksumBytes + data_bytes, file_offset);
 }
 
-AlignedBuffer EncodeRecord(const BackupFiles::Backup& backup, const BackupFiles::Part& part) {
+// Encodes `part` as the next record of `backup`, which is at `file_offset`.
+void EncodeRecord(const BackupFiles::Backup& backup, const BackupFiles::Part& part,
+                  uint64_t file_offset, char* record) {
   RecordHeader header{.checksum = 0,
                       .backup_id = backup.id,
                       .cluster_id = backup.cluster_id,
@@ -62,14 +66,23 @@ AlignedBuffer EncodeRecord(const BackupFiles::Backup& backup, const BackupFiles:
                       .index = part.position.index(),
                       .term = part.position.term(),
                       .recovery_count = part.position.recovery_count(),
-                      .data_bytes = static_cast<uint32_t>(part.data.size())};
-  AlignedBuffer record(CountRecordBytes(part.data.size()));
-  std::ranges::fill(record.span(), 0);
-  std::memcpy(record.data(), &header, sizeof(header));
-  std::ranges::copy(part.data, record.data() + sizeof(header));
-  header.checksum = ComputeChecksum(record, part.data.size(), backup.file_bytes);
-  std::memcpy(record.data(), &header, sizeof(header));
-  return record;
+                      .data_bytes = static_cast<uint32_t>(part.data.size()),
+                      .has_successor = part.position.index() != 0};
+  std::memcpy(record, &header, sizeof(header));
+  std::ranges::copy(part.data, record + sizeof(header));
+  header.checksum = ComputeChecksum(record, part.data.size(), file_offset);
+  std::memcpy(record, &header, sizeof(header));
+}
+
+// An empty record follows, which the next one overwrites. It proves that no later one is lost.
+AlignedBuffer EncodeRecordWithEndMarker(const BackupFiles::Backup& backup,
+                                        const BackupFiles::Part& part) {
+  const uint64_t record_bytes = CountRecordBytes(part.data.size());
+  AlignedBuffer records(record_bytes + CountRecordBytes(0));
+  std::ranges::fill(records.span(), 0);
+  EncodeRecord(backup, part, backup.file_bytes, records.data());
+  EncodeRecord(backup, {}, backup.file_bytes + record_bytes, records.data() + record_bytes);
+  return records;
 }
 
 Result<ParsedRecord> ParseRecord(File& file, uint64_t file_offset) {
@@ -82,7 +95,7 @@ Result<ParsedRecord> ParseRecord(File& file, uint64_t file_offset) {
       record = AlignedBuffer(CountRecordBytes(header.data_bytes));
       ARROW_RETURN_NOT_OK(file.Read(file_offset, record.span(), IoPriority::kForeground));
     }
-    if (header.checksum == ComputeChecksum(record, header.data_bytes, file_offset)) {
+    if (header.checksum == ComputeChecksum(record.data(), header.data_bytes, file_offset)) {
       return ParsedRecord{header, std::string(record.data() + sizeof(header), header.data_bytes)};
     }
   }
@@ -112,6 +125,7 @@ BackupFiles::Backup ScanFile(File& file) {
     backup.data_bytes += header.data_bytes;
     backup.file_bytes += CountRecordBytes(header.data_bytes);
     if (header.index != 0) complete = backup;
+    complete.lacks_end_marker = header.has_successor != 0;
   }
   return complete;
 }
@@ -179,7 +193,11 @@ Result<BackupFiles> BackupFiles::Open(FileSystem& file_system) {
       position.set_index(std::numeric_limits<uint64_t>::max());
     }
   }
-  if (position.index() != files.stored_.position.index()) files.damaged_position_ = position;
+  if (position.index() != files.stored_.position.index()) {
+    files.damaged_position_ = position;
+  } else if (files.stored_.lacks_end_marker) {
+    files.damaged_position_.emplace();
+  }
   return files;
 }
 
@@ -209,7 +227,7 @@ void BackupFiles::AllocateFiles(uint64_t first_backup_bytes) const {
   for (uint64_t index = 0; index < kFileCount; ++index) {
     // Without the space, a later write fails and the coordinator chooses another node.
     if (const auto file = file_system_->OpenFile(GetFileName(index)); file.ok()) {
-      std::ignore = (*file)->Allocate(GetMaxBackupBytes(first_backup_bytes));
+      std::ignore = (*file)->Allocate(GetMaxBackupBytes(first_backup_bytes) + CountRecordBytes(0));
     }
   }
 }
@@ -230,8 +248,8 @@ Status BackupFiles::WritePart(const Part& part) {
   }
   Backup& backup = *target;
   ARROW_ASSIGN_OR_RAISE(const auto file, file_system_->OpenFile(GetFileName(backup.generation)));
-  const AlignedBuffer record = EncodeRecord(backup, part);
-  ARROW_RETURN_NOT_OK(file->Write(backup.file_bytes, record.span(), IoPriority::kLog));
+  const AlignedBuffer records = EncodeRecordWithEndMarker(backup, part);
+  ARROW_RETURN_NOT_OK(file->Write(backup.file_bytes, records.span(), IoPriority::kLog));
   if (part.position.index() != 0) ARROW_RETURN_NOT_OK(ReportAsCorruption(file->Sync()));
   if (part.position.index() != 0 && stored_.generation == 0) {
     // The other file may have been unreadable at Open, and have a higher generation.
@@ -239,7 +257,7 @@ Status BackupFiles::WritePart(const Part& part) {
   }
   backup.position = part.position;
   backup.data_bytes += part.data.size();
-  backup.file_bytes += record.size();
+  backup.file_bytes += CountRecordBytes(part.data.size());
   if (part.position.index() == 0) return Status::OK();
   const bool is_replacement = stored_.generation != backup.generation;
   stored_ = backup;

@@ -28,6 +28,8 @@ class BackupFiles {
     wire::LogPosition position;
     uint64_t data_bytes = 0;
     uint64_t file_bytes = 0;
+    // Set by Open if the record after the last position is lost.
+    bool lacks_end_marker = false;
   };
 
   struct Part {
@@ -53,7 +55,8 @@ class BackupFiles {
   const Backup& stored() const { return stored_; }
 
   // Set if Open found traces of a later backup, which is torn or damaged, and none has replaced it.
-  // The index is the highest possible one if a file was unreadable.
+  // The index is the highest possible one if a file was unreadable, and 0 if only the end marker is
+  // lost.
   const std::optional<wire::LogPosition>& damaged_position() const { return damaged_position_; }
 
   // Returns whether a part may directly follow the stored backup.

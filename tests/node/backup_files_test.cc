@@ -133,6 +133,18 @@ TEST(BackupFilesTest, DamagedRecordsLeaveTheirLatestPosition) {
   }
 }
 
+TEST(BackupFilesTest, ErasedLastRecordsLeaveNoEndMarker) {
+  SimulatedFileSystem disk;
+  BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+  ASSERT_EQ(WritePart(files, 1, 0, "a", 1), Status::OK());
+  ASSERT_EQ(WritePart(files, 1, 1, "b", 2), Status::OK());
+  ASSERT_EQ(
+      disk.OpenFile("control-backup-v1-1").ValueOrDie()->PunchHole(kIoAlignment, 2 * kIoAlignment),
+      Status::OK());
+  EXPECT_EQ(ReadBackup(disk), "1:a");
+  EXPECT_TRUE(BackupFiles::Open(disk).ValueOrDie().damaged_position());
+}
+
 TEST(BackupFilesTest, UnreadableFileMayHaveAnyPosition) {
   SimulatedFileSystem disk;
   BackupFiles files = BackupFiles::Open(disk).ValueOrDie();

@@ -125,19 +125,27 @@ TEST_F(AcknowledgedBackupTest, RecoveryKeepsTheLastAcknowledgedBatch) {
 }
 
 TEST_F(AcknowledgedBackupTest, RecoveryWaitsForTheIntactBackupBesideADamagedOne) {
-  StartClusterWithBatch(2, 2);
-  for (int count = 0; count < 5; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
-  CutAllPower();
-  const BackupFiles::Backup backup = BackupFiles::Open(GetNode(0).disk).ValueOrDie().stored();
-  GetNode(0).disk.FlipBit("control-backup-v1-" + std::to_string(backup.generation % 2),
-                          backup.file_bytes - 3 * kIoAlignment);
-  cluster_->store().contents() = {};
-  StartAllProcesses();
-  cluster_->KillProcess(GetNode(1));
-  const auto recovery =
-      cluster_->RunTask(cluster_->RecoverControlLog(/*allows_missing_hosts=*/false));
-  ASSERT_THAT(recovery.status().message(), testing::HasSubstr("2 nodes on 2 hosts"));
-  EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+  for (const bool leaves_headers : {true, false}) {
+    StartClusterWithBatch(2, 2);
+    for (int count = 0; count < 5; ++count) ASSERT_TRUE(Submit(MakeInserts(100, 200)));
+    CutAllPower();
+    SimulatedFileSystem& disk = GetNode(0).disk;
+    const BackupFiles::Backup backup = BackupFiles::Open(disk).ValueOrDie().stored();
+    const std::string name = "control-backup-v1-" + std::to_string(backup.generation % 2);
+    const uint64_t offset = backup.file_bytes - (3 * kIoAlignment);
+    if (leaves_headers) {
+      disk.FlipBit(name, offset);
+    } else {
+      ASSERT_EQ(disk.OpenFile(name).ValueOrDie()->PunchHole(offset, kMiB), Status::OK());
+    }
+    cluster_->store().contents() = {};
+    StartAllProcesses();
+    cluster_->KillProcess(GetNode(1));
+    const auto recovery =
+        cluster_->RunTask(cluster_->RecoverControlLog(/*allows_missing_hosts=*/false));
+    ASSERT_THAT(recovery.status().message(), testing::HasSubstr("2 nodes on 2 hosts"));
+    EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
+  }
 }
 
 // Of two commit delays, at least one ends between two periodic backups.

@@ -58,14 +58,21 @@ bool HasLostLaterBackup(const ControlState& backup, const wire::OfferBackup& off
 std::vector<NodeId> FindMissingNodes(const ControlState& backup,
                                      const std::map<NodeId, wire::OfferBackup>& offers) {
   std::vector<NodeId> nodes;
+  std::vector<NodeId> nodes_without_end_marker;
   for (const auto& [node, record] : backup.nodes) {
     const auto offer = offers.find(node);
     if (record.mode() != wire::NODE_MODE_REMOVED &&
         (offer == offers.end() || !IsCovered(backup, offer->second) ||
          HasLostLaterBackup(backup, offer->second))) {
       nodes.push_back(node);
+    } else if (record.mode() != wire::NODE_MODE_REMOVED && offer->second.has_damaged_position() &&
+               offer->second.damaged_position().index() == 0) {
+      nodes_without_end_marker.push_back(node);
     }
   }
+  // A power loss may tear every holder's marker, and then no node is left to wait for.
+  if (!nodes.empty()) nodes.append_range(nodes_without_end_marker);
+  std::ranges::sort(nodes);
   return nodes;
 }
 
