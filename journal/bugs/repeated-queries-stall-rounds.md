@@ -42,3 +42,6 @@ A restarted holder loaded its segments again for all nodes, also for those that 
 Test: `SliceStoreTest.LoadDoesNotWaitForReadersThatWaitForOtherItems`. In one run of the same script, on a busy machine, the longest rounds took 3, 11, 11 and 10 s, and all nodes were idle for 0, 5, 4 and 0 s of that.
 
 **One timeout can remain.** Its reader was not identified. By the code, it is one that has its slice and calls that holder no more, or one that died while it read a repeated load. No request or control entry shows either while the round is open.
+
+An attempt gave a reader that has not asked this holder for the round 1 s instead of 5. `LoadDoesNotWaitForAReaderThatCallsNoMore` then passed, but `LoadsWaitForSlowReadersAndStartOldestRoundFirst` failed:
+readers that only lagged lost their slices of two rounds, which the holder would decode again. To a holder, both kinds are silent, so the change was reverted. A fix needs a message from a reader that has had a slice elsewhere.

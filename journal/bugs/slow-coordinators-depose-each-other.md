@@ -32,4 +32,18 @@
 | Peak of a node, MiB | 102, 101, 109 | 93, 101, 97 |
 
 In the logs that were read, each new term follows transactions of etcd that timed out. The standbys then take over after 300 to 500 ms of silence, so their own CPU share did not extend the timeout.
-A likely cause, not tested, is that an active coordinator gives up its term when etcd is slow.
+
+## A timeout of etcd ends the term (open)
+
+- **Cause.** An append that takes over 3 s has an unknown outcome, so the coordinator gives up its term and refuses all calls. The standbys take that for silence. Whoever wins then needs a fence.
+- **Reproduction.** A local cluster of 4 nodes, with SIGSTOP for its three etcd processes.
+- **Attempt.** The coordinator stayed active and repeated the same append for up to 10 s, while every standby had reported in the last 3 s. If the comparison failed, the head showed whether an earlier attempt had succeeded.
+- **Why it was not kept.** The time in which a takeover and a restore of etcd could pass unseen grew from about 3 to 6 s, whereas a suspension is now verified from 1 s on. A repeated append needs that verification too.
+  The two were not tested together. By the code, a coordinator that alone cannot reach etcd would also be replaced after 10 s instead of 3.
+
+| Pause of etcd, s | 2 | 4, 4 | 5, 5 | 8, 8 | 15 |
+|---|---|---|---|---|---|
+| New terms, in both of two runs | 0 | 1, 1 | 1, 1 | 1, 1 | 1 |
+| With the attempt, one run | 0 | 0, 0 | 0, 0 | 0, 0 | 1 |
+
+A slow call is also sent again every 100 ms, which may slow etcd further; that was not measured.
