@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include <gtest/gtest-spi.h>
+
 #include "control/calls.pb.h"
 #include "control/control_timeouts.h"
 #include "simulation/cluster_fixture.h"
@@ -127,6 +129,19 @@ TEST_F(TakeoverTest, PauseOfTheStandbyIsNoSilence) {
     standby_runtime_.Resume();
   }
   EXPECT_FALSE(TakesOverWithin(seconds(1)));
+}
+
+class StoreOutageTest : public ClusterFixture {};
+
+// Open; see journal/bugs/slow-coordinators-depose-each-other.md.
+TEST_F(StoreOutageTest, ShortOutageStartsNoTerm) {
+  StartCluster();
+  const uint64_t term = GetStatus()["term"];
+  cluster_->store().SetFailureProbability(1);
+  RunFor(seconds(4));
+  cluster_->store().SetFailureProbability(0);
+  const uint64_t later_term = GetStatus()["term"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_term, term), "later_term");
 }
 
 class UplinkTest : public ClusterFixture {
