@@ -210,7 +210,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [One ticket with 64 string aggregates took a gateway to 1,500 MiB](repeated-string-aggregates.md)
 - [One table's snapshot made every table refuse range deletions](snapshot-blocks-range-deletions.md)
 - [A ninth pin, or a pin before a striping, kept range deletions in memory](pins-keep-range-deletions.md)
-- [One table's pin can use up the layout changes of all tables (open)](pin-uses-all-layout-changes.md)
+- [One table's pin used up the layout changes of all tables](pin-uses-all-layout-changes.md)
 - [A large index, or a scan beside running passes, exceeds the tree's memory (open)](tree-exceeds-its-memory.md)
 - [Repeated queries stopped the rounds of a routed cluster](repeated-queries-stall-rounds.md)
 - [After a node was declared down, every process kept all open batches](repeated-batches-fill-the-views.md)

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -32,6 +33,17 @@ class ControlProposer {
 
   Status Propose(wire::Command command) {
     return cluster_.simulator().RunTask(scope_, client_.Propose(std::move(command))).status();
+  }
+
+  // Proposes `commands` concurrently, so that few entries carry them.
+  void ProposeAll(const std::vector<wire::Command>& commands) {
+    const auto propose = [](ControlClient& client, wire::Command command) -> Task<> {
+      std::ignore = co_await client.Propose(std::move(command));
+    };
+    std::vector<Task<>> tasks;
+    tasks.reserve(commands.size());
+    for (const wire::Command& command : commands) tasks.push_back(propose(client_, command));
+    cluster_.simulator().RunTask(scope_, AwaitAll(runtime_, std::move(tasks)));
   }
 
   // `nodes` has the replicas of each stripe, or of the unstriped range if `stripe_count` is 0.

@@ -464,6 +464,50 @@ TEST_F(HotRangeTest, ColdRangeIsMergedWhileAnOldResultIsUnconfirmed) {
   ReadWholeTable();
 }
 
+// An export stands for any pin. It keeps 1,024 changes of its table unsettled.
+TEST_F(HotRangeTest, PinnedTableLeavesLayoutChangesForOtherTables) {
+  StartLoadedCluster(HotRangePolicy::kMixed);
+  SimulatedClient pinned_client(*cluster_, history_, "pinned", "pinned");
+  cluster_->RunTask(pinned_client.CreateTable());
+  const auto begin_export = [](Gateway& gateway) {
+    return gateway.BeginExport("pinned", std::nullopt, {}, /*owner=*/0);
+  };
+  ASSERT_TRUE(cluster_
+                  ->RunTask(cluster_->CallGateway<ExportInfo>(cluster_->PickProcess(Role::kGateway),
+                                                              begin_export, kTimeout))
+                  .ok());
+  ASSERT_TRUE(Submit(MakeInserts(0, 1)));
+  ControlProposer proposer(*cluster_);
+  std::vector<wire::Command> commands(1024 - 16);
+  for (wire::Command& command : commands) {
+    wire::ChangeLayout& change = *command.mutable_change_layout();
+    *change.mutable_striping()->mutable_range() = ToWire(GetTableRange(2));
+    change.mutable_striping()->set_stripe_count(1);
+    change.mutable_striping()->set_hashed_bits(88);
+    change.add_nodes(0);
+    change.add_nodes(1);
+  }
+  proposer.ProposeAll(commands);
+  // These exceed the limit of 512 stripes.
+  constexpr uint32_t kStripeCount = 33;
+  std::vector<NodeId> nodes(size_t{2} * kStripeCount);
+  for (NodeId index = 0; index < nodes.size(); ++index) nodes[index] = index % kNodeCount;
+  for (uint64_t index = 0; index < 16; ++index) {
+    const std::string lower = GetTableRange(2).lower + WorkloadGenerator::MakeKey(index);
+    ASSERT_EQ(proposer.ChangeLayout({lower, lower + "z"}, kStripeCount, nodes), Status::OK());
+  }
+  RunFor(seconds(5));
+  ASSERT_EQ(proposer.state().layout_changes.size(), 1024);
+  SubmitAppends(20);
+  const uint32_t layout_id = proposer.state().cluster.last_layout_id();
+  EXPECT_GT(layout_id, 1024);
+  // The striping settles, and is not removed.
+  RunFor(seconds(15));
+  EXPECT_EQ(proposer.state().layout_changes.size(), 1024);
+  EXPECT_EQ(proposer.state().cluster.last_layout_id(), layout_id);
+  ReadWholeTable();
+}
+
 TEST_F(HotRangeTest, StripesSurviveTheLossOfAHostDuringTheirCopy) {
   StartLoadedCluster(HotRangePolicy::kMixed);
   const auto is_copying = [this] {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <string_view>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -50,6 +51,9 @@ constexpr double kMaxScatteredOutgrownLoad = 24;
 constexpr size_t kMaxStripesPerNode = 24;
 constexpr size_t kMinStripeLimit = 512;
 constexpr size_t kMaxPendingChanges = 1024;
+// One table's pin can keep that many unsettled. These further ones are for the tables with few.
+constexpr size_t kReservedChanges = 128;
+constexpr size_t kReservedChangesPerTable = 32;
 // A layout change cannot be refused once it has begun, and keeps the old records until it has
 // settled. So it copies at most this fraction of what inserts may still add.
 constexpr uint64_t kCopySpaceDivisor = 4;
@@ -65,6 +69,16 @@ bool HasDamagedKeys(const ControlState& state, const KeyRange& range) {
   const RangeSet& damaged_ranges = state.directory->GetDamagedRanges();
   return !damaged_ranges.IsEmpty() &&
          !damaged_ranges.Intersect(state.GetLayout()->GetStoredRanges(range)).IsEmpty();
+}
+
+// Returns whether the table of `key` may have another unsettled layout change.
+bool IsBelowChangeLimit(const ControlState& state, std::string_view key) {
+  if (state.layout_changes.size() < kMaxPendingChanges) return true;
+  const size_t table_change_count = std::ranges::count(
+      state.layout_changes, GetTableId(key),
+      [](const auto& change) { return GetTableId(change.striping().range().lower()); });
+  return state.layout_changes.size() < kMaxPendingChanges + kReservedChanges &&
+         table_change_count < kReservedChangesPerTable;
 }
 
 }  // namespace
@@ -132,8 +146,7 @@ Task<> TrafficBalancer::HandleOverloads() {
 bool TrafficBalancer::CanChangeLayout() const {
   // Results and exports wait for the copies, which must still find holders after the loss of a
   // host.
-  return MakeChooser().host_count() > state_.cluster.replication_factor() &&
-         state_.HasDiskSpace(0) && state_.layout_changes.size() < kMaxPendingChanges;
+  return MakeChooser().host_count() > state_.cluster.replication_factor() && state_.HasDiskSpace(0);
 }
 
 bool TrafficBalancer::IsSevere(const HotRange& hot_range) const {
@@ -169,8 +182,9 @@ Task<> TrafficBalancer::SpreadRange(HotRange hot_range, TrafficMonitor::Overload
   const auto max_bytes = static_cast<double>(GetMaxCopyBytes(
       state_, (is_mild ? kMaxMildCopyRounds : kMaxCopyRounds) * options_.round_bytes_per_node));
   const double byte_limit = std::min(kCopyBytesPerExcessByte * overload.excess, max_bytes);
-  bool stripes =
-      PrefersStriping(hot_range) && CanChangeLayout() && !HasDamagedKeys(state_, hot_range.range);
+  bool stripes = PrefersStriping(hot_range) && CanChangeLayout() &&
+                 IsBelowChangeLimit(state_, hot_range.range.lower) &&
+                 !HasDamagedKeys(state_, hot_range.range);
   if (stripes) {
     const auto limited =
         co_await LimitRange(hot_range.stored_range, static_cast<uint64_t>(byte_limit));
@@ -242,8 +256,8 @@ std::optional<wire::Striping> TrafficBalancer::ChooseColdStriping(bool is_horizo
   };
   if (std::ranges::any_of(state_.layout_changes, is_merging)) return std::nullopt;
   // The other half is left for hot ranges.
-  const bool includes_unsettled =
-      is_horizon_stalled && state_.layout_changes.size() < kMaxPendingChanges / 2;
+  const bool may_merge_unsettled = state_.layout_changes.size() < kMaxPendingChanges / 2;
+  const bool includes_unsettled = is_horizon_stalled && may_merge_unsettled;
   const std::shared_ptr<const Layout> layout = state_.GetLayout();
   size_t stripe_count = 0;
   const wire::Striping* coldest = nullptr;
@@ -252,11 +266,13 @@ std::optional<wire::Striping> TrafficBalancer::ChooseColdStriping(bool is_horizo
                      traffic_.GetStripingWeight(striping.id()) / striping.stripe_count());
   };
   for (const wire::Striping& striping : layout->stripings()) {
-    stripe_count += striping.stripe_count();
     const wire::LayoutChange* change = state_.FindLayoutChange(striping.id());
+    // Stripes that cannot be merged must not displace the warm ones of other tables.
+    if (change == nullptr || may_merge_unsettled) stripe_count += striping.stripe_count();
     const bool is_eligible = change == nullptr || (includes_unsettled && state_.IsReady(*change) &&
                                                    striping.stripe_count() > 1);
-    if (is_eligible && !HasDamagedKeys(state_, FromWire(striping.range())) &&
+    if (is_eligible && IsBelowChangeLimit(state_, striping.range().lower()) &&
+        !HasDamagedKeys(state_, FromWire(striping.range())) &&
         (coldest == nullptr || get_traffic_rank(striping) < get_traffic_rank(*coldest))) {
       coldest = &striping;
     }
