@@ -85,7 +85,7 @@ class CommitPacingTest : public ClusterFixture {
 };
 
 TEST_F(CommitPacingTest, LateResultsLimitCommitsUntilTheQueriesEnd) {
-  const Rates unlimited = MeasureRates(seconds(2));
+  const Rates unlimited = MeasureRates(seconds(8));
   EXPECT_EQ(unlimited.limit, 0);
 
   // With this many readers, queries are always waiting.
@@ -101,10 +101,9 @@ TEST_F(CommitPacingTest, LateResultsLimitCommitsUntilTheQueriesEnd) {
   is_reading_ = false;
   ASSERT_TRUE(cluster_->simulator().RunUntil([&] { return reader_count_ == 0; }, kTimeout));
   RunFor(seconds(5));
-  const Rates recovered = MeasureRates(seconds(2));
+  const Rates recovered = MeasureRates(seconds(8));
   EXPECT_EQ(recovered.limit, 0);
-  // The slow work makes such short measurements differ by a quarter.
-  EXPECT_GT(recovered.admitted, unlimited.admitted / 2);
+  EXPECT_GT(recovered.admitted, 0.8 * unlimited.admitted);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A flood while one host loses most of its CPU time to other tenants. See journal/slow-hosts.md.
 
 #include <chrono>
+#include <vector>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -48,10 +49,13 @@ TEST(SlowHostTest, LatenessAddsFewPeersAndRelayedBytes) {
   EXPECT_GT(report.max_utilization, 0.8);
   // A node adds one holder per group as a substitute, and as many once that relay is starved.
   EXPECT_GT(report.starved_node_count, 0);
+  const std::vector<NodeId> slow_nodes = {4, 5, 6, 7};
+  EXPECT_THAT(run.state().cluster.starved_nodes(), testing::IsSubsetOf(slow_nodes));
   EXPECT_LE(report.max_peer_count, report.peer_floor * 2);
   // From then on it calls only the latter.
   run.RunFor(1s);
   EXPECT_LE(run.RunFor(2s).max_peer_count, report.peer_floor * 3 / 2);
+  EXPECT_THAT(run.state().cluster.starved_nodes(), testing::ElementsAreArray(slow_nodes));
   EXPECT_LE(report.relayed_ratio, 1.1);
   // 40% of the operations are inserts.
   EXPECT_GT(report.inserts_per_node_second, 0.95 * 0.4 * 1500);
