@@ -35,6 +35,7 @@ constexpr int kClientCount = 3;
 constexpr Duration kFaultDuration = seconds(40);
 constexpr Duration kRecoveryTimeout = seconds(300);
 constexpr Duration kOperatorDelay = seconds(30);
+constexpr Duration kAdmissionDeadline = seconds(15);
 
 template <typename T>
 T PickOne(SeededRandom& random, std::initializer_list<T> values) {
@@ -203,12 +204,35 @@ class Scenario {
     LogHolderSet();
     fault_model_.RecordEntry(control_state_, injector_.faults(), cluster_.simulator().GetTime());
     if (fault_model_.HasSpareHost()) injector_.RecordSpareHost();
+    status &= CheckAdmissions();
     status &= CheckShards(control_state_);
     status &= copy_checker_.CheckEntry(control_state_);
     status &= view_checker_.CheckEntry(control_state_, entry);
     if (status.ok()) return;
     history_.violations.push_back(
         std::format("control log entry {}: {}", control_state_.cluster.index(), status.message()));
+  }
+
+  // The fault model takes its new members from the control state, so a late admission would excuse
+  // an outage. The deadline counts while the term is fenced, and all nodes are up and active.
+  Status CheckAdmissions() {
+    const auto records = std::views::values(control_state_.nodes);
+    const auto is_eligible = [](const wire::NodeRecord& record) {
+      return record.state() == wire::NODE_STATE_UP && record.mode() == wire::NODE_MODE_ACTIVE;
+    };
+    const auto is_member = [](const wire::NodeRecord& record) {
+      return record.holder_state() == wire::HOLDER_STATE_MEMBER;
+    };
+    const Time now = cluster_.simulator().GetTime();
+    if (control_state_.cluster.awaits_fence() || control_state_.cluster.is_halted() ||
+        !std::ranges::all_of(records, is_eligible) || std::ranges::all_of(records, is_member)) {
+      admission_start_time_.reset();
+      return Status::OK();
+    }
+    admission_start_time_ = admission_start_time_.value_or(now);
+    if (now - *admission_start_time_ < kAdmissionDeadline) return Status::OK();
+    return Status::Invalid("a node has been outside the holder set for ",
+                           kAdmissionDeadline / seconds(1), " s although all nodes are up");
   }
 
   void LogHolderSet() {
@@ -579,6 +603,7 @@ class Scenario {
   SimulatedClient* replaced_side_client_ = nullptr;
   ControlState control_state_;
   std::string holder_set_description_;
+  std::optional<Time> admission_start_time_;
   CopyChecker copy_checker_;
   ViewChecker view_checker_;
   bool is_stopping_ = false;
