@@ -6,5 +6,8 @@
 - **Fix.** At its start, a node looks at every page of both files for headers with a later position, and offers the latest one too. The recovery counts it as missing unless the chosen backup contains that position.
   An unreadable file may have any position.
 - **Cost.** A start reads both files once more, in large requests. A torn last record cannot be told from a damaged one, so a power loss during that write also makes the host count as missing if no other backup has the entry.
-- **Limit.** Last records that read as zeros equal records that were never written.
-- **Tests.** `RecoveryWaitsForTheIntactBackupBesideADamagedOne`, `DamagedRecordsLeaveTheirLatestPosition` and `UnreadableFileMayHaveAnyPosition`.
+- **The first fix was incomplete.** A second independent test overwrote or truncated the end of the file, so that no later header was left. Each write now ends with an empty record in the same request, and a flag in the
+  record before it says so, which exempts the files of earlier releases. Without that marker the lost position is unknown, so the node counts as missing, but only if another one is: a power loss may tear the marker on every holder.
+  That costs 4 KiB per write. A separate file with the position was rejected, because it doubles the requests of a holder that small batches already bring near a cap of 200 per second.
+- **Limit.** A node whose files are deleted or rolled back, or that loses the whole newer one, leaves no trace. Nor does a recovery wait if every holder is present and has lost its marker.
+- **Tests.** `RecoveryWaitsForTheIntactBackupBesideADamagedOne`, `DamagedRecordsLeaveTheirLatestPosition`, `ErasedLastRecordsLeaveNoEndMarker` and `UnreadableFileMayHaveAnyPosition`.
