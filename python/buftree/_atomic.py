@@ -1,6 +1,9 @@
 """The Arrow stream of an atomic batch, which has one column of lists of structs per table."""
 
-from collections.abc import Iterator, Mapping
+import functools
+import itertools
+from collections.abc import Callable, Iterator, Mapping
+from typing import TypeAlias
 
 import pyarrow as pa
 
@@ -22,7 +25,14 @@ from buftree._owned_batch import (
     get_batch_data,
     is_in_memory,
 )
-from buftree._schema import list_range_index_names, parse_table_info
+from buftree._schema import (
+    TableInfo,
+    check_range_indexes_are_unused,
+    list_range_index_names,
+    parse_table_info,
+)
+
+_DescribeTable: TypeAlias = Callable[[str], TableInfo]
 
 
 def _get_row_schema(reader: pa.RecordBatchReader) -> pa.Schema:
@@ -33,25 +43,42 @@ def _get_row_schema(reader: pa.RecordBatchReader) -> pa.Schema:
     )
 
 
-def _has_delete_range(batch: OwnedBatch) -> bool:
+def _read_owned_messages(batch: OwnedBatch) -> Iterator[pa.RecordBatch]:
     reader = open_reader(get_batch_data(batch))
-    messages = read_messages(reader, get_message_schema(reader))
-    return any(b"delete_range" in list_op_names(message) for message in messages)
+    return read_messages(reader, get_message_schema(reader))
 
 
-def _check_has_no_range_index(table: str, batch: OwnedBatch, gateways: GatewayPool) -> None:
-    """An index `end_...` that the table lacks may be a misnamed bound."""
-    for name in list_range_index_names(get_batch_data(batch).schema):
-        table_info = parse_table_info(gateways.call_action("describe_table", table=table))
-        if (
-            name in table_info.schema.names
-            or name.removeprefix("end_") in table_info.key
-            or (name.lower().startswith("end_") and _has_delete_range(batch))
-        ):
-            raise InvalidInputError(
-                f"table {table!r}: column {name!r} is a pandas RangeIndex, whose values are not in "
-                "the batch; pass preserve_index=True to from_pandas"
-            )
+def _list_delete_range_columns(batch: OwnedBatch) -> set[str]:
+    """Returns the columns that have a value in a `delete_range` row."""
+    if "op" not in get_batch_data(batch).schema.names:
+        return set()
+    return {
+        name
+        for message in _read_owned_messages(batch)
+        if b"delete_range" in list_op_names(message)
+        for name, column in zip(message.schema.names, message.columns, strict=True)
+        if b"delete_range" in list_op_names(message.select(["op"]).filter(column.is_valid()))
+    }
+
+
+def _check_shared_bounds(
+    table: str, other_tables: list[str], batch: OwnedBatch, describe_table: _DescribeTable
+) -> None:
+    """A bound beyond the common prefix of two keys selects other records in each table."""
+    if not other_tables or not (bound_names := _list_delete_range_columns(batch)):
+        return
+    for other_table in other_tables:
+        name_pairs = itertools.zip_longest(
+            describe_table(table).key, describe_table(other_table).key
+        )
+        unshared_pairs = itertools.dropwhile(lambda pair: pair[0] == pair[1], name_pairs)
+        for key_name in filter(None, itertools.chain.from_iterable(unshared_pairs)):
+            for name in sorted(bound_names & {key_name, f"end_{key_name}"}):
+                raise InvalidInputError(
+                    f"the bound {name!r} of op 'delete_range' is not in the columns that begin the "
+                    f"keys of both {table!r} and {other_table!r}, which share this batch; give "
+                    "each table a batch of its own"
+                )
 
 
 def _is_empty(batch: OwnedBatch) -> bool:
@@ -93,11 +120,24 @@ def read_atomic_batch(batches: Mapping[str, Batch], gateways: GatewayPool) -> Ow
     """Runs all of the caller's code. If there is none, the result shares the caller's buffers."""
     is_borrowed = all(map(is_in_memory, batches.values()))
     owned_batches = dict(batches) if is_borrowed else _copy_batches(batches)
-    for table, batch in owned_batches.items():
-        _check_has_no_range_index(table, batch, gateways)
-        for name in list_encoded_names(get_batch_data(batch).schema):
-            table_info = parse_table_info(gateways.call_action("describe_table", table=table))
-            check_is_not_text_column(name, table_info.schema)
+
+    @functools.cache
+    def describe_table(table: str) -> TableInfo:
+        return parse_table_info(gateways.call_action("describe_table", table=table))
+
+    for index, (table, batch) in enumerate(owned_batches.items()):
+        schema = get_batch_data(batch).schema
+        if index_names := list_range_index_names(schema):
+            for op_names in map(list_op_names, _read_owned_messages(batch)):
+                check_range_indexes_are_unused(index_names, op_names, describe_table(table))
+        for name in list_encoded_names(schema):
+            check_is_not_text_column(name, describe_table(table).schema)
+        sharing_tables = [
+            other_table
+            for other_table in itertools.islice(batches, index)
+            if batches[other_table] is batches[table] or owned_batches[other_table] is batch
+        ]
+        _check_shared_bounds(table, sharing_tables, batch, describe_table)
     return owned_batches
 
 

@@ -124,22 +124,23 @@ def get_message_schema(reader: pa.RecordBatchReader) -> pa.Schema:
     )
 
 
+def _has_text_storage(field: pa.Field) -> bool:
+    storage_type = _get_message_field(field).type
+    if pa.types.is_dictionary(storage_type):
+        storage_type = storage_type.value_type
+    return storage_type in (pa.string(), pa.large_string())
+
+
 def list_encoded_names(schema: pa.Schema) -> list[str]:
     """Returns the columns of an extension type whose storage is no text, such as UUID."""
-    names = []
-    for field in filter(_has_extension_type, schema):
-        storage_type = _get_message_field(field).type
-        if pa.types.is_dictionary(storage_type):
-            storage_type = storage_type.value_type
-        if storage_type not in (pa.string(), pa.large_string()):
-            names.append(field.name)
-    return names
+    fields = filter(_has_extension_type, schema)
+    return [field.name for field in fields if not _has_text_storage(field)]
 
 
-def check_is_not_text_column(name: str, table_schema: pa.Schema) -> None:
-    """Raises InvalidInputError if the batch's encoded column `name` would be stored as text."""
-    table_name = name if name in table_schema.names else name.removeprefix("end_")
-    if table_name in table_schema.names and table_schema.field(table_name).type == pa.string():
+def check_is_not_text_column(name: str, target_schema: pa.Schema) -> None:
+    """Raises InvalidInputError if the encoded column `name` is text in `target_schema`."""
+    target_name = name if name in target_schema.names else name.removeprefix("end_")
+    if any(field.name == target_name and _has_text_storage(field) for field in target_schema):
         raise InvalidInputError(
             f"column {name!r} has an extension type such as UUID or a pandas Period, which is no "
             "text; convert it to strings, or use a column of its storage type"
@@ -246,6 +247,8 @@ def read_messages(reader: pa.RecordBatchReader, schema: pa.Schema) -> Iterator[p
                 f"a record batch has the columns {record_batch.schema.names}, "
                 f"but the reader's schema has {schema.names}"
             )
+        for name in list_encoded_names(record_batch.schema):
+            check_is_not_text_column(name, schema)
         for offset in range(0, record_batch.num_rows, _DECODED_SLICE_ROW_COUNT):
             rows = record_batch.slice(offset, _DECODED_SLICE_ROW_COUNT)
             # A reader of Python may yield other types than its schema has.

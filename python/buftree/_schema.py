@@ -3,7 +3,7 @@
 import contextlib
 import dataclasses
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 import pyarrow as pa
 
@@ -113,9 +113,41 @@ def list_range_index_names(schema: pa.Schema) -> list[str]:
             case {"index_columns": list(levels)}:
                 for level in levels:
                     match level:
-                        case {"kind": "range", "name": str(name)} if name not in schema.names:
-                            names.append(name)
-    return names
+                        case {"kind": "range", "name": str(name) | int(name)}:
+                            names.append(str(name))
+    return [name for name in names if name not in schema.names]
+
+
+def _normalize_name(name: str) -> str:
+    """The command line matches names regardless of case, spaces, hyphens and underscores."""
+    return re.sub(r"[\s_-]", "", name.lower())
+
+
+def check_range_indexes_are_unused(
+    index_names: Sequence[str], op_names: Set[bytes], table: TableInfo
+) -> None:
+    """Raises InvalidInputError if the operations `op_names` may depend on an omitted RangeIndex.
+
+    The metadata cannot supply its values, because it outlasts a sort or filter of the rows.
+    """
+    column_names = set(map(_normalize_name, table.schema.names))
+    end_names = (f"end_{name}" for name in table.key)
+    selector_names = set(map(_normalize_name, (*table.key, *end_names, "op", "limit")))
+    # An error preferably names a known column.
+    for name in sorted(index_names, key=lambda name: _normalize_name(name) not in selector_names):
+        if _normalize_name(name) in selector_names:
+            dependent_op_names = op_names
+        elif _normalize_name(name) in column_names:
+            dependent_op_names = op_names & {b"insert", b"update", b"delete_range", b"expire"}
+        else:
+            # It may be a misnamed bound.
+            dependent_op_names = op_names & {b"range", b"delete_range", b"expire"}
+        if dependent_op_names:
+            raise InvalidInputError(
+                f"table {table.name!r}: column {name!r} is a pandas RangeIndex, whose values are "
+                "not in the batch; pass preserve_index=True to from_pandas, or "
+                "preserve_index=False to omit it, unless it is a range bound"
+            )
 
 
 def parse_schema(schema: JsonObject) -> pa.Schema:

@@ -4,6 +4,7 @@ import base64
 import dataclasses
 import datetime
 import decimal
+import inspect
 import numbers
 from collections.abc import Collection, Mapping, Sequence
 from typing import TypeAlias
@@ -91,8 +92,9 @@ def _format_operand(value: object) -> object:
     if isinstance(value, numbers.Real) and not isinstance(value, numbers.Rational):
         return repr(float(value))
     if isinstance(value, Collection) and not isinstance(value, str | bytes | Mapping):
-        # A pandas DataFrame would yield the names of its columns.
-        if hasattr(value, "columns"):
+        # A pandas DataFrame would yield the names of its columns. A Series has a dynamic
+        # attribute for each label of its index.
+        if inspect.getattr_static(value, "columns", None) is not None:
             raise InvalidInputError(
                 f"a filter's value is a {type(value).__name__}; pass one of its columns"
             )
