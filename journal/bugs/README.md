@@ -174,6 +174,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 - [Files with a counter after a point were applied in text order](file-counter-after-a-point.md)
 - [INT96 timestamps with a negative day were misread, or refused](int96-negative-day.md)
 - [A shared `delete_range` removed other records from a table with another key order](atomic-range-with-other-key-order.md)
+- [Python lacked three guards against misread inputs](python-misread-inputs.md)
 - [The storage of an extension type was stored as text](extension-storage-stored-as-text.md)
 - [A bound that pandas stores as a `RangeIndex` could be dropped](range-index-bound-dropped.md)
 - [`--update-columns` replaced whole records from rows without `op`](json-update-without-op.md)
