@@ -5,7 +5,8 @@
   A restore of that many parts could not continue at all, because they go in a shuffled order.
 - **Cause.** The session keeps the digests of its last 65,536 batches, or fewer at its quota. The client took that error for a transient one.
 - **Fix.** The error has the reason `batch_forgotten`. `submit` does not retry it, and names the first file that the session has not saved.
-  The restore of one export continues instead. It reports the forgotten parts as saved only once all remembered ones have been found equal.
+- **Failed attempt.** The restore of one export accepted its forgotten parts once all remembered ones had been found equal. But an unchanged part has the same
+  bytes in every export: a second independent test restored a later export under the same session, which exited with 0 and kept an old record. It was removed.
 - **Not chosen.** Skipping forgotten files of any command: nothing shows that an arbitrary file equals the one that was saved in its position.
-- **Cost.** The original sequence numbers of those parts are not printed. The reason is part of the outcomes of control version 9.
+- **Cost.** The rest needs a new session. The reason is part of the outcomes of control version 9.
 - **Tests.** `test_forgotten_batches.py`.

@@ -176,9 +176,10 @@ Status RunSort(const SortCommandOptions& options) {
   if (file_bytes <= limits.unspilled_input_bytes) {
     ipc_pool.set_max_heap_bytes(limits.unspilled_input_bytes);
   }
+  const bool is_written_as_csv = options.output.extension == "csv";
   ARROW_ASSIGN_OR_RAISE(const SortInput input,
                         OpenSortInput(files, options.key_names, limits.GetSplitBytes(),
-                                      options.output.extension == "csv" && !options.normalizes));
+                                      is_written_as_csv, is_written_as_csv && !options.normalizes));
   ARROW_RETURN_NOT_OK(CheckFitsFormat(input, options.output.extension));
   for (const std::string& warning : input.warnings) progress.PrintNotice("warning: " + warning);
 

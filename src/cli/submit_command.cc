@@ -201,11 +201,6 @@ class Submission {
     ARROW_ASSIGN_OR_RAISE(schema_, TableSchema::Parse(table->schema.dump()));
     // The files are converted with this table's types.
     session.RequireTableId(table->id);
-    // The parts that the session still remembers identify the export.
-    if (exports_.size() == 1 && exports_.front().part_count == files_.size() &&
-        files_.size() >= session.repeated_batch_count()) {
-      session.AcceptForgottenBatches();
-    }
     if (options_.results_directory.empty()) return Status::OK();
     return ResultDirectory::Open(client, *table,
                                  {.directory = options_.results_directory,
@@ -297,22 +292,7 @@ class Submission {
                            status.message());
   }
 
-  // A forgotten part counts as saved once all remembered ones have been found to be equal.
-  void ReportOutcome(const Result<Acknowledgement>& outcome) {
-    if (!outcome.ok()) {
-      for (size_t count = deferred_outcomes_.size(); count > 0; --count) PrintOutcome(outcome);
-      deferred_outcomes_.clear();
-    } else if (outcome->sequence == 0 || !deferred_outcomes_.empty()) {
-      deferred_outcomes_.push_back(*outcome);
-      if (reported_count_ + deferred_outcomes_.size() < session_->repeated_batch_count()) return;
-      for (const Acknowledgement& saved : std::exchange(deferred_outcomes_, {}))
-        PrintOutcome(saved);
-      return;
-    }
-    PrintOutcome(outcome);
-  }
-
-  void PrintOutcome(Result<Acknowledgement> outcome) {
+  void ReportOutcome(Result<Acknowledgement> outcome) {
     // Another gateway can acknowledge a file after an earlier acknowledgement was lost. The files
     // reported as saved remain a prefix of the arguments, and repeating the session reports the
     // rest.
@@ -322,11 +302,7 @@ class Submission {
     const std::string& path = files_[reported_count_++].path;
     nlohmann::ordered_json document = {{"file", path}};
     std::string text;
-    if (outcome.ok() && outcome->sequence == 0) {
-      document["sequence"] = nullptr;
-      text = "saved by an earlier run";
-      ++saved_count_;
-    } else if (outcome.ok()) {
+    if (outcome.ok()) {
       document["sequence"] = outcome->sequence;
       document["operations"] = outcome->operation_count;
       text = std::format("saved as sequence {}, {} operations", outcome->sequence,
@@ -377,7 +353,6 @@ class Submission {
   std::atomic<uint64_t> sent_row_count_ = 0;
   std::optional<TableSchema> schema_;
   std::unique_ptr<ResultDirectory> results_;
-  std::vector<Acknowledgement> deferred_outcomes_;
   std::unique_ptr<Session> session_;
 };
 

@@ -71,7 +71,6 @@ class PipelinedSession final : public Session {
   }
 
   void RequireTableId(std::string table_id) override { table_id_ = std::move(table_id); }
-  void AcceptForgottenBatches() override { accepts_forgotten_batches_ = true; }
 
   Status Finish() override {
     std::unique_lock lock(mutex_);
@@ -144,7 +143,6 @@ class PipelinedSession final : public Session {
       if (outcome.acknowledgement.ok()) return outcome.acknowledgement;
       if (batch.counter < repeated_batch_count_ &&
           GetReason(outcome.acknowledgement.status()) == ErrorReason::kBatchForgotten) {
-        if (accepts_forgotten_batches_) return Acknowledgement();
         return outcome.acknowledgement;
       }
       batch.may_be_saved |= outcome.may_be_saved;
@@ -237,7 +235,6 @@ class PipelinedSession final : public Session {
   // The batches that were saved under this name before the session was opened.
   const uint64_t repeated_batch_count_;
   std::string table_id_;
-  bool accepts_forgotten_batches_ = false;
 
   std::mutex mutex_;
   std::condition_variable state_changed_;

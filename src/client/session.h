@@ -59,11 +59,6 @@ class Session {
   // REQUIRES: no batch has been submitted.
   virtual void RequireTableId(std::string table_id) = 0;
 
-  // Gives a repeated batch that the cluster no longer remembers an acknowledgement with sequence 0,
-  // instead of an unknown outcome. Nothing then shows that it equals the saved batch.
-  // REQUIRES: no batch has been submitted.
-  virtual void AcceptForgottenBatches() = 0;
-
   // Waits for every outcome, and returns the first error. No batch may be submitted afterwards.
   virtual Status Finish() = 0;
 

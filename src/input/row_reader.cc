@@ -251,30 +251,47 @@ Status CheckGroupSeparators(const arrow::StringArray& numbers, const std::string
   return Status::OK();
 }
 
-// Returns Invalid once a column has decimal commas in one file, and a decimal point or a number
-// such as 1,234 for 1234 in another. The output would not show which of them is meant.
+// Returns Invalid once the output would not show the decimal separator of a column. `numbers` are
+// of the field at `index`, and were read with `separator`.
 Status CheckCommaMeanings(const arrow::StringArray& numbers, DecimalSeparator separator,
-                          const std::string& name, std::atomic<int>& meanings) {
-  constexpr int kDecimal = 1;
-  constexpr int kGroup = 2;
-  constexpr int kPoint = 4;
+                          const RowLayout& layout, int index) {
+  constexpr int kComma = 1;
+  constexpr int kPoint = 2;
+  // Such as 1.234, which a reader takes for a fraction only if no column has decimal commas.
+  constexpr int kAmbiguousPoint = 4;
   int found_meanings = 0;
+  std::string scratch;
   for (const std::optional<std::string_view> value : numbers) {
-    const std::string_view text = value.value_or("");
-    if (separator == DecimalSeparator::kComma) {
-      if (text.contains(',')) found_meanings |= kDecimal;
-    } else if (text.contains('.')) {
-      found_meanings |= kPoint;
-    } else if (separator != DecimalSeparator::kUnspecified && std::ranges::count(text, ',') == 1) {
-      found_meanings |= kGroup;
+    // Any other text has the same value with both separators.
+    const std::string_view text = TrimSpace(value.value_or(""));
+    if (!text.contains('.') && !text.contains(',')) continue;
+    found_meanings |= separator == DecimalSeparator::kComma ? kComma : kPoint;
+    if (separator != DecimalSeparator::kUnspecified) break;
+    if (NumberRewriter(separator).RewriteNumber(text, scratch).spelling == Spelling::kAmbiguous) {
+      found_meanings |= kAmbiguousPoint;
+      break;
     }
   }
-  const int all_meanings = meanings |= found_meanings;
-  if ((all_meanings & kDecimal) == 0 || all_meanings == kDecimal) return Status::OK();
-  return Status::Invalid(
-      "column '", name, "' has decimal commas in one file and ",
-      (all_meanings & kGroup) != 0 ? "commas between thousands" : "decimal points",
-      " in another; pass --normalize or --format parquet");
+  std::vector<std::atomic<int>>& meanings = *layout.comma_meanings;
+  meanings[index] |= found_meanings;
+  if ((meanings[index] & (kComma | kPoint)) == (kComma | kPoint)) {
+    return Status::Invalid("column '", layout.fields[index]->name(),
+                           "' has decimal commas or points between thousands in one file, and "
+                           "decimal points or commas between thousands in another; pass "
+                           "--normalize or --format parquet");
+  }
+  const auto find_column = [&](int meaning) {
+    return std::ranges::find_if(meanings, [&](int bits) { return (bits & meaning) != 0; }) -
+           meanings.begin();
+  };
+  const auto comma_index = find_column(kComma);
+  const auto point_index = find_column(kAmbiguousPoint);
+  if (std::max(comma_index, point_index) == std::ssize(meanings)) return Status::OK();
+  return Status::Invalid("column '", layout.fields[point_index]->name(),
+                         "' has decimal points that would be ambiguous beside the decimal commas "
+                         "of column '",
+                         layout.fields[comma_index]->name(),
+                         "'; pass --normalize or --format parquet");
 }
 
 class RowReader final : public arrow::RecordBatchReader {
@@ -338,7 +355,14 @@ class RowReader final : public arrow::RecordBatchReader {
       if (columns[*index] != nullptr) {
         return Status::Invalid("the file has column '", field_names_[*index], "' twice");
       }
-      if (column.has_encoded_bytes && layout_.fields[*index]->type()->id() == arrow::Type::STRING) {
+      if (column.has_encoded_bytes && layout_.is_written_as_csv) {
+        return Status::Invalid("column '", column.name,
+                               "' has an encoded type such as UUID, INTERVAL or a pandas Period, "
+                               "which has no spelling in CSV; cast it to text in the file, or pass "
+                               "--format parquet");
+      }
+      if (column.has_encoded_bytes && layout_.fields[*index]->type()->id() == arrow::Type::STRING &&
+          !survey_->options().is_repeated) {
         return Status::Invalid(
             "column '", column.name,
             "' has an encoded type such as UUID, INTERVAL or a pandas Period, which is no text; "
@@ -368,14 +392,14 @@ class RowReader final : public arrow::RecordBatchReader {
   // Returns Invalid if a pandas index that the table lacks may be a misnamed bound of `rows`.
   Status CheckUnknownIndex(const std::string& index_name, const arrow::RecordBatch& rows) const {
     const std::optional<std::string> name = survey_->ResolveColumnName(index_name);
-    if (!layout_.has_operations || !name || FindResolvedColumn(index_name, *name, field_names_)) {
+    if (!layout_.has_operations || !name || IsUnnamedPandasIndex(*name) ||
+        FindResolvedColumn(index_name, *name, field_names_)) {
       return Status::OK();
     }
     const auto ops = std::static_pointer_cast<arrow::StringArray>(rows.GetColumnByName(kOpColumn));
-    if (!arrow::internal::AsciiToLower(*name).starts_with(kEndColumnPrefix)) return Status::OK();
     for (int64_t row = 0; ops != nullptr && row < rows.num_rows(); ++row) {
       const std::optional<OpKind> kind = ParseOpName(ops->GetView(row));
-      if (kind != OpKind::kDeleteRange && kind != OpKind::kRange) continue;
+      if (!kind || IsPointOperation(*kind)) continue;
       return Status::Invalid("the pandas RangeIndex '", index_name, "' may be a bound of op '",
                              ops->GetView(row),
                              "', but is not in the table; pass --rename OLD=NEW if it is a bound, "
@@ -466,8 +490,7 @@ class RowReader final : public arrow::RecordBatchReader {
                                                  field_names_[index], first_row_index));
       }
       ARROW_RETURN_NOT_OK(CheckCommaMeanings(static_cast<arrow::StringArray&>(*text),
-                                             rewriters[index].separator(), field_names_[index],
-                                             (*layout_.comma_meanings)[index]));
+                                             rewriters[index].separator(), layout_, index));
     }
     auto rows = arrow::RecordBatch::Make(schema_, block.row_count, std::move(arrays));
     for (const std::string& index_name : block.omitted_index_names) {

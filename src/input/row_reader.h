@@ -27,8 +27,10 @@ struct RowLayout {
   std::vector<int> value_indices;
   // Into `fields`. For each, the output has a further string column with the file's own text.
   std::vector<int> verbatim_indices;
-  // For each of `fields`, what a comma has meant in the verbatim text of all files so far.
+  // For each of `fields`, the decimal separators of the verbatim text of all files so far.
   std::shared_ptr<std::vector<std::atomic<int>>> comma_meanings;
+  // Whether a column with FileColumn::has_encoded_bytes is invalid for a field of any type.
+  bool is_written_as_csv = false;
   // Whether a JSON object without `op` is invalid, instead of an insert.
   bool requires_op = false;
   // Of other tables that read the same file. A column that matches only these is skipped.

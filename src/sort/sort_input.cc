@@ -185,7 +185,7 @@ void AddDeclarations(const BlockReader& reader, const InputOptions& options,
 Status AddSplits(const InputFile& file, const std::vector<std::string>& key_names,
                  uint64_t split_bytes, Declarations& declarations,
                  const std::shared_ptr<std::vector<std::atomic<int>>>& comma_meanings,
-                 SortInput& input) {
+                 bool is_written_as_csv, SortInput& input) {
   ARROW_ASSIGN_OR_RAISE(const auto reader, file.OpenReader(key_names));
   AddDeclarations(*reader, file.options(), *input.schema, declarations);
   std::vector<FileSplit> splits = reader->ListSplits(split_bytes);
@@ -199,7 +199,8 @@ Status AddSplits(const InputFile& file, const std::vector<std::string>& key_name
       std::make_shared<RowLayout>(RowLayout{.fields = input.schema->fields(),
                                             .listed_names = input.schema->field_names(),
                                             .verbatim_indices = input.verbatim_indices,
-                                            .comma_meanings = comma_meanings});
+                                            .comma_meanings = comma_meanings,
+                                            .is_written_as_csv = is_written_as_csv});
   for (FileSplit& split : splits) {
     const uint64_t byte_count = split.byte_count;
     input.byte_count += byte_count;
@@ -218,7 +219,7 @@ Status AddSplits(const InputFile& file, const std::vector<std::string>& key_name
 
 Result<SortInput> OpenSortInput(std::vector<InputFile> files,
                                 const std::vector<std::string>& key_names, uint64_t split_bytes,
-                                bool keeps_spelling) {
+                                bool is_written_as_csv, bool keeps_spelling) {
   // Unlike a table's key, a sort key can be null.
   for (InputFile& file : files) file.SetValueColumns(key_names);
   SortInput input;
@@ -227,8 +228,9 @@ Result<SortInput> OpenSortInput(std::vector<InputFile> files,
   const auto comma_meanings =
       std::make_shared<std::vector<std::atomic<int>>>(input.schema->num_fields());
   for (const InputFile& file : files) {
-    ARROW_RETURN_NOT_OK(AddFileName(
-        AddSplits(file, key_names, split_bytes, declarations, comma_meanings, input), file.path()));
+    ARROW_RETURN_NOT_OK(AddFileName(AddSplits(file, key_names, split_bytes, declarations,
+                                              comma_meanings, is_written_as_csv, input),
+                                    file.path()));
   }
   for (int index = 0; index < input.schema->num_fields(); ++index) {
     ARROW_RETURN_NOT_OK(ChooseDeclaration(index, declarations[index], input));

@@ -42,8 +42,9 @@ struct SortInput {
 // Finds a type for each column that holds its values in all files, for which it reads text files
 // whole. Returns Invalid if the files have different columns. Splits have at least `split_bytes`.
 // With `keeps_spelling`, every column whose type is inferred from text is verbatim.
+// With `is_written_as_csv`, reading a column of an extension type that is no text is Invalid.
 Result<SortInput> OpenSortInput(std::vector<InputFile> files,
                                 const std::vector<std::string>& key_names, uint64_t split_bytes,
-                                bool keeps_spelling);
+                                bool is_written_as_csv, bool keeps_spelling);
 
 }  // namespace buftree

@@ -305,14 +305,19 @@ def test_no_level_of_a_multi_index_is_dropped(cluster, client, table, tmp_path):
     metadata = {"pandas": json.dumps({"index_columns": ["k", *levels]})}
     rows = pa.table({"op": ["delete_range"] * 2, "k": [7, 7]}, metadata=metadata)
     message = "'txn_id' is a pandas RangeIndex"
+    unnamed_levels = ["k", {**levels[0], "name": None}, levels[1]]
+    batch = rows.replace_schema_metadata({"pandas": json.dumps({"index_columns": unnamed_levels})})
     with pytest.raises(buftree.InvalidInputError, match=message):
-        client.submit(table, rows)
+        client.submit(table, batch)
     with pytest.raises(buftree.InvalidInputError, match=message):
-        client.submit_atomic({table: rows})
+        client.submit_atomic({table: batch})
+    arguments = ("submit", table, tmp_path / "input")
     pq.write_table(rows[:1], tmp_path / "input")
-    assert message in cluster.run("submit", table, tmp_path / "input", expected_exit_code=2).stderr
+    process = cluster.run(*arguments, "--ignore-column=position", expected_exit_code=2)
+    assert message in process.stderr
     pq.write_table(rows, tmp_path / "input")
-    cluster.run("submit", table, tmp_path / "input")
+    assert "'position' may be a bound" in cluster.run(*arguments, expected_exit_code=2).stderr
+    cluster.run(*arguments, "--ignore-column=position")
     assert client.execute(table, pa.table({"op": ["range"]}))["txn_id"].to_pylist() == [3, 4]
     assert _sort_inputs(tmp_path, [rows]).column_names == ["op", "k", "position", "txn_id"]
 

@@ -41,29 +41,33 @@ def _export_rows(
     return [directory / part["file"] for part in sorted(parts, key=lambda part: part["sha256"])]
 
 
-def test_restore_continues_after_forgotten_parts(
+def test_restore_reports_no_forgotten_part_as_saved(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    paths = _export_rows(cluster, client, table, tmp_path / "export")
+    changed_path = tmp_path / "changed.parquet"
+    pq.write_table(pa.table({"id": pq.read_table(paths[0])["id"], "value": [b"old"]}), changed_path)
+    _save_files(cluster, table, [changed_path, *paths[1:4]])
+    process = cluster.run(
+        "submit", table, tmp_path / "export", "--session", table, expected_exit_code=4
+    )
+    assert ["error" in json.loads(line) for line in process.stdout.splitlines()] == [True] * 6
+
+
+def test_restore_continues_from_the_advised_part(
     cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
 ) -> None:
     paths = _export_rows(cluster, client, table, tmp_path / "export")
     _save_files(cluster, table, paths[:4])
-    output = cluster.run("submit", table, tmp_path / "export", "--session", table).stdout
-    lines = [json.loads(line) for line in output.splitlines()]
-    assert [line["file"] for line in lines] == list(map(str, paths))
-    assert [line["sequence"] is None for line in lines] == [True] * 2 + [False] * 4
+    process = cluster.run(
+        "submit", table, tmp_path / "export", "--session", table, expected_exit_code=4
+    )
+    assert f"submit its files from {paths[4]} on" in process.stderr
+    listed_paths = [json.loads(line)["file"] for line in process.stdout.splitlines()]
+    assert listed_paths == list(map(str, paths))
+    cluster.run("submit", table, *paths[4:], "--session", f"{table}_new")
     cluster.run("export", table, "--output", tmp_path / "restored")
     assert pq.read_table(tmp_path / "restored").to_pydict() == _ROWS.to_pydict()
-
-
-def test_forgotten_parts_are_not_reported_as_saved_if_a_later_one_differs(
-    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
-) -> None:
-    paths = _export_rows(cluster, client, table, tmp_path / "export")
-    _save_files(cluster, table, [*paths[:3], paths[5]])
-    process = cluster.run(
-        "submit", table, tmp_path / "export", "--session", table, expected_exit_code=2
-    )
-    assert "different operations" in process.stderr
-    assert ["error" in json.loads(line) for line in process.stdout.splitlines()] == [True] * 6
 
 
 def test_repetition_of_forgotten_files_names_the_first_unsaved_one(

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from local_cluster import LocalCluster, run_buftree
 from model import read_export
+from plain_flight import PlainClient
 
 import buftree
 
@@ -37,6 +38,55 @@ def test_sort_writes_no_decimal_point_among_decimal_commas(
     arguments += ("--output", tmp_path / "sorted")
     assert "decimal points" in run_buftree(*arguments, expected_exit_code=2).stderr
     run_buftree(*arguments, "--normalize")
+
+
+@pytest.mark.parametrize(
+    ("comma_row", "name", "text"),
+    [
+        ("1;1.234.567;5", "b.jsonl", '{"id": 3, "price": 1.789, "weight": 1}\n'),
+        ("1;1,5;5", "b.csv", 'id,price,weight\n3,"1,234,567",1\n'),
+        ("1;1.234.567;5", "b.csv", 'id,price,weight\n3,"1,234,567",1\n'),
+        ("1;1,75;5", "b.jsonl", '{"id": 3, "price": 1, "weight": 1.789}\n'),
+    ],
+)
+def test_sort_writes_no_number_whose_separator_another_file_contradicts(
+    tmp_path: Path, comma_row: str, name: str, text: str
+) -> None:
+    (tmp_path / "a.csv").write_text(f"id;price;weight\n{comma_row}\n")
+    (tmp_path / name).write_text(text)
+    paths = [tmp_path / "a.csv", tmp_path / name]
+    options = ("--key=id", "--format=csv", "--output", tmp_path / "sorted")
+    for ordered_paths in (paths, paths[::-1]):
+        process = run_buftree("sort", *ordered_paths, *options, expected_exit_code=2)
+        assert "--normalize" in process.stderr
+    run_buftree("sort", *paths, *options, "--normalize")
+
+
+@pytest.mark.parametrize("options", [(), ("--normalize",)])
+def test_sort_writes_no_storage_of_an_extension_type_as_csv(
+    tmp_path: Path, options: tuple[str, ...]
+) -> None:
+    pq.write_table(_ENCODED_ROWS["period"], tmp_path / "rows.parquet")
+    arguments = ("sort", tmp_path / "rows.parquet", "--key=id", "--output", tmp_path / "sorted")
+    process = run_buftree(*arguments, "--format=csv", *options, expected_exit_code=2)
+    assert "no spelling in CSV" in process.stderr
+    run_buftree(*arguments)
+
+
+def test_session_that_saved_an_extension_type_as_text_is_repeatable(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    rows = pa.table({"id": [1], "value": [uuid.UUID(int=65).bytes.decode()]})
+    client.create_table(table, rows.schema, ["id"])
+    gateway = PlainClient(cluster.get_gateway_addresses()[0])
+    with gateway.client:
+        attempt = gateway.call_action("open_session", session=table)["attempt"]
+        gateway.submit(rows, table=table, session=table, attempt=attempt, counter=0)
+    path = tmp_path / "rows.parquet"
+    pq.write_table(_ENCODED_ROWS["uuid"], path)
+    cluster.run("submit", table, path, "--session", table)
+    process = cluster.run("submit", table, path, path, "--session", table, expected_exit_code=2)
+    assert "is no text" in process.stderr
 
 
 def test_shared_delete_range_may_bound_only_the_common_prefix_of_the_keys(
@@ -82,10 +132,12 @@ def test_extension_type_is_stored_only_as_its_storage_type(
     assert read_export(client, raw_table).num_rows == 1
 
 
-def _create_deletion(index_name: str, index_length: int) -> pa.Table:
+def _create_deletion(
+    index_name: str, index_length: int, operation: str = "delete_range"
+) -> pa.Table:
     index = {"kind": "range", "name": index_name, "start": 3, "stop": 3 + index_length, "step": 1}
     metadata = {"index_columns": [index], "columns": [], "column_indexes": []}
-    rows = pa.table({"op": ["delete_range"], "merchant_id": [7]})
+    rows = pa.table({"op": [operation], "merchant_id": [7]})
     return rows.replace_schema_metadata({"pandas": json.dumps(metadata)})
 
 
@@ -112,6 +164,40 @@ def test_range_index_that_may_be_a_bound_is_not_dropped(
     with pytest.raises(buftree.InvalidInputError, match="RangeIndex"):
         client.submit_atomic({table: deletion})
     assert read_export(client, table).num_rows == 2
+
+
+@pytest.mark.parametrize("operation", ["delete_range", "expire", "range"])
+@pytest.mark.parametrize(("index_name", "index_length"), [("txn", 1), ("End Txn", 2)])
+def test_unknown_range_index_of_any_name_is_refused_beside_a_range(
+    cluster: LocalCluster,
+    client: buftree.Client,
+    table: str,
+    tmp_path: Path,
+    operation: str,
+    index_name: str,
+    index_length: int,
+) -> None:
+    rows = pa.table({"merchant_id": [7, 7], "txn_id": [1, 5]})
+    client.create_table(table, rows.schema, rows.column_names)
+    client.submit(table, rows)
+    path = tmp_path / "deletion.parquet"
+    pq.write_table(_create_deletion(index_name, index_length, operation), path)
+    assert "may be a bound" in cluster.run("submit", table, path, expected_exit_code=2).stderr
+    assert read_export(client, table).num_rows == 2
+    pq.write_table(_create_deletion(index_name, index_length), path)
+    cluster.run("submit", table, path, "--ignore-column", index_name)
+    assert read_export(client, table).num_rows == 0
+
+
+def test_partition_value_continues_after_an_escaped_nul(
+    cluster: LocalCluster, client: buftree.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, pa.schema({"code": pa.string(), "cents": pa.int64()}), ["code"])
+    for suffix in "ab":
+        (tmp_path / f"code=DE%00{suffix}").mkdir()
+        pq.write_table(pa.table({"cents": [1]}), tmp_path / f"code=DE%00{suffix}/rows.parquet")
+    cluster.run("submit", table, tmp_path)
+    assert read_export(client, table)["code"].to_pylist() == ["DE\0a", "DE\0b"]
 
 
 def test_restored_changes_add_no_ignored_column(
