@@ -9,5 +9,6 @@
 - **The first fix was incomplete.** A second independent test overwrote or truncated the end of the file, so that no later header was left. Each write now ends with an empty record in the same request, and a flag in the
   record before it says so, which exempts the files of earlier releases. Without that marker the lost position is unknown, so the node counts as missing, but only if another one is: a power loss may tear the marker on every holder.
   That costs 4 KiB per write. A separate file with the position was rejected, because it doubles the requests of a holder that small batches already bring near a cap of 200 per second.
-- **Limit.** A node whose files are deleted or rolled back, or that loses the whole newer one, leaves no trace. Nor does a recovery wait if every holder is present and has lost its marker.
-- **Tests.** `RecoveryWaitsForTheIntactBackupBesideADamagedOne`, `DamagedRecordsLeaveTheirLatestPosition`, `ErasedLastRecordsLeaveNoEndMarker` and `UnreadableFileMayHaveAnyPosition`.
+- **So was the second.** A third test removed the whole newer file, and the older one still had its marker. A replacement now erases that marker, with one more write and sync.
+- **Limit.** A node that loses both files and nothing else, or whose disk is rolled back, leaves no trace. Nor does a recovery wait if every holder is present and has lost its marker.
+- **Tests.** `RecoveryWaitsForTheIntactBackupBesideADamagedOne`, `DamagedRecordsLeaveTheirLatestPosition`, `ErasedLastRecordsLeaveNoEndMarker`, `ReplacedBackupHasNoEndMarker` and `UnreadableFileMayHaveAnyPosition`.

@@ -161,12 +161,12 @@ Status ReportAsCorruption(const Status& sync_status) {
   return MakeCorruption("cannot sync the control backup: ", sync_status.message());
 }
 
-// Makes the file of `generation` hold no backup.
-Status EraseFirstRecord(FileSystem& file_system, uint64_t generation) {
+// Makes the records in the file of `generation` end at `file_offset`.
+Status EraseRecord(FileSystem& file_system, uint64_t generation, uint64_t file_offset) {
   ARROW_ASSIGN_OR_RAISE(const auto file, file_system.OpenFile(GetFileName(generation)));
   const AlignedBuffer zeros(kIoAlignment);
   std::ranges::fill(zeros.span(), 0);
-  ARROW_RETURN_NOT_OK(file->Write(0, zeros.span(), IoPriority::kLog));
+  ARROW_RETURN_NOT_OK(file->Write(file_offset, zeros.span(), IoPriority::kLog));
   return ReportAsCorruption(file->Sync());
 }
 
@@ -253,7 +253,11 @@ Status BackupFiles::WritePart(const Part& part) {
   if (part.position.index() != 0) ARROW_RETURN_NOT_OK(ReportAsCorruption(file->Sync()));
   if (part.position.index() != 0 && stored_.generation == 0) {
     // The other file may have been unreadable at Open, and have a higher generation.
-    ARROW_RETURN_NOT_OK(EraseFirstRecord(*file_system_, backup.generation + 1));
+    ARROW_RETURN_NOT_OK(EraseRecord(*file_system_, backup.generation + 1, 0));
+  } else if (part.position.index() != 0 && stored_.generation != backup.generation) {
+    // The replaced backup loses its end marker, so that it cannot pass for the latest one.
+    const Status status = EraseRecord(*file_system_, stored_.generation, stored_.file_bytes);
+    if (!IsDiskFull(status)) ARROW_RETURN_NOT_OK(status);
   }
   backup.position = part.position;
   backup.data_bytes += part.data.size();

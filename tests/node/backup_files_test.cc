@@ -145,6 +145,15 @@ TEST(BackupFilesTest, ErasedLastRecordsLeaveNoEndMarker) {
   EXPECT_TRUE(BackupFiles::Open(disk).ValueOrDie().damaged_position());
 }
 
+TEST(BackupFilesTest, ReplacedBackupHasNoEndMarker) {
+  SimulatedFileSystem disk;
+  BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
+  for (const uint64_t id : {1, 2}) ASSERT_EQ(WritePart(files, id, 0, "a", id), Status::OK());
+  ASSERT_EQ(disk.RemoveFile("control-backup-v1-0"), Status::OK());
+  EXPECT_EQ(ReadBackup(disk), "1:a");
+  EXPECT_TRUE(BackupFiles::Open(disk).ValueOrDie().damaged_position());
+}
+
 TEST(BackupFilesTest, UnreadableFileMayHaveAnyPosition) {
   SimulatedFileSystem disk;
   BackupFiles files = BackupFiles::Open(disk).ValueOrDie();
