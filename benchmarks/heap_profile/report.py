@@ -22,7 +22,7 @@ def find_source_lines(binary: Path, addresses: set[int]) -> dict[int, list[str]]
     for line in output.splitlines():
         if line.startswith("0x"):
             lines = lines_by_address[int(line, 16) + 1] = []
-        elif "src/" in line and "src/base/" not in line:
+        elif "src/" in line and "src/base/" not in line and "heap_limiter.cc" not in line:
             lines.append(Path(line.split()[0]).name)
     return lines_by_address
 

@@ -54,6 +54,28 @@ uint64_t EstimateBytes(const VersionStore& store, const RangeSet& ranges) {
   return byte_count;
 }
 
+uint64_t SumResidentBytes(const std::vector<ExtentList>& sources) {
+  uint64_t byte_count = 0;
+  for (const ExtentPtr& extent : sources | std::views::join) {
+    if (extent->IsResident()) byte_count += extent->summary().bytes + extent->GetIndexBytes();
+  }
+  return byte_count;
+}
+
+// Returns the memory for the cursors of a pass. The pass keeps its resident queries and updates
+// alive while new ones refill their buffers, so they take up to half of its share.
+size_t ComputeReadBytes(const TreeContext& context, const QueryBatch& batch,
+                        const RangeSnapshot& snapshot) {
+  const size_t share_bytes = context.GetPassReadBytes();
+  const size_t resident_bytes = SumResidentBytes(batch.sources) +
+                                SumResidentBytes(snapshot.sources) +
+                                snapshot.unsealed_entries.size();
+  // The node's slack covers this much, so most passes of a large tree keep their share.
+  const size_t slack_bytes = context.limits.pass_read_bytes / 4;
+  const size_t excess_bytes = resident_bytes - std::min(resident_bytes, slack_bytes);
+  return share_bytes - std::min(excess_bytes, share_bytes / 2);
+}
+
 // Returns the part of a pass's memory that is for reading its queries.
 size_t ComputeQueryReadBytes(const QueryBatch& batch, const RangeSnapshot& snapshot,
                              size_t pass_read_bytes) {
@@ -239,7 +261,6 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
                                                       Merge* merge) {
   const TreeLimits& limits = context_.limits;
   const KeyRange range = batch.range;
-  const size_t read_bytes = context_.GetPassReadBytes();
   const uint64_t drop_count = store_.GetDropCount();
   // A pass over blocked keys reads no versions. It only sets aside the queries that start there.
   const bool is_blocked = pass.is_blocked;
@@ -250,6 +271,7 @@ Task<std::optional<std::string>> Sweeper::JoinQueries(const Pass& pass, QueryBat
     snapshot = stamps.end == kMaxStamp ? store_.TakeSnapshot(range, read_stamp)
                                        : store_.TakeReaderSnapshot(range, read_stamp);
   }
+  const size_t read_bytes = ComputeReadBytes(context_, batch, snapshot);
   std::optional<MergeOutput> output;
   if (merge != nullptr) output.emplace(context_, store_, merger_, *merge, range, snapshot);
 
