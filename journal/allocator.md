@@ -133,4 +133,4 @@ spool, and its hole punches. They now run at most 4, 4 and 1. In a second run th
 and peaked at up to 62.1 MiB. Eight passes and eight scans leave such a node little slack; its default is two of each.
 
 A reader that keeps flushed extents alive is still not counted. At 256 MiB the resident updates took 43 MiB of a share of
-35. Counting them would let a slow reader stop the updates.
+35. Counting them would let a slow reader stop the updates. [Later](bugs/passes-keep-flushed-updates.md), the sweep deducts them from its reads.

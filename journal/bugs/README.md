@@ -192,6 +192,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 ## Memory and rounds
 
 - [A large view took nodes and coordinators above their memory](view-exceeds-memory-plan.md)
+- [Passes that kept flushed updates took an overloaded node above its memory](passes-keep-flushed-updates.md)
 - [The active coordinator of a large cluster exceeded its memory](coordinator-exceeds-memory.md)
 - [One long aggregate was refused although its result was small](long-query-keeps-every-part.md)
 - [Filtered streams of large records took a node above its memory](streams-copy-large-records.md)
