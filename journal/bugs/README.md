@@ -366,6 +366,7 @@ Each has the symptom, the cause, and the fixes that were tried. Each describes t
 
 ## Sessions and requests
 
+- [A commit without a full backup blocked its client for 250 s](unreplicated-batch-blocks-client.md)
 - [Valid batches reached the limits of segments and of a command](slow-uploads-reach-segment-limit.md)
 - [`submit` advised a repetition that applied files twice](forgotten-session-advice.md)
 - [`submit` hung if its session had been forgotten](forgotten-session-hang.md)

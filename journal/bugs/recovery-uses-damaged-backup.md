@@ -10,5 +10,7 @@
   record before it says so, which exempts the files of earlier releases. Without that marker the lost position is unknown, so the node counts as missing, but only if another one is: a power loss may tear the marker on every holder.
   That costs 4 KiB per write. A separate file with the position was rejected, because it doubles the requests of a holder that small batches already bring near a cap of 200 per second.
 - **So was the second.** A third test removed the whole newer file, and the older one still had its marker. A replacement now erases that marker, with one more write and sync.
+- **Open, as its price.** That test also cut the power between a write and its sync, on ext4. The record had replaced the old marker, and the new marker read as zeros. With one other host lost, `recover` then needs
+  `--allow-missing-hosts`, which keeps every batch. Those are the bytes of a backup whose later records are erased, so the refusal stays. `RecoveryLacksOneHostAfterAPowerLoss*` is the expected failure.
 - **Limit.** A node that loses both files and nothing else, or whose disk is rolled back, leaves no trace. Nor does a recovery wait if every holder is present and has lost its marker.
 - **Tests.** `RecoveryWaitsForTheIntactBackupBesideADamagedOne`, `DamagedRecordsLeaveTheirLatestPosition`, `ErasedLastRecordsLeaveNoEndMarker`, `ReplacedBackupHasNoEndMarker` and `UnreadableFileMayHaveAnyPosition`.

@@ -281,7 +281,13 @@ class CoordinatorProcess final : public Coordinator {
       } else if (request_case == wire::ClientRequest::kCommitBatch) {
         sequences = std::span(&sequence, 1);
       }
-      BUFTREE_CO_RETURN_NOT_OK(co_await sequencer_.backup_writer().WaitForReplication(sequences));
+      const Status status = co_await sequencer_.backup_writer().WaitForReplication(sequences);
+      // The gateway repeats a failed call, but passes an outcome on to the client.
+      if (IsUnknownOutcome(status)) {
+        *response.body.mutable_outcome() = MakeOutcome(status);
+        co_return response;
+      }
+      if (!status.ok()) co_return status;
     }
     // The mark becomes the export's lineage, and the next entry records it.
     if (request_case == wire::ClientRequest::kBeginExport &&

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include <gtest/gtest-spi.h>
+
 #include "node/backup_files.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/control_proposer.h"
@@ -146,6 +148,23 @@ TEST_F(AcknowledgedBackupTest, RecoveryWaitsForTheIntactBackupBesideADamagedOne)
     ASSERT_THAT(recovery.status().message(), testing::HasSubstr("2 nodes on 2 hosts"));
     EXPECT_EQ(LoseStoreAndRecover(), client_->last_sequence());
   }
+}
+
+// Known issue; see journal/bugs/recovery-uses-damaged-backup.md.
+TEST_F(AcknowledgedBackupTest, RecoveryLacksOneHostAfterAPowerLossDuringABackupWrite) {
+  StartClusterWithBatch(3, 3);
+  CutAllPower();
+  // The last record was durable before its end marker.
+  SimulatedFileSystem& disk = GetNode(0).disk;
+  const BackupFiles::Backup backup = BackupFiles::Open(disk).ValueOrDie().stored();
+  const auto file = disk.OpenFile("control-backup-v1-" + std::to_string(backup.generation % 2));
+  ASSERT_EQ(file.ValueOrDie()->PunchHole(backup.file_bytes, kIoAlignment), Status::OK());
+  GetNode(1).disk.Wipe();
+  cluster_->store().contents() = {};
+  StartAllProcesses();
+  const auto recovery =
+      cluster_->RunTask(cluster_->RecoverControlLog(/*allows_missing_hosts=*/false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovery.status(), Status::OK()), "2 nodes on 2 hosts");
 }
 
 // Of two commit delays, at least one ends between two periodic backups.
@@ -349,6 +368,18 @@ TEST_F(AcknowledgedBackupTest, StatusShowsNoRepairAsFinishedWhileTheBackupLacksI
   cluster_->store().SetObserver([](const std::string&) {});
   GetNode(0).runtime->Resume();
   WaitForStatus(IsFullyReplicated);
+}
+
+TEST_F(AcknowledgedBackupTest, SessionWithAnUnreplicatedBatchNamesTheCauseInTime) {
+  StartClusterWithBatch(2, 2);
+  CommitDuringFault(MakeInserts(100, 200), [this] { KillNodes(1); });
+  RunFor(seconds(10));
+  const auto open_session = [](Gateway& gateway) {
+    return gateway.OpenSession("session", /*owner=*/0);
+  };
+  const Status status = CallGateway<SessionInfo>(open_session, seconds(10)).status();
+  EXPECT_TRUE(IsUnknownOutcome(status));
+  EXPECT_THAT(status.message(), testing::HasSubstr("start the nodes that are down"));
 }
 
 // Two hosts of three fence a term.

@@ -133,10 +133,10 @@ Task<Status> BackupWriter::WaitForReplication(std::span<const uint64_t> sequence
   co_await synced_.WaitUntil([&] { return has_ended() || is_replicated(); }, kAdmissionTimeout);
   if (has_ended()) co_return Status::IOError("the coordinator was deposed, or has halted");
   if (is_replicated()) co_return Status::OK();
-  co_return Status::IOError("batch ", sequence, " is acknowledged only once ",
-                            state_.cluster.replication_factor(),
-                            " hosts have stored it in the control backup; start the nodes that "
-                            "are down, or free disk space");
+  co_return MakeUnknownOutcome("batch ", sequence, " is acknowledged only once ",
+                               state_.cluster.replication_factor(),
+                               " hosts have stored it in the control backup; start the nodes that "
+                               "are down, or free disk space");
 }
 
 BackupWriter::EndPoint BackupWriter::GetCurrentPoint() const {
