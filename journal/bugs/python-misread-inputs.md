@@ -16,6 +16,7 @@
 - **Cause.** Only the command line had [the guard](atomic-range-with-other-key-order.md).
 - **Fix.** If tables share an object, its `delete_range` rows may bound only the common prefix of their keys. Separate objects with equal rows count as intended, as separate files do.
 - **Cost.** One more pass over a shared batch with `op`, and one description of each table if it has a `delete_range`.
+- **A variant.** A later independent test gave each table its own function, and all returned one object. Equal copies of one object now count as shared, unless they exceed 32 MiB or have a NaN.
 - **Test.** `test_shared_delete_range_may_bound_only_the_common_prefix_of_the_keys`.
 
 ## An extension type that a reader declares as text

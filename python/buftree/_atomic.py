@@ -85,6 +85,14 @@ def _is_empty(batch: OwnedBatch) -> bool:
     return isinstance(batch, pa.Table) and batch.num_rows == 0
 
 
+def _are_equal_tables(batch: OwnedBatch, other: OwnedBatch) -> bool:
+    return (
+        isinstance(batch, pa.Table)
+        and isinstance(other, pa.Table)
+        and batch.equals(other, check_metadata=True)
+    )
+
+
 def _copy_batches(batches: Mapping[str, Batch]) -> OwnedAtomicBatch:
     """Reads each batch to its end before it opens the next. Tables may share a stream."""
     copies: OwnedAtomicBatch = {}
@@ -101,6 +109,9 @@ def _copy_batches(batches: Mapping[str, Batch]) -> OwnedAtomicBatch:
         copies[table] = copy_batch(data)
         if earlier_copy is None:
             earlier_reads[id(data)] = (data, copies[table])
+        elif _are_equal_tables(copies[table], earlier_copy):
+            # The tables share it, which restricts the bounds of a `delete_range`.
+            copies[table] = earlier_copy
         elif _is_empty(copies[table]) and not _is_empty(earlier_copy):
             raise InvalidInputError(
                 f"table {table!r}: its function returned a stream that was already read for "

@@ -115,7 +115,8 @@ def list_range_index_names(schema: pa.Schema) -> list[str]:
                     match level:
                         case {"kind": "range", "name": str(name) | int(name)}:
                             names.append(str(name))
-    return [name for name in names if name not in schema.names]
+    column_names = set(map(_normalize_name, schema.names)) if names else set()
+    return [name for name in names if _normalize_name(name) not in column_names]
 
 
 def _normalize_name(name: str) -> str:

@@ -31,12 +31,14 @@ Result<std::vector<RangeIndex>> FindRangeIndexes(
                                         /*allow_exceptions=*/false);
   if (!metadata.contains("index_columns")) return indexes;
   for (nlohmann::json& range : metadata["index_columns"]) {
-    if (!range.is_object() || range["kind"] != "range" || !range["name"].is_string() ||
+    if (!range.is_object() || range["kind"] != "range" || range["name"].is_null() ||
         !range["start"].is_number_integer() || !range["stop"].is_number_integer() ||
         !range["step"].is_number_integer()) {
       continue;
     }
-    RangeIndex index{range["name"], range["start"], range["step"]};
+    const nlohmann::json& name = range["name"];
+    RangeIndex index{name.is_string() ? name.get<std::string>() : name.dump(), range["start"],
+                     range["step"]};
     if (index.step == 0 || FindColumnName(index.name, schema.field_names())) continue;
     const __int128 distance = __int128{range["stop"].get<int64_t>()} - index.start;
     const __int128 length = (distance + index.step - (index.step > 0 ? 1 : -1)) / index.step;

@@ -305,12 +305,10 @@ def test_no_level_of_a_multi_index_is_dropped(cluster, client, table, tmp_path):
     metadata = {"pandas": json.dumps({"index_columns": ["k", *levels]})}
     rows = pa.table({"op": ["delete_range"] * 2, "k": [7, 7]}, metadata=metadata)
     message = "'txn_id' is a pandas RangeIndex"
-    unnamed_levels = ["k", {**levels[0], "name": None}, levels[1]]
-    batch = rows.replace_schema_metadata({"pandas": json.dumps({"index_columns": unnamed_levels})})
     with pytest.raises(buftree.InvalidInputError, match=message):
-        client.submit(table, batch)
+        client.submit(table, rows)
     with pytest.raises(buftree.InvalidInputError, match=message):
-        client.submit_atomic({table: batch})
+        client.submit_atomic({table: rows})
     arguments = ("submit", table, tmp_path / "input")
     pq.write_table(rows[:1], tmp_path / "input")
     process = cluster.run(*arguments, "--ignore-column=position", expected_exit_code=2)

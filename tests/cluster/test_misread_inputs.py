@@ -167,14 +167,14 @@ def test_range_index_that_may_be_a_bound_is_not_dropped(
 
 
 @pytest.mark.parametrize("operation", ["delete_range", "expire", "range"])
-@pytest.mark.parametrize(("index_name", "index_length"), [("txn", 1), ("End Txn", 2)])
+@pytest.mark.parametrize(("index_name", "index_length"), [("txn", 1), ("End Txn", 2), (2, 1)])
 def test_unknown_range_index_of_any_name_is_refused_beside_a_range(
     cluster: LocalCluster,
     client: buftree.Client,
     table: str,
     tmp_path: Path,
     operation: str,
-    index_name: str,
+    index_name: str | int,
     index_length: int,
 ) -> None:
     rows = pa.table({"merchant_id": [7, 7], "txn_id": [1, 5]})

@@ -49,6 +49,14 @@ def test_range_index_with_another_spelling_of_a_column_is_not_dropped(
     _assert_is_refused(client, table, _add_range_index(_RECORDS.select(_KEY), name), "RangeIndex")
 
 
+def test_range_index_that_the_batch_has_as_a_column_is_omitted(
+    client: buftree.Client, table: str
+) -> None:
+    client.create_table(table, _RECORDS.schema, _KEY)
+    client.submit(table, _add_range_index(_RECORDS, "Txn ID"))
+    assert read_export(client, table)["txn_id"].to_pylist() == [1, 5]
+
+
 def test_row_numbers_are_omitted(client: buftree.Client, table: str) -> None:
     client.create_table(table, _RECORDS.schema, _KEY)
     deletion = pa.table({"op": ["delete_range"], "merchant_id": [7]})
@@ -72,6 +80,8 @@ def test_shared_delete_range_may_bound_only_the_common_prefix_of_the_keys(
     for batch in (deletion, deletion.to_reader(), deletion.to_reader):
         with pytest.raises(buftree.InvalidInputError, match="a batch of its own"):
             client.submit_atomic(dict.fromkeys(keys, batch))
+    with pytest.raises(buftree.InvalidInputError, match="a batch of its own"):
+        client.submit_atomic({name: lambda: deletion for name in keys})
 
     operations = {
         "op": ["delete_range", "expire", "insert"],
