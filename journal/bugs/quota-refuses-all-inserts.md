@@ -25,7 +25,10 @@ inserts, but wrote checkpoints, and so was not replaced. Levelling always saw th
 
 **Cost.** Nothing before a write has failed. A trial briefly takes the rest of the quota, so it can fail a write of another process under the same quota. A restart forgets the limit. No real quota was tested.
 
-**Tests.** `DiskQuotaTest`.
+**A second independent test** found that a brief lack of inodes was measured as a quota of the node's usage, which took most of its data away for a minute. Nothing is measured now while no file can be created.
+With equal quotas on all nodes, levelling moved data from the first node that had reached its own into the others', and inserts were once refused for 20 s. That remains: a quota is unknown until it is reached.
+
+**Tests.** `DiskQuotaTest` and `QuotaFileSystemTest`.
 
 ## Open: a disk that another program has nearly filled
 

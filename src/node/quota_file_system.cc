@@ -104,6 +104,8 @@ Status QuotaFileSystem::AllocateProbe(uint64_t byte_count) {
 
 std::optional<uint64_t> QuotaFileSystem::MeasureRemainingBytes(uint64_t ample_bytes) {
   const std::scoped_lock lock(probe_mutex_);
+  // A lack of inodes tells nothing about the space. The next probe replaces this file.
+  if (!file_system_.CreateFile(kProbeName).ok()) return std::nullopt;
   const uint64_t free_bytes = file_system_.GetDiskSpace().ValueOr(DiskSpace()).available_bytes;
   // A disk that is nearly full must not lose its remaining space to a probe.
   const uint64_t max_bytes = std::max<uint64_t>(std::min(ample_bytes, free_bytes / 2), 1);
