@@ -2,6 +2,25 @@
 
 [Benchmarks](../docs/internals/benchmarks.md#where-the-time-goes) defines the rows.
 
+## 0.6.0
+
+These runs had 10 or 12 cores of a busy machine. In the last two, commits waited with the reason `sweep`. "Parity" adds `--coordinator-argument=--log-data-fragments=3`.
+
+| Commit, log | `965ef0e`, copies | `07446ff`, copies | `07446ff`, copies | `965ef0e`, parity |
+|---|---|---|---|---|
+| Offered per node | 170,000 | 170,000 | 170,000 | 190,000 |
+| Completed per node | 170,000 | 170,000 | 156,400 | 177,200 |
+| Sustained; within both bounds | yes; yes | yes; yes | no; no | no; no |
+| Acknowledgement, s | 0.31 | 0.27 | 64.67 | 40.45 |
+| Result delay, s | 186 | 174 | 248 | 202 |
+| Bytes read, written per operation | 178, 175 | 177, 176 | 195, 179 | 180, 153 |
+| Written by the log, flushes, merges | 73, 52, 42 | 73, 53, 42 | 74, 53, 45 | 49, 53, 44 |
+| Read by the sweep, merges | 126, 41 | 124, 42 | 134, 45 | 124, 44 |
+| Mean share of the read cap, of the write cap | 90%, 89% | 89%, 89% | 91%, 84% | 95%, 81% |
+| Trees over their compacted size | 2.41 | 2.38 | 2.45 | 2.47 |
+| Operations per server CPU-second | 283,000 | 256,000 | 238,000 | 272,000 |
+| Peak memory of a process, MiB | 225 | 225 | 239 | 233 |
+
 ## 0.8.0
 
 One run, on 8 cores of a virtual machine with 32 AMD EPYC cores. The others were saturated by compilers and tests. The data was on a tmpfs, and the caps were the nodes' own.
@@ -166,3 +185,85 @@ again from the start of the measurement. No result and no exported row had a mis
 - The trees took 2.8 times their compacted size, and an operation read 170 B and wrote 168 B.
 
 So **no standard run confirms any rate for 0.9.0.** It needs three, on 12 cores each, first at 170,000 and then at 185,000. [The model and shorter runs](merges-at-the-write-cap.md) suggest that both hold.
+
+## 0.10.0
+
+Three runs of `e05e51f` at 170,000, one after another, each on 10 cores of its own. Compilers and tests saturated the other 22 throughout. [The manual](../docs/performance.md#the-standard-run) has their figures.
+The later fixes of 0.10.0 are not in that build; of those, [the one for a pass's memory](bugs/passes-keep-flushed-updates.md) changes the sweep.
+
+**The target of three runs within both bounds is missed by one.** In the second run, acknowledgements rose from 0.2 s to 20 s after 620 s of the warm-up, and were back at 0.2 s after 20 s of the measurement, which set its p99.
+Commits waited for `sweep` and `backlog`. What began that episode was not isolated. That run took 13% more CPU time per operation than the others.
+
+**What stands in the way** is the read cap: the nodes use 95% to 96% of it, so a sweep that has fallen behind catches up only slowly. 185,000 was therefore not tried again.
+
+The third run:
+
+| Offered per node and second | Limit | Acknowledged | Completed | Acknowledgement p50, s | p99 | Result p50, s | p99 | Commits waited for | Window |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 170,000 | 297,000 | 170,000 | 166,214 | 0.099 | 0.201 | 156 | 171 | - | 1799607992 1799608692 |
+
+| Seconds | Limit | Half | 90% | Last | Request p50 | Request p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load: acknowledged | 101 | 266 | 266 | 266 | 0.941 | 1.35 |
+| Load: applied | 101 | 266 | 267 | 267 | - | - |
+| Load: written | 101 | 273 | 273 | 273 | - | - |
+| Commit | - | 0.099 | 0.099 | 0.099 | 0.099 | 0.202 |
+| Superstep 1: a relay's fetch | - | - | - | - | - | - |
+| Superstep 2: a node's fetch | - | 0.0088 | 0.00905 | 0.00905 | - | - |
+| Superstep 3: a round's wait for the tree | - | 0.000419 | 0.000739 | 0.000739 | - | - |
+| Round: applied | 0.00191 | 0.02 | 0.032 | 0.032 | 0.05 | 0.1 |
+| Sweep: answered | 76.2 | 142 | 155 | 155 | 129 | 151 |
+| Results: delivered | 76.2 | 156 | 156 | 156 | 156 | 171 |
+| Export: read | 61.8 | 106 | 110 | 110 | - | - |
+| Export: received | 61.8 | 111 | 111 | 111 | 111 | 111 |
+
+The limits use the whole disk cap of every node, 32 MiB/s in each direction.
+The load writes each stored byte of both copies once. The sweep and the export read one copy once.
+An operation of the flood reads 113 bytes, and writes as many. A round needs no
+disk: each of its operations takes 365 ns, on all cores of the nodes.
+
+| Percent: median / 90th percentile / largest | Load, 267 s | Flood, 600 s | Export, 111 s |
+| --- | --- | --- | --- |
+| Machine: computing | 18 | 46 | 24 |
+| Machine: kernel (sending, disk calls) | 11 | 22 | 10 |
+| Machine: stolen | 1 | 0 | 0 |
+| Machine: idle | 71 | 31 | 66 |
+| Machine: other programs, within the first two | 2 | 3 | 2 |
+| `gateway` processes: running | 37 | 92 | 57 |
+| `gateway` processes: waiting for a core | 9 | 76 | 6 |
+| `bench` processes: running | 29 | 141 | 102 |
+| `bench` processes: waiting for a core | 8 | 151 | 13 |
+| `coordinator` processes: running | 21 | 31 | 13 |
+| `coordinator` processes: waiting for a core | 9 | 51 | 3 |
+| `etcd` processes: running | 20 | 28 | 12 |
+| `etcd` processes: waiting for a core | 8 | 50 | 4 |
+| Node: computing | 14 / 14 / 14 | 31 / 32 / 32 | 13 / 13 / 13 |
+| Node: kernel (sending, disk calls) | 7 / 7 / 7 | 14 / 16 / 16 | 4 / 5 / 5 |
+| Node: waiting for a core | 3 / 3 / 3 | 28 / 30 / 30 | 1 / 1 / 1 |
+| Disk: reading | 3 / 5 / 5 | 87 / 93 / 93 | 99 / 100 / 100 |
+| Disk: writing | 100 / 100 / 100 | 59 / 60 / 60 | 0 / 0 / 0 |
+| Disk: log, of the bytes read | 22 / 25 / 25 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Disk: spooled results, of the bytes read | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Rounds: waiting for the next round | 5 / 12 / 12 | 63 / 65 / 65 | 100 / 100 / 100 |
+| Rounds: fetching and inserting | 4 / 14 / 14 | 36 / 38 / 38 | 0 / 0 / 0 |
+| Rounds: waiting for the tree | 88 / 95 / 95 | 1 / 2 / 2 | 0 / 0 / 0 |
+| Tree: without credit for updates | 3 / 6 / 6 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Sweep: waiting for delivery | 0 / 0 / 0 | 0 / 1 / 1 | 0 / 0 / 0 |
+| Commits: waiting for `backlog` | 85 | - | - |
+
+| Phase | Last machine | Likely cause | Stolen | Waiting for a core | Waiting for the tree | Work over the median | CPU per byte over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load: applied | host1 | none of its own | 1% | 3% | 84% | 1.00 | 1.00 |
+| Load: applied | host3 | none of its own | 1% | 3% | 90% | 1.00 | 1.01 |
+| Load: written | host2 | none of its own | 1% | 3% | 85% | 1.00 | 1.00 |
+| Load: written | host0 | none of its own | 1% | 3% | 80% | 1.00 | 0.99 |
+| Superstep 2: a node's fetch | host2 | none of its own | 0% | 27% | 0% | 1.00 | 1.00 |
+| Superstep 2: a node's fetch | host3 | none of its own | 0% | 27% | 1% | 1.01 | 1.00 |
+| Superstep 3: a round's wait for the tree | host1 | none of its own | 0% | 28% | 1% | 1.00 | 1.03 |
+| Superstep 3: a round's wait for the tree | host3 | none of its own | 0% | 27% | 1% | 1.00 | 1.00 |
+| Round: applied | host3 | none of its own | 0% | 27% | 1% | 1.01 | 1.00 |
+| Round: applied | host1 | none of its own | 0% | 28% | 1% | 1.00 | 1.03 |
+| Sweep: answered | host3 | none of its own | 0% | 27% | 1% | 1.00 | 1.00 |
+| Sweep: answered | host2 | none of its own | 0% | 27% | 0% | 1.01 | 1.00 |
+| Export: read | host2 | none of its own | 0% | 1% | 0% | 1.12 | 0.97 |
+| Export: read | host0 | none of its own | 0% | 1% | 0% | 1.09 | 1.00 |
