@@ -130,6 +130,7 @@ One file per design decision, with its options, measurements and failures. Each 
 ## Measurements
 
 - [The figures of a release](release-figures.md)
+- [What the fixes of 0.8.0 to 0.10.0 cost](cost-of-the-fixes.md)
 - [The allocator of the server processes](allocator.md)
 - [The baseline](baseline.md)
 - [Measuring against RocksDB and the baseline](comparison-runs.md)
