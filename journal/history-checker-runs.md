@@ -395,3 +395,17 @@ An independent check with a recorder and a sequential model of its own, on a bus
 It found no lost batch and no wrong row. On 0.7.0 it found six wrong results. It also found [stops of the rounds](bugs/repeated-queries-stall-rounds.md) and
 [a repetition that always failed](bugs/repetition-rejects-result-files.md). One run had no verdict, because of a race in the harness, and one with 40 MiB and 400 IOPS was right but exceeded its 120 s.
 The simulator's seeds 200000 to 200499 passed on c56074e.
+
+## 0.10.0
+
+An independent check with a recorder and a model of its own, which catches three planted errors. It uses every operation, under kills, pauses, partitions, power losses, drains, and full, empty, old and damaged disks.
+A third of the runs offered as much as their few, shared cores allowed, which is far below the peak of an idle machine.
+
+| Commit | Runs | Faults | Batches | Operations | Exports |
+|---|---|---|---|---|---|
+| e05e51f | 43 | 299 | 22,203 | 96.8 million | 1,476 |
+| a7614ab, after which no product source changed | 9 | 93 | 8,690 | 56.7 million | 428 |
+
+It found no lost batch and no wrong row. Four more runs of e05e51f had no verdict because of the harness, and one with disks of 3 MiB/s was right but exceeded its timeouts.
+
+Clusters that 0.7.0 and 0.3.2 had written under load and faults opened whole: 15 and 7 with e05e51f, and 2 and 2 with a7614ab. The README, tutorial, example and 928 of 930 client tests of 0.7.0 passed against e05e51f; the other two assert refusals that were lifted.
